@@ -23,6 +23,6 @@ pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
 };
 pub use state::{
-    ChainError, ChainState, DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, LOG_CLOSURE_RULES_VERSION,
-    LogState, UNPLANNED_CONFIRMER_COUNT,
+    ChainError, ChainState, DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, LogState,
+    UNPLANNED_CONFIRMER_COUNT,
 };

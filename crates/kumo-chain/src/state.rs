@@ -80,15 +80,6 @@ impl Genesis {
     }
 }
 
-/// The first rules version under which a confirmer can close a log that has not forked.
-pub const LOG_CLOSURE_RULES_VERSION: u32 = 3;
-
-/// Decodes a closure, which is a fork proof entry whose `body` is only the header of a log.
-fn decode_closure(rules_version: u32, body: &[u8]) -> Option<LogHeader> {
-    let header = codec::decode("log closure", body).ok();
-    header.filter(|_| rules_version >= LOG_CLOSURE_RULES_VERSION)
-}
-
 /// The confirmed end of one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogState {
@@ -100,7 +91,7 @@ pub struct LogState {
     pub hash: Hash,
     /// The index of the last checkpoint that changed this state.
     pub checkpoint_index: u64,
-    /// Whether a confirmed fork proof or closure ended the log. References past its length are satisfied.
+    /// Whether a confirmed fork proof ended the log. References past its length are satisfied.
     pub is_closed: bool,
 }
 
@@ -307,8 +298,7 @@ impl ChainState {
     /// Derives the effects of the next checkpoint from its entries, given in order with their writers.
     ///
     /// A membership entry applies whole or not at all, and only while its writer is an admin. A fork
-    /// proof closes its log, and removes the writer unless that is the last admin or confirmer. A closure
-    /// only closes its log.
+    /// proof closes its log, and removes the writer unless that is the last admin or confirmer.
     pub fn derive_effects<'a>(
         &self,
         entries: impl IntoIterator<Item = (EntryId, PublicKey, Entry<'a>)>,
@@ -392,16 +382,11 @@ impl ChainState {
                     (changes, None)
                 }
                 Payload::ForkProof(body) if membership.get_roles(&writer).permits(&payload) => {
-                    let forked_log = self.find_forked_log(body);
-                    let header = forked_log.or_else(|| decode_closure(rules_version, body));
-                    let Some(header) =
-                        header.filter(|header| !self.is_log_closed(header, &effects))
-                    else {
+                    let Some(header) = self.get_newly_forked_log(body, &effects) else {
                         continue;
                     };
                     let member = membership.get_member(&header.writer);
-                    let member =
-                        member.filter(|member| forked_log.is_some() && !member.roles.is_empty());
+                    let member = member.filter(|member| !member.roles.is_empty());
                     let removal = member.map(|member| Change::Remove(member.name.clone()));
                     (Vec::from_iter(removal), Some(header))
                 }
@@ -466,23 +451,19 @@ for pair in changes.windows(2) {
                 .is_ok_and(|next| next.get_keys_with_role(Role::Confirmer) != keys)
     }
 
-    fn find_forked_log(&self, proof: &[u8]) -> Option<LogHeader> {
+    fn get_newly_forked_log(&self, proof: &[u8], effects: &[Effect]) -> Option<LogHeader> {
         let ForkProof {
             header,
             losing_branch,
         } = codec::decode("fork proof", proof).ok()?;
         let log = header.log_id(&self.database);
-        let is_signed =
-            losing_branch.head.log == log && losing_branch.verify(&header, &self.database);
-        is_signed.then_some(header)
-    }
-
-    fn is_log_closed(&self, header: &LogHeader, effects: &[Effect]) -> bool {
-        let state = self.logs.get(&header.log_id(&self.database));
-        state.is_some_and(|state| state.is_closed)
+        let is_closed = self.logs.get(&log).is_some_and(|state| state.is_closed)
             || effects
                 .iter()
-                .any(|effect| effect.closed_log == Some(*header))
+                .any(|effect| effect.closed_log == Some(header));
+        let is_signed =
+            losing_branch.head.log == log && losing_branch.verify(&header, &self.database);
+        (is_signed && !is_closed).then_some(header)
     }
 
     fn apply_log_updates(&mut self, checkpoint: &Checkpoint) -> Result<(), ChainError> {

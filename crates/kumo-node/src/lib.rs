@@ -70,7 +70,7 @@ pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{
     BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, FleetMember, Idempotency,
     MemberProfile, MergeProgress, PeerStatus, RequestError, SiteMerge, SnapshotProgress, Status,
-    Transfer, TransferUnit,
+    Transfer, TransferUnit, Waiver,
 };
 pub use kumo_transport::is_hub_site;
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};

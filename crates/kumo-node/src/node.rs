@@ -312,26 +312,21 @@ impl Node {
 
     /// Returns the receipt of entry `id` once it is confirmed, or its tentative one after `timeout`.
     ///
-    /// If this node has copied the entry to a new log, it is the copy's receipt. An own entry that may be on the
-    /// losing branch of a fork is unknown.
+    /// An own entry that may be on the losing branch of a fork is unknown.
     pub async fn wait_for_confirmation(
         &self,
         id: EntryId,
         timeout: Duration,
     ) -> Result<Receipt, NodeError> {
         let reader = self
-            .wait_for_view(ViewKind::Latest, timeout, |reader| {
-                is_confirmed(reader, reader.resolve_entry_id(id))
-            })
+            .wait_for_view(ViewKind::Latest, timeout, |reader| is_confirmed(reader, id))
             .await?;
         if let Some(Displacement::Discarded | Displacement::Unverified) =
             reader.find_displacement(id)
         {
             return Err(NodeError::UnknownEntry(id));
         }
-        reader
-            .get_receipt(reader.resolve_entry_id(id))?
-            .ok_or(NodeError::UnknownEntry(id))
+        reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))
     }
 
     /// Calls `probe` now and after each published view, until it returns a value, `timeout` passes or

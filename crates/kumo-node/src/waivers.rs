@@ -1,10 +1,13 @@
 //! Waivers of missing logs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kumo_chain::Role;
 use kumo_log::{EntryId, LogId};
-use kumo_replica::{Request, RequestError};
+use kumo_replica::{Request, RequestError, Waiver};
 
 use crate::{Node, NodeError};
 
@@ -14,44 +17,84 @@ impl Node {
     /// The hub query for [`list_waivable_logs`](Self::list_waivable_logs). The answer is a JSON array.
     pub const MISSING_LOGS_QUERY: &str = r#""MissingLogs1""#;
 
+    /// The hub query for [`list_possible_holders`](Self::list_possible_holders). The answer is a JSON object.
+    pub const POSSIBLE_HOLDERS_QUERY: &str = r#""PossibleHolders1""#;
+
     /// Saves a waiver of `logs`. The checkpoint that confirms it also confirms the entries that wait for
     /// lost entries of those logs.
-    pub async fn waive_logs(&self, mut logs: BTreeSet<LogId>) -> Result<EntryId, NodeError> {
+    pub async fn waive_logs(&self, logs: BTreeSet<LogId>) -> Result<EntryId, NodeError> {
+        self.save_waiver(logs.into()).await
+    }
+
+    /// Like [`waive_logs`](Self::waive_logs), but needs no answer from the `destroyed_members` of `waiver`.
+    pub async fn save_waiver(&self, mut waiver: Waiver) -> Result<EntryId, NodeError> {
         let status = self.get_status().await?;
         // Only a hub is sent the waiting entries.
         if status.has_quorum
             && status.roles.contains(Role::Admin)
             && !status.roles.contains(Role::Confirmer)
         {
-            let waivable = self.list_waivable_logs().await?;
+            let holders = self.list_possible_holders().await?;
+            let (logs, missing) = (
+                &mut waiver.logs,
+                BTreeSet::from_iter(holders.keys().copied()),
+            );
             // This node also lists logs that the hubs store, and that wait for a missing one.
-            if !logs.is_disjoint(&waivable) {
+            if !logs.is_disjoint(&missing) {
                 let is_listed = |log: &LogId| {
                     (status.blocked_writers.iter()).any(|writer| writer.missing_logs.contains(log))
                 };
-                logs.retain(|log| waivable.contains(log) || !is_listed(log));
+                logs.retain(|log| missing.contains(log) || !is_listed(log));
             }
-            if let Some(log) = logs.difference(&waivable).next() {
+            if let Some(log) = logs.difference(&missing).next() {
                 return Err(RequestError::LogNotMissing(*log).into());
             }
+            for &log in &waiver.logs {
+                if let Some(name) = holders[&log]
+                    .difference(&waiver.destroyed_members)
+                    .next()
+                    .cloned()
+                {
+                    return Err(RequestError::CopyPossible { log, name }.into());
+                }
+            }
         }
-        Ok(self.save_entries(Request::WaiveLogs(logs)).await?.first)
+        Ok(self.save_entries(Request::WaiveLogs(waiver)).await?.first)
     }
 
     /// The logs that any admin may waive, according to this node if it is a hub, and else to the nearest hub.
     pub async fn list_waivable_logs(&self) -> Result<BTreeSet<LogId>, NodeError> {
+        let mut holders = self.list_possible_holders().await?;
+        holders.retain(|_, names| names.is_empty());
+        Ok(holders.into_keys().collect())
+    }
+
+    /// The names of the members that may store each missing log, according to this node if it is a hub, and else to
+    /// the nearest hub.
+    pub async fn list_possible_holders(
+        &self,
+    ) -> Result<BTreeMap<LogId, BTreeSet<String>>, NodeError> {
         let status = self.get_status().await?;
         if status.roles.contains(Role::Confirmer) {
-            let writers = status
-                .blocked_writers
-                .into_iter()
-                .filter(|writer| writer.is_waivable());
-            return Ok(writers.flat_map(|writer| writer.missing_logs).collect());
+            let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+            for writer in status.blocked_writers {
+                for log in writer.missing_logs {
+                    holders
+                        .entry(log)
+                        .or_default()
+                        .extend(writer.possible_holders.clone());
+                }
+            }
+            return Ok(holders);
         }
-        let answer = self
-            .query_hub(Self::MISSING_LOGS_QUERY.into(), QUERY_TIMEOUT)
-            .await?;
-        let logs = answer.and_then(|answer| serde_json::from_slice(&answer).ok());
-        Ok(logs.ok_or(RequestError::WaiverUnsupported)?)
+        let query_hub = |query: &'static str| self.query_hub(query.into(), QUERY_TIMEOUT);
+        let holders = match query_hub(Self::POSSIBLE_HOLDERS_QUERY).await? {
+            Some(answer) => serde_json::from_slice(&answer).ok(),
+            // A hub of an earlier release lists only the logs that it would waive.
+            None => (query_hub(Self::MISSING_LOGS_QUERY).await?)
+                .and_then(|answer| serde_json::from_slice::<Vec<LogId>>(&answer).ok())
+                .map(|logs| logs.into_iter().map(|log| (log, BTreeSet::new())).collect()),
+        };
+        Ok(holders.ok_or(RequestError::WaiverUnsupported)?)
     }
 }

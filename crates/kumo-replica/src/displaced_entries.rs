@@ -1,6 +1,6 @@
 //! The records of own entries whose ids do not name them in the order.
 
-use kumo_log::codec;
+use kumo_log::{PublicKey, codec};
 use kumo_store::{RecordChange, Storage};
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
@@ -26,6 +26,17 @@ pub(crate) fn publish_displacements(storage: &Storage, view: &ViewHandle) {
         });
     let recorded = records.into_iter().map(|(_, range)| range);
     view.set_displaced_ranges(recorded.chain(detached).collect());
+}
+
+/// Gives the readers of `view` the entries of `writer` that follow a damaged one, which no history shows.
+pub(crate) fn publish_detached_entries(storage: &Storage, view: &ViewHandle, writer: PublicKey) {
+    if !storage.has_detached_entries() {
+        return;
+    }
+    match storage.load_detached_runs(writer) {
+        Ok(runs) => view.set_detached_slices(runs.into_iter().map(|run| run.slice).collect()),
+        Err(error) => tracing::warn!("cannot read the entries that follow a damaged one: {error}"),
+    }
 }
 
 /// Records and publishes `range`, whose entries were on the losing branch of a fork.

@@ -21,7 +21,8 @@ use kumo_sync::{
 };
 
 pub(crate) use self::{
-    confirmed_branch::compare_recovered_runs, skipped_branch::record_skipped_branches,
+    confirmed_branch::compare_recovered_runs,
+    skipped_branch::{describe_unverified_entries, record_skipped_branches},
 };
 use crate::{
     confirmation::ConfirmerRole, environment::Environment, event::Event, local_writer::LocalWriter,
@@ -40,8 +41,17 @@ pub(crate) struct Forks {
     open: BTreeMap<LogId, Fork>,
     /// When this confirmer may next compare a branch with its history.
     compare_at: Duration,
-    /// When this node next asks for the comparison of an own branch that a snapshot skipped.
+    /// The same for a comparison that is not urgent. The pause after one does not delay an urgent one.
+    background_compare_at: Duration,
+    is_comparison_urgent: bool,
+    /// The query that the running comparison answers.
+    running_query: Option<(LinkId, kumo_sync::replication::Query)>,
+    /// When this node next asks for the comparison of a branch that a snapshot skipped.
     skipped_report_at: Duration,
+    /// The same for another writer's branch.
+    background_report_at: Duration,
+    /// The number of those requests since the last answer.
+    unanswered_count: u32,
 }
 
 #[derive(Debug)]
@@ -146,7 +156,6 @@ impl Forks {
         writer: &mut LocalWriter,
         env: &mut Environment,
     ) {
-        self.report_skipped_branch(storage, peers, env);
         let chain = storage.chain();
         self.open
             .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));

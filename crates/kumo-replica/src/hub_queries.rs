@@ -1,11 +1,12 @@
 //! Carries a member's query to the nearest confirmer, and the signed answer back. Both are opaque bytes.
 //!
-//! The exception is [`Request::PING_QUERY`], which never waits for other queries.
+//! The exceptions are [`Request::PING_QUERY`] and branch queries, which the replica answers without waiting for others.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kumo_chain::ChainState;
+use kumo_log::{ForkProof, codec};
 use kumo_sync::{
     replication::{Access, Message, Peers, Query, QueryAnswer},
     topology::LinkId,
@@ -20,6 +21,8 @@ const MAX_OPEN_QUERIES: usize = 32;
 const MAX_OPEN_PINGS: usize = 4096;
 const MAX_QUERY_BYTES: usize = 16 << 10;
 const MAX_PATH_LENGTH: usize = 4;
+/// Starts a branch query, and is followed by a `ForkProof`. The answer says whether its branch is confirmed.
+pub(crate) const BRANCH_QUERY_PREFIX: &[u8] = b"Branch1";
 
 impl Request {
     /// The body of a [`Request::QueryHub`] that a confirmer answers at once, with its checkpoint count as 8
@@ -31,6 +34,8 @@ impl Request {
 enum Requester {
     Client(RequestId),
     Peer(LinkId),
+    /// This replica, for a branch query.
+    Replica,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,16 +69,37 @@ impl HubQueries {
         id: RequestId,
         body: Bytes,
     ) {
+        self.send_query(peers, env, Requester::Client(id), body);
+    }
+
+    pub fn start_branch_query(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        proof: &ForkProof,
+    ) {
+        let body = [BRANCH_QUERY_PREFIX, &codec::encode(proof)].concat();
+        self.send_query(peers, env, Requester::Replica, body.into());
+    }
+
+    fn send_query(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        requester: Requester,
+        body: Bytes,
+    ) {
         let query = Query {
             nonce: env.random().random(),
             path: Vec::new(),
             body,
         };
         let stage = forward_query(peers, &query);
-        self.open_query(peers, env, query, Requester::Client(id), stage);
+        self.open_query(peers, env, query, requester, stage);
     }
 
     /// A relay may not know of a removal yet, so the confirmer checks every node that will see the answer.
+    /// Returns a branch query that this confirmer must answer.
     pub fn handle_query(
         &mut self,
         chain: &ChainState,
@@ -81,7 +107,7 @@ impl HubQueries {
         env: &mut Environment,
         link: LinkId,
         mut query: Query,
-    ) {
+    ) -> Option<Query> {
         query.path.extend(peers.get(link).map(|peer| peer.key));
         let stage = if query.body.len() > MAX_QUERY_BYTES || query.path.len() > MAX_PATH_LENGTH {
             None
@@ -90,16 +116,21 @@ impl HubQueries {
             let is_permitted = query.path.iter().all(is_member);
             if is_permitted && query.body == Request::PING_QUERY {
                 let body = Bytes::copy_from_slice(&chain.checkpoint_count().to_le_bytes());
-                let answer = QueryAnswer::sign(env.keypair(), &env.database(), &query, body);
-                return send_answer(peers, env, &query, Requester::Peer(link), Some(answer));
+                answer_peer_query(peers, env, link, &query, Some(body));
+                return None;
+            }
+            if is_permitted && query.body.starts_with(BRANCH_QUERY_PREFIX) {
+                return Some(query);
             }
             (self.has_server && is_permitted).then_some(Stage::Queued)
         } else {
             forward_query(peers, &query)
         };
         self.open_query(peers, env, query, Requester::Peer(link), stage);
+        None
     }
 
+    /// Returns the bodies of this replica's branch query and of its valid answer.
     pub fn handle_answer(
         &mut self,
         chain: &ChainState,
@@ -108,16 +139,19 @@ impl HubQueries {
         link: LinkId,
         nonce: [u8; 16],
         answer: Option<QueryAnswer>,
-    ) {
+    ) -> Option<(Bytes, Bytes)> {
         let is_answered =
             |open: &OpenQuery| open.stage == Stage::Forwarded(link) && open.query.nonce == nonce;
-        if let Some(open) = self.remove_query(is_answered) {
-            let answer = answer.filter(|answer| {
-                chain.confirmers().find_index(&answer.signer).is_some()
-                    && answer.verify(&env.database(), &open.query)
-            });
-            send_answer(peers, env, &open.query, open.requester, answer);
+        let open = self.remove_query(is_answered)?;
+        let answer = answer.filter(|answer| {
+            chain.confirmers().find_index(&answer.signer).is_some()
+                && answer.verify(&env.database(), &open.query)
+        });
+        if open.requester == Requester::Replica {
+            return Some((open.query.body, answer?.body));
         }
+        send_answer(peers, env, &open.query, open.requester, answer);
+        None
     }
 
     /// Sends `answer` for the running query, and replies to `id` with the next one.
@@ -211,6 +245,18 @@ fn forward_query(peers: &mut Peers, query: &Query) -> Option<Stage> {
     Some(Stage::Forwarded(link))
 }
 
+/// Signs and sends `body`. Without one, `query` fails.
+pub(crate) fn answer_peer_query(
+    peers: &mut Peers,
+    env: &mut Environment,
+    link: LinkId,
+    query: &Query,
+    body: Option<Bytes>,
+) {
+    let answer = body.map(|body| QueryAnswer::sign(env.keypair(), &env.database(), query, body));
+    send_answer(peers, env, query, Requester::Peer(link), answer);
+}
+
 fn send_answer(
     peers: &mut Peers,
     env: &mut Environment,
@@ -219,6 +265,7 @@ fn send_answer(
     answer: Option<QueryAnswer>,
 ) {
     match requester {
+        Requester::Replica => {}
         Requester::Client(id) => {
             env.send_reply(id, Ok(Reply::Answer(answer.map(|answer| answer.body))))
         }

@@ -1,6 +1,6 @@
 //! What a driver gives to a [`Replica`](crate::Replica) and gets from it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_chain::{Change, ChangeError, Genesis};
@@ -196,7 +196,7 @@ pub enum Request {
     },
     /// Saves a waiver, whose checkpoint confirms the entries that wait for lost entries of these logs.
     /// Answered with [`Reply::Written`] once durable.
-    WaiveLogs(BTreeSet<LogId>),
+    WaiveLogs(crate::Waiver),
     /// Answered with [`Reply::Status`].
     GetStatus,
     /// Answered with [`Reply::Fleet`].
@@ -422,7 +422,7 @@ pub enum RequestError {
     },
     /// A member that may have stored the missing entries of the log has not reported that it lacks them.
     #[error(
-        "member {name:?} may store the entries of log {log}; connect it, and upgrade it if it runs an earlier release, or remove it if its device is destroyed"
+        "member {name:?} may store the entries of log {log}; connect it, and upgrade it if it runs an earlier release. If its device is destroyed, repeat the waiver with `--destroyed {name:?}`, and remove the member only afterwards"
     )]
     CopyPossible {
         /// The log to be waived.

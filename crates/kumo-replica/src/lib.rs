@@ -70,7 +70,7 @@ pub use jobs::{Job, JobResult};
 pub use kumo_sync::snapshot::ReplayLimits;
 pub use local_writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};
 pub use member_updates::collect_members;
-pub use missing_logs::BlockedWriter;
+pub use missing_logs::{BlockedWriter, Waiver};
 pub use records::copy_idempotency_records;
 pub use replica::Replica;
 pub use replication::bundle::{ExportCursor, encode_batch_record};

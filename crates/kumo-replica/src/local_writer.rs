@@ -11,7 +11,7 @@ use kumo_log::{
     MAX_HEADS, Payload, Slice, batch::Batch, codec,
 };
 use kumo_store::{RecordChange, Storage, StoreError};
-use kumo_view::{Displacement, Outcome, Reason, RequestPart, ViewHandle, WriteGuard};
+use kumo_view::{Outcome, Reason, RequestPart, ViewHandle, WriteGuard};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -147,7 +147,7 @@ impl LocalWriter {
             precheck,
             idempotency,
         } = write;
-        if let Some(reply) = find_earlier_write(storage, &self.view, idempotency)? {
+        if let Some(reply) = find_earlier_write(storage, idempotency)? {
             return Ok(reply);
         }
         if !(1..=MAX_WRITE_OPERATIONS).contains(&operations.len()) {
@@ -453,7 +453,6 @@ struct IdempotencyRecord {
 
 fn find_earlier_write(
     storage: &ChainStorage,
-    view: &ViewHandle,
     idempotency: Option<Idempotency>,
 ) -> Result<Option<Reply>, RequestError> {
     let Some(Idempotency { key, body }) = idempotency else {
@@ -465,10 +464,7 @@ fn find_earlier_write(
         Some(IdempotencyRecord {
             first, entry_count, ..
         }) => Ok(Some(Reply::Written {
-            first: match view.find_displacement(first) {
-                Some(Displacement::Copied(copy)) => copy,
-                _ => first,
-            },
+            first,
             entry_count,
             is_retry: true,
         })),

@@ -1,7 +1,6 @@
 //! Staged entries whose dependency no linked peer offers, and the waivers that confirm them.
 
 mod holders;
-mod own_gaps;
 mod waivers;
 
 use std::{
@@ -9,19 +8,14 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::LOG_CLOSURE_RULES_VERSION;
 use kumo_log::{EntryId, LogId, PublicKey};
-use kumo_store::Storage;
 use kumo_sync::{
     fetch::Backoff,
     replication::{EntryExchange, Peers},
 };
 
-pub(crate) use self::own_gaps::LogGap;
-use self::{
-    holders::{DependentWriters, HolderAnswer, HolderAnswers, REPORT_LIFETIME},
-    own_gaps::{OwnGaps, is_closed},
-};
+use self::holders::{DependentWriters, HolderAnswer, HolderAnswers, REPORT_LIFETIME};
+pub use self::waivers::Waiver;
 use crate::{
     environment::Environment,
     fleet::FleetMonitor,
@@ -51,6 +45,8 @@ pub struct BlockedWriter {
     pub entry_count: u64,
     /// The logs whose missing entries they wait for.
     pub missing_logs: Vec<LogId>,
+    /// The names of the members that may store those entries. Only a hub's list is complete.
+    pub possible_holders: BTreeSet<String>,
     remedy: Remedy,
 }
 
@@ -58,8 +54,6 @@ pub struct BlockedWriter {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Remedy {
     Waiver,
-    /// The entry's writer stores later entries of its log, and copies them once a confirmer closes that.
-    Closure,
     /// This member may store the entry.
     Contact(String),
     /// A site has announced this member's entry, and has not sent it.
@@ -76,11 +70,9 @@ impl BlockedWriter {
             Remedy::Waiver => format!(
                 "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on an admin's node"
             ),
-            Remedy::Closure => format!(
-                "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on a hub; do not enter the saved entries again"
-            ),
             Remedy::Contact(name) => format!(
-                "Member {name:?} may store them; connect it, and upgrade it if it runs an earlier release, or remove it if its device is destroyed"
+                "Member {name:?} may store them; connect it, and upgrade it if it runs an earlier release. \
+                 If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
             ),
             Remedy::Upload(name) => format!(
                 "The upload of member {name:?} was interrupted; connect that member or its site again"
@@ -127,17 +119,14 @@ impl EntrySources<'_> {
 /// The missing entries, and what other members have reported about them.
 #[derive(Debug, Default)]
 pub(crate) struct MissingLogs {
-    pub own_gaps: OwnGaps,
     scanned_at: Duration,
     /// The scans since `scan_inputs` last changed.
     scan_count: u32,
-    /// The numbers of staged entries, of gaps and of changes in the fleet at the last scan.
-    scan_inputs: [u64; 3],
+    /// The numbers of staged entries and of changes in the fleet at the last scan.
+    scan_inputs: [u64; 2],
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
     answers: HolderAnswers,
-    /// Each writer's last gap report, and when it arrived.
-    reported_gaps: BTreeMap<PublicKey, (Vec<LogGap>, Duration)>,
 }
 
 /// What decides the remedy for a missing entry.
@@ -184,37 +173,8 @@ impl<'a> RemedyContext<'a> {
 }
 
 impl MissingLogs {
-    pub fn read(storage: &Storage) -> Self {
-        Self {
-            own_gaps: OwnGaps::read(storage),
-            ..Self::default()
-        }
-    }
-
     fn is_reportable(&self, now: Duration, id: &EntryId) -> bool {
         (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
-    }
-
-    /// The reported gaps whose lost entry is the first one that this node lacks.
-    fn collect_gaps(
-        &self,
-        storage: &ChainStorage,
-        sources: &EntrySources<'_>,
-        now: Duration,
-    ) -> BTreeMap<EntryId, LogGap> {
-        let reports =
-            (self.reported_gaps.values()).filter(|(_, time)| now < *time + REPORT_LIFETIME);
-        let gaps = reports.flat_map(|(gaps, _)| gaps).filter_map(|gap| {
-            let id = EntryId {
-                log: gap.header.log_id(storage.chain().database()),
-                index: gap.index,
-            };
-            let is_missing = storage.graph().get_stored_length(&id.log) == id.index
-                && !is_closed(storage, &id.log)
-                && !sources.is_expected(id);
-            is_missing.then_some((id, *gap))
-        });
-        gaps.collect()
     }
 
     pub fn advance(
@@ -225,14 +185,11 @@ impl MissingLogs {
         env: &mut Environment,
     ) {
         let (now, staged_count) = (env.now(), storage.graph().counts().staged);
-        (self.reported_gaps)
-            .retain(|_, (gaps, time)| !gaps.is_empty() && now < *time + REPORT_LIFETIME);
-        let gap_count = (self.reported_gaps.len() + self.own_gaps.log_count()) as u64;
-        let inputs = [staged_count, gap_count, sources.fleet.change_count()];
+        let inputs = [staged_count, sources.fleet.change_count()];
         if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
             self.scan_count = 0;
         }
-        if staged_count == 0 && gap_count == 0 {
+        if staged_count == 0 {
             self.answers.clear();
             return self.first_missed_at.clear();
         }
@@ -242,22 +199,7 @@ impl MissingLogs {
         (self.scanned_at, self.scan_count) = (now, self.scan_count + 1);
         env.wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
 
-        let own_gaps = self.own_gaps.list_gaps(storage);
-        let hubs = storage.chain().confirmers().keys.iter();
-        for hub in hubs.filter(|hub| !own_gaps.is_empty() && **hub != env.key()) {
-            send_message(
-                storage,
-                peers,
-                sources.fleet,
-                env,
-                *hub,
-                MessageBody::GapReport(own_gaps.clone()),
-            );
-        }
-        self.reported_gaps.insert(env.key(), (own_gaps, now));
-
-        let missing =
-            find_missing_entries(storage, sources, &self.collect_gaps(storage, sources, now));
+        let missing = find_missing_entries(storage, sources);
         self.send_queries(storage, peers, sources.fleet, env, &missing);
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
         self.first_missed_at = missing.values().flatten().map(get_time).collect();
@@ -359,19 +301,6 @@ impl MissingLogs {
         }
     }
 
-    pub fn record_gaps(
-        &mut self,
-        storage: &ChainStorage,
-        now: Duration,
-        sender: PublicKey,
-        mut gaps: Vec<LogGap>,
-    ) {
-        if storage.chain().rules_version() >= LOG_CLOSURE_RULES_VERSION {
-            gaps.retain(|gap| gap.header.writer == sender);
-            self.reported_gaps.insert(sender, (gaps, now));
-        }
-    }
-
     /// The member that may store `id` according to `member`. Without a valid answer, that is `member` itself.
     fn find_reported_holder(
         &self,
@@ -399,13 +328,22 @@ impl MissingLogs {
         }
     }
 
-    /// The way to get a copy of `id`, unless every member that may have stored one lacks it.
-    fn find_copy_remedy(&self, context: &RemedyContext<'_>, id: EntryId) -> Option<Remedy> {
-        if let Some(name) = context.find_announced_writer(id) {
-            return Some(Remedy::Upload(name.to_owned()));
-        }
-        let mut members = context.list_queried_members(&id.log).into_iter();
-        members.find_map(|member| {
+    fn list_possible_holders(&self, context: &RemedyContext<'_>, id: EntryId) -> BTreeSet<String> {
+        let remedies = self.list_copy_remedies(context, id).into_iter();
+        remedies
+            .filter_map(|remedy| match remedy {
+                Remedy::Contact(name) | Remedy::Upload(name) => Some(name),
+                Remedy::Waiver | Remedy::Download => None,
+            })
+            .collect()
+    }
+
+    /// The ways to get a copy of `id`. There is none if every member that may have stored one lacks it.
+    fn list_copy_remedies(&self, context: &RemedyContext<'_>, id: EntryId) -> Vec<Remedy> {
+        let upload =
+            (context.find_announced_writer(id)).map(|name| Remedy::Upload(name.to_owned()));
+        let members = context.list_queried_members(&id.log).into_iter();
+        let remedies = members.filter_map(|member| {
             let holder = self.find_reported_holder(context, id, member)?;
             let answer = self.answers.get(&(id, holder));
             let is_on_hub = context.storage.is_confirmer(&holder)
@@ -418,7 +356,8 @@ impl MissingLogs {
                     }
                 },
             )
-        })
+        });
+        upload.into_iter().chain(remedies).collect()
     }
 
     /// The dependencies of an own entry were stored here, so their absence is reported at once.
@@ -431,10 +370,9 @@ impl MissingLogs {
     ) -> Vec<BlockedWriter> {
         let context =
             std::cell::LazyCell::new(|| RemedyContext::new(storage, peers, sources.fleet, env));
-        let gaps = self.collect_gaps(storage, sources, env.now());
         let has_quorum = peers.local_status().quorum_distance.is_some();
         let mut writers = Vec::new();
-        for (writer, mut ids) in find_missing_entries(storage, sources, &gaps) {
+        for (writer, mut ids) in find_missing_entries(storage, sources) {
             let Some(name) = storage.find_name(&writer) else {
                 continue;
             };
@@ -443,28 +381,33 @@ impl MissingLogs {
             let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
             for id in ids {
                 let remedy = match (is_own && has_quorum) || storage.is_confirmer(&env.key()) {
-                    true => self.find_copy_remedy(&context, id),
+                    true => self.list_copy_remedies(&context, id).into_iter().next(),
                     false => Some(Remedy::Download),
                 };
-                let remedy = remedy.unwrap_or(match gaps.contains_key(&id) {
-                    true => Remedy::Closure,
-                    false => Remedy::Waiver,
-                });
-                logs_by_remedy.entry(remedy).or_default().push(id.log);
+                let holders = match remedy {
+                    Some(Remedy::Contact(_) | Remedy::Upload(_)) => {
+                        self.list_possible_holders(&context, id)
+                    }
+                    _ => BTreeSet::new(),
+                };
+                let key = (remedy.unwrap_or(Remedy::Waiver), holders);
+                logs_by_remedy.entry(key).or_default().push(id.log);
             }
-            writers.extend(logs_by_remedy.into_iter().map(|(remedy, missing_logs)| {
-                let logs =
-                    (storage.graph().iter_logs()).filter(|(_, header, _)| header.writer == writer);
-                let writer_gaps = gaps.values().filter(|gap| gap.header.writer == writer);
-                BlockedWriter {
-                    name: name.clone(),
-                    entry_count: (logs.map(|(.., lengths)| lengths.stored - lengths.held))
-                        .chain(writer_gaps.map(|gap| gap.entry_count))
-                        .fold(0, u64::saturating_add),
-                    missing_logs,
-                    remedy,
-                }
-            }));
+            writers.extend(logs_by_remedy.into_iter().map(
+                |((remedy, possible_holders), missing_logs)| {
+                    let logs = (storage.graph().iter_logs())
+                        .filter(|(_, header, _)| header.writer == writer);
+                    BlockedWriter {
+                        name: name.clone(),
+                        entry_count: logs
+                            .map(|(.., lengths)| lengths.stored - lengths.held)
+                            .sum(),
+                        possible_holders,
+                        missing_logs,
+                        remedy,
+                    }
+                },
+            ));
         }
         writers
     }
@@ -483,15 +426,8 @@ pub(crate) fn can_apply_waivers(storage: &ChainStorage, peers: &Peers, env: &Env
         && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
 }
 
-fn find_missing_entries(
-    storage: &ChainStorage,
-    sources: &EntrySources<'_>,
-    gaps: &BTreeMap<EntryId, LogGap>,
-) -> MissingEntries {
+fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {
     let mut missing = MissingEntries::new();
-    for (id, gap) in gaps {
-        missing.entry(gap.header.writer).or_default().insert(*id);
-    }
     for (writer, id) in storage.graph().iter_missing_entries() {
         if !sources.is_expected(id) {
             let ids = missing.entry(writer).or_default();

@@ -36,11 +36,9 @@ pub(crate) enum RecordKind {
     LastChange = b'm',
     /// The length of each losing branch that this node has stored, while entries may wait for it.
     DiscardedLengths = b'd',
-    /// A batch of own runs that follow a lost entry, by the log's id and the batch's hash.
-    DetachedRuns = b'G',
     /// Own entries whose ids do not name them in the order, by the log's id and the first index.
     DisplacedRange = b'D',
-    /// The signed end of own entries that a snapshot replaced, by the log's id, until a confirmer has compared it.
+    /// The signed end of entries that a snapshot replaced, by the log's id and that end, until a confirmer has compared it.
     SkippedBranch = b'K',
     /// The longest chain at which this node has appended an entry.
     WrittenChain = b'k',

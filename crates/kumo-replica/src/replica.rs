@@ -19,7 +19,7 @@ use crate::{
     SnapshotConfig, Status, Time,
     anchors::Anchoring,
     confirmation::ConfirmationDriver,
-    displaced_entries::{publish_displacements, record_discarded_range},
+    displaced_entries::{publish_detached_entries, publish_displacements, record_discarded_range},
     divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
     event::Event,
@@ -108,6 +108,7 @@ impl Replica {
         let mut env = Environment::new(&config, time);
         env.push_output(Output::Readable(false));
         publish_displacements(&storage, &view);
+        publish_detached_entries(&storage, &view, env.key());
         let mut replica = Self {
             anchoring: Anchoring::new(time.monotonic),
             confirmation: ConfirmationDriver::new(
@@ -125,7 +126,7 @@ impl Replica {
             maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),
-            missing_logs: MissingLogs::read(&storage),
+            missing_logs: MissingLogs::default(),
             readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length)
                 .with_data_loss(disk.is_loss_new),
             recovery: RecoveryRelay::default(),
@@ -420,13 +421,11 @@ impl Replica {
                 &self.readiness,
                 env,
             ),
-            (Step::ReportForks, Running(storage)) => self.forks.advance(
-                self.confirmation.get_role(env),
-                storage,
-                peers,
-                &mut self.writer,
-                env,
-            ),
+            (Step::ReportForks, Running(storage)) => {
+                (self.forks).report_skipped_branch(storage, peers, &mut self.hub_queries, env);
+                let role = self.confirmation.get_role(env);
+                (self.forks).advance(role, storage, peers, &mut self.writer, env)
+            }
             (Step::SearchForks, Running(storage)) => {
                 self.replicator
                     .search_forks(storage, peers, &self.forks, env)
@@ -480,15 +479,6 @@ impl Replica {
                 .replicator
                 .select_checkpoint_sources(peers, env, storage.checkpoint_count()),
             (Step::ReattachEntries, Running(storage)) => {
-                if !self.is_observer {
-                    (self.missing_logs.own_gaps).advance(
-                        storage,
-                        peers,
-                        &mut self.replicator,
-                        &self.view,
-                        env,
-                    );
-                }
                 self.replicator.reattach_entries(storage, peers, env)
             }
             (Step::ExchangeEntries, Running(storage)) => {
@@ -795,12 +785,25 @@ impl Replica {
                 self.confirmation
                     .handle_pack_request(peers, &self.writer, link, hash)
             }
-            (Message::Query(query), Running(storage)) if is_member => self
-                .hub_queries
-                .handle_query(storage.chain(), peers, env, link, query),
-            (Message::Answer { nonce, answer }, Running(storage)) => self
-                .hub_queries
-                .handle_answer(storage.chain(), peers, env, link, nonce, answer),
+            (Message::Query(query), Running(storage)) if is_member => {
+                if let Some(query) =
+                    (self.hub_queries).handle_query(storage.chain(), peers, env, link, query)
+                {
+                    (self.forks).handle_branch_query(storage, peers, env, link, query);
+                }
+            }
+            (Message::Answer { nonce, answer }, Running(storage)) => {
+                if let Some((query, answer)) = (self.hub_queries).handle_answer(
+                    storage.chain(),
+                    peers,
+                    env,
+                    link,
+                    nonce,
+                    answer,
+                ) {
+                    (self.forks).handle_branch_answer(storage, &self.view, env, &query, &answer);
+                }
+            }
             (Message::Pack(pack), _) if is_member => self.confirmation.handle_pack(pack),
             (Message::HistoryRequest(indexes), Running(storage)) if is_member => {
                 handle_history_request(storage, peers, link, indexes)
@@ -865,17 +868,6 @@ impl Replica {
             MessageBody::HolderReport(report) => {
                 self.missing_logs.record_answers(env.now(), sender, report)
             }
-            MessageBody::GapReport(gaps) => {
-                self.missing_logs
-                    .record_gaps(storage, env.now(), sender, gaps)
-            }
-            MessageBody::BranchReport {
-                branch,
-                is_confirmed,
-            } if storage.is_confirmer(&sender) => {
-                (self.forks).handle_branch_report(storage, &self.view, env, branch, is_confirmed)
-            }
-            MessageBody::BranchReport { .. } => {}
             MessageBody::RevocationQuery(writer) => {
                 (self.revocations).answer_query(storage, peers, &self.fleet, env, sender, writer)
             }
@@ -891,7 +883,7 @@ impl Replica {
         match output {
             JobOutput::Dropped => {}
             JobOutput::BranchComparison(result) => {
-                (self.forks).finish_comparison(storage, peers, &self.fleet, &self.view, env, result)
+                (self.forks).finish_comparison(storage, peers, &self.view, env, result)
             }
             JobOutput::Spill(result) => self.maintenance.finish_spill(storage, env, result),
             JobOutput::Backfill(link, result) => self
@@ -1004,7 +996,7 @@ impl Replica {
                 (self.membership).start_request(storage, &self.readiness, env, request)?;
                 return Ok(None);
             }
-            (Request::WaiveLogs(logs), Running(storage)) => {
+            (Request::WaiveLogs(waiver), Running(storage)) => {
                 return self
                     .missing_logs
                     .write_waiver(
@@ -1017,7 +1009,7 @@ impl Replica {
                             forks: &self.forks,
                         },
                         env,
-                        logs,
+                        waiver,
                     )
                     .map(Some);
             }

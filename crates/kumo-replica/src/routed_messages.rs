@@ -2,7 +2,7 @@
 //!
 //! Delivery is unreliable, so each sender repeats its queries.
 
-use kumo_log::{Domain, EntryId, PublicKey, Signature, SignedHead, codec};
+use kumo_log::{Domain, EntryId, PublicKey, Signature, codec};
 use kumo_sync::{
     replication::{Access, Peer, Peers},
     topology::LinkId,
@@ -13,7 +13,6 @@ use crate::{
     divergence::{Comparison, send_comparison},
     environment::Environment,
     fleet::FleetMonitor,
-    missing_logs::LogGap,
     storage::ChainStorage,
 };
 
@@ -27,13 +26,6 @@ pub(crate) enum MessageBody {
     HolderQuery(Vec<EntryId>),
     /// For each queried entry, a member that may store it, if the sender knows one. That may be the sender.
     HolderReport(Vec<(EntryId, Option<PublicKey>)>),
-    /// The sender's own logs in which intact entries follow a lost one.
-    GapReport(Vec<LogGap>),
-    /// Whether `branch` of the receiver's log is a prefix of the confirmed branch.
-    BranchReport {
-        branch: SignedHead,
-        is_confirmed: bool,
-    },
     /// Asks for the revocation of this removed peer of the sender.
     RevocationQuery(PublicKey),
     /// The answer, which the receiver passes on.
@@ -94,10 +86,7 @@ pub(crate) fn receive_message(
     let item_count = match &message.body {
         MessageBody::HolderQuery(items) => items.len(),
         MessageBody::HolderReport(items) => items.len(),
-        MessageBody::GapReport(items) => items.len(),
-        MessageBody::BranchReport { .. }
-        | MessageBody::RevocationQuery(_)
-        | MessageBody::Revocation(_) => 1,
+        MessageBody::RevocationQuery(_) | MessageBody::Revocation(_) => 1,
     };
     let content = codec::encode(&(receiver, &message.body));
     let is_valid = item_count <= MAX_ITEM_COUNT

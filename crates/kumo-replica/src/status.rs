@@ -14,7 +14,7 @@ use crate::{
     divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
     fleet::FleetMonitor,
-    forks::Forks,
+    forks::{Forks, describe_unverified_entries},
     history_repair::HistoryRepair,
     lag::{CheckpointLag, get_known_checkpoint_count},
     links::{LinkMonitor, has_confirmer_link},
@@ -337,7 +337,7 @@ impl StatusSources<'_> {
 
     fn list_storage_problems(&self, storage: &ReplicaStorage) -> Vec<String> {
         let first_step = match storage.has_detached_entries() {
-            true => "first recover the entries that follow a damaged one; only then ",
+            true => "first connect every node that may have the damaged entry; only then ",
             false => "",
         };
         let describe_loss = |loss| {
@@ -353,10 +353,16 @@ impl StatusSources<'_> {
                 .stop_cause()
                 .map(|cause| format!("writes have stopped until restart: {cause}")),
         );
-        if let count @ 1.. = storage.get_detached_entry_count() {
+        // The rest of a losing branch is detached too, although nothing is damaged.
+        let detached = (storage.list_detached_ranges().into_iter())
+            .filter(|(log, _)| !self.forks.is_forked(log));
+        for (log, indexes) in detached {
+            let (count, first, last) =
+                (indexes.end - indexes.start, indexes.start, indexes.end - 1);
             problems.push(format!(
-                "{count} saved entries follow a damaged one, and wait for a peer to supply it or for a waiver. \
-                 They are intact, although `kumo history` omits them: do not enter them again. Connect this node to its site and a hub"
+                "{count} saved entries follow a damaged one, and wait for a peer to supply it. \
+                 They are intact, although `kumo history` omits them: do not enter them again while another node may have the damaged one. \
+                 Their ids are {log}:{first} to {log}:{last}"
             ));
         }
         if let Some(version) = self.view.get_status().unsupported_rules_version {
@@ -400,6 +406,7 @@ impl StatusSources<'_> {
         problems.extend(self.snapshots.describe_problems());
         problems.extend(self.divergence.views.describe_problem(storage));
         problems.extend(self.replicator.describe_problems(storage.graph()));
+        problems.extend(describe_unverified_entries(storage));
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = storage.find_name(&proof.header.writer).unwrap_or_default();
             format!(

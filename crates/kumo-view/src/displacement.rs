@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 /// What became of an entry that this node saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Displacement {
-    /// It followed a destroyed entry of its log, and is ordered under this id instead.
-    Copied(EntryId),
     /// It was on the losing branch of a fork, so its id may name a write of another copy of this node.
     Discarded,
     /// A snapshot replaced it, and no confirmer has reported yet whether it is on the confirmed branch.
@@ -25,18 +23,12 @@ pub struct DisplacedRange {
     pub log: LogId,
     /// Their indexes in `log`.
     pub indexes: Range<u64>,
-    /// The displacement of the first entry. Copies have consecutive ids.
+    /// What became of them.
     pub displacement: Displacement,
 }
 
 pub(crate) fn find_displacement(ranges: &[DisplacedRange], id: EntryId) -> Option<Displacement> {
     let range =
         (ranges.iter()).find(|range| range.log == id.log && range.indexes.contains(&id.index))?;
-    Some(match range.displacement {
-        Displacement::Copied(first) => Displacement::Copied(EntryId {
-            index: first.index + (id.index - range.indexes.start),
-            ..first
-        }),
-        displacement => displacement,
-    })
+    Some(range.displacement)
 }

@@ -19,7 +19,7 @@ use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
     ReplicationState, Revocation, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader,
     WriteGuard,
-    displacement::{DisplacedRange, Displacement, find_displacement},
+    displacement::DisplacedRange,
     execution::OrderedBatch,
     legacy::{LegacyInput, LegacyState, find_legacy_end},
     published::{LocalWrite, Published},
@@ -108,6 +108,7 @@ pub(crate) struct Shared {
     pub status: Mutex<ViewStatus>,
     /// The checkpoint that history was last read from, since its next page is likely to follow.
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
+    pub detached_slices: RwLock<Vec<kumo_log::Slice>>,
     pub displaced_ranges: RwLock<Vec<DisplacedRange>>,
 }
 
@@ -117,6 +118,7 @@ impl Shared {
             application,
             history,
             observer: OnceLock::new(),
+            detached_slices: RwLock::default(),
             displaced_ranges: RwLock::default(),
             are_guarantees_suspended: AtomicBool::new(false),
             legacy_state: Mutex::default(),
@@ -245,14 +247,14 @@ pub struct ViewHandle {
 }
 
 impl ViewHandle {
-    /// Replaces the ranges that [`Self::find_displacement`] searches.
+    /// Replaces the ranges that [`ViewReader::find_displacement`] searches.
     pub fn set_displaced_ranges(&self, ranges: Vec<DisplacedRange>) {
         *self.shared.displaced_ranges.write() = ranges;
     }
 
-    /// What became of the entry that this node saved as `id`, if the order may not have it under that id.
-    pub fn find_displacement(&self, id: EntryId) -> Option<Displacement> {
-        find_displacement(&self.shared.displaced_ranges.read(), id)
+    /// Replaces the entries that [`ViewReader::find_detached_operation`] searches.
+    pub fn set_detached_slices(&self, slices: Vec<kumo_log::Slice>) {
+        *self.shared.detached_slices.write() = slices;
     }
 
     /// The rules of the view.

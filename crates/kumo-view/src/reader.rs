@@ -186,11 +186,14 @@ impl ViewReader {
         find_displacement(&self.shared.displaced_ranges.read(), id)
     }
 
-    /// The id of the copy that this node has made of its entry `id`, or else `id`.
-    pub fn resolve_entry_id(&self, id: EntryId) -> EntryId {
-        match self.find_displacement(id) {
-            Some(Displacement::Copied(copy)) => copy,
-            _ => id,
+    /// The operation that this node saved as `id`, if that followed a damaged entry when the node started.
+    pub fn find_detached_operation(&self, id: EntryId) -> Option<Vec<u8>> {
+        let slices = self.shared.detached_slices.read();
+        let slice = (slices.iter())
+            .find(|slice| slice.log == id.log && (slice.start..slice.end()).contains(&id.index))?;
+        match slice.entries.get((id.index - slice.start) as usize).payload {
+            Payload::Operation { bytes, .. } => Some(bytes.to_vec()),
+            _ => None,
         }
     }
 

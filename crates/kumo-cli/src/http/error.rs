@@ -106,6 +106,14 @@ impl ApiError {
         self
     }
 
+    /// Converts an error about the receipt of a saved write. A 4xx would tell the client that nothing is saved.
+    pub fn mark_saved(mut self) -> Self {
+        if self.status.is_client_error() {
+            self.status = StatusCode::SERVICE_UNAVAILABLE;
+        }
+        self.mark_possibly_saved()
+    }
+
     /// Says that the request may succeed once damaged history is refetched.
     pub fn mark_history_damaged(mut self) -> Self {
         self.is_history_damaged = true;

@@ -408,7 +408,7 @@ pub async fn respond_with_receipts(
             .await
         }
     };
-    let mut response = response.map_err(ApiError::mark_possibly_saved)?;
+    let mut response = response.map_err(ApiError::mark_saved)?;
     if saved.is_retry {
         response
             .headers_mut()
@@ -426,6 +426,9 @@ pub async fn wait_for_saved_entry(
     confirmation_timeout: Option<Duration>,
 ) -> ApiResult<ViewReader> {
     let read_latest = || node.read_stored_view(ViewKind::Latest);
+    if let Some(reader) = read_latest() {
+        check_attachment(&reader, id).map_err(ApiError::mark_saved)?;
+    }
     if let Some(timeout) = confirmation_timeout {
         node.wait_until(timeout, || {
             read_latest().filter(|reader| is_confirmed(reader, id))
@@ -466,8 +469,29 @@ fn check_own_branch(reader: &ViewReader, id: EntryId) -> ApiResult<()> {
         Some(Displacement::Unverified) => Err(ApiError::catching_up(format!(
             "a snapshot replaced entry {id}, and no hub has compared it with the confirmed history yet"
         ))),
-        Some(Displacement::Copied(_) | Displacement::Detached) | None => Ok(()),
+        Some(Displacement::Detached) | None => Ok(()),
     }
+}
+
+/// Fails if the entry `id` is stored behind a damaged one, which a peer may still supply.
+fn check_attachment(reader: &ViewReader, id: EntryId) -> ApiResult<()> {
+    if reader.get_log_length(&id.log) <= id.index
+        && reader.find_displacement(id) == Some(Displacement::Detached)
+        && (reader.chain().logs().get(&id.log)).is_none_or(|log| !log.is_closed)
+    {
+        let message = format!(
+            "entry {id} is saved behind a damaged entry of its log; follow `kumo status` before you enter it again"
+        );
+        let detail = reader.find_detached_operation(id).map(|operation| {
+            let mut json = Vec::new();
+            kumo_ledger::write_operation_json(&operation, &mut json);
+            format!("its operation is {}", String::from_utf8_lossy(&json))
+        });
+        return Err(
+            ApiError::new(StatusCode::CONFLICT, "entry_detached", message).with_detail(detail),
+        );
+    }
+    Ok(())
 }
 
 /// The receipt of any member's entry, on the node with `own_key`.
@@ -476,21 +500,8 @@ pub fn read_receipt(
     id: EntryId,
     own_key: PublicKey,
 ) -> ApiResult<kumo_view::Receipt> {
-    let log = reader.chain().logs().get(&id.log);
-    if reader.find_displacement(id) == Some(Displacement::Detached)
-        && reader.get_log_length(&id.log) <= id.index
-        && log.is_none_or(|log| !log.is_closed || log.header.writer == own_key)
-    {
-        let message = format!(
-            "entry {id} is saved behind a damaged entry of its log; do not enter it again, and follow `kumo status`"
-        );
-        return Err(ApiError::new(
-            StatusCode::CONFLICT,
-            "entry_detached",
-            message,
-        ));
-    }
-    match log {
+    check_attachment(reader, id)?;
+    match reader.chain().logs().get(&id.log) {
         Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
         _ => Ok(reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))?),
     }
@@ -533,16 +544,15 @@ pub async fn get_receipt(
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
     let Parameters { read, route, .. } = parameters;
     let mut reader = read.open_view(&state).await?;
-    if route.wait.is_some() && !is_confirmed(&reader, reader.resolve_entry_id(id)) {
+    if route.wait.is_some() && !is_confirmed(&reader, id) {
         drop(reader);
         reader = state
             .node
             .wait_for_view(read.view_kind(), read.timeout(), |reader| {
-                is_confirmed(reader, reader.resolve_entry_id(id))
+                is_confirmed(reader, id)
             })
             .await?;
     }
-    let id = reader.resolve_entry_id(id);
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
     let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use kumo_log::LogId;
-use kumo_node::Node;
+use kumo_node::{Node, Waiver};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -28,6 +28,9 @@ pub struct WaiverRequest {
     /// The missing logs that a problem in `/v1/status` names, as 32 hex digits each.
     #[schema(value_type = Vec<String>, min_items = 1)]
     logs: BTreeSet<LogId>,
+    /// The names of members whose disks are destroyed. The waiver needs no answer from them.
+    #[serde(default)]
+    destroyed_members: BTreeSet<String>,
 }
 
 /// Confirms the entries that wait for lost entries of these logs.
@@ -42,14 +45,22 @@ pub async fn post_waiver(
     parameters: Parameters<ChangeQuery>,
     body: Body,
 ) -> ApiResult {
-    let WaiverRequest { logs } = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
-    let id = state.node.waive_logs(logs.clone()).await?;
+    let WaiverRequest {
+        logs,
+        destroyed_members,
+    } = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
+    let waiver = Waiver {
+        logs: logs.clone(),
+        destroyed_members,
+    };
+    let id = state.node.save_waiver(waiver).await?;
     let response = respond_when_confirmed(&state, id, &parameters.read).await?;
     if response.status() != StatusCode::OK {
         return Ok(response);
     }
     // The waiver is confirmed, whether or not the hub still answers.
-    let mut missing_logs = state.node.list_waivable_logs().await.unwrap_or_default();
+    let holders = state.node.list_possible_holders().await.unwrap_or_default();
+    let mut missing_logs = BTreeSet::from_iter(holders.into_keys());
     let writers = state.node.get_status().await?.blocked_writers;
     missing_logs.extend(writers.into_iter().flat_map(|writer| writer.missing_logs));
     match missing_logs.intersection(&logs).next() {
@@ -69,4 +80,10 @@ pub async fn post_waiver(
 pub async fn answer_missing_logs_query(node: &Node) -> Option<Bytes> {
     let logs = node.list_waivable_logs().await.ok()?;
     serde_json::to_vec(&logs).ok().map(Bytes::from)
+}
+
+/// Answers [`Node::POSSIBLE_HOLDERS_QUERY`] on a hub.
+pub async fn answer_possible_holders_query(node: &Node) -> Option<Bytes> {
+    let holders = node.list_possible_holders().await.ok()?;
+    serde_json::to_vec(&holders).ok().map(Bytes::from)
 }

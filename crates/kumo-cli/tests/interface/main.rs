@@ -9,6 +9,8 @@ mod derived_reads;
 mod disasters;
 mod events;
 mod fleet;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod forks;
 mod formats;
 mod formats_2;
 mod interruptions;

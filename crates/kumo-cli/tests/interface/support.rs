@@ -27,6 +27,8 @@ pub struct TestNode {
     pub token: String,
     /// The name of `XDG_RUNTIME_DIR` in the node's temporary directory.
     pub runtime_name: &'static str,
+    /// Further environment variables of the node's commands.
+    pub environment: Vec<(&'static str, std::ffi::OsString)>,
 }
 
 pub struct Response {
@@ -87,6 +89,7 @@ impl TestNode {
             listen_address: allocate_listen_address(),
             token: String::new(),
             runtime_name: "runtime",
+            environment: Vec::new(),
         }
     }
 
@@ -149,6 +152,7 @@ impl TestNode {
             .arg(self.data_directory());
         command.env("XDG_RUNTIME_DIR", self.get_path(self.runtime_name));
         command.env("XDG_STATE_HOME", self.get_path("state"));
+        command.envs(self.environment.clone());
         command
     }
 

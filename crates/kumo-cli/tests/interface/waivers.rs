@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{TestNode, build_receive, format_lines, wait_until};
+use crate::support::{Response, TestNode, build_receive, format_lines, send_request, wait_until};
 
 const WRITE_COUNT: usize = 5000;
 
@@ -43,45 +43,96 @@ fn an_admin_that_is_no_hub_waives_only_a_missing_log() {
 }
 
 #[test]
-fn a_waiver_confirms_the_intact_write_behind_a_damaged_one_under_a_new_id() {
+fn a_write_behind_a_damaged_one_is_detached_until_a_neighbour_supplies_that() {
     let mut hub = TestNode::start_founder();
-    let mut device = hub.start_member("device", &["writer"]);
-    device.wait_for_same_view(&hub);
+    let [mut neighbour, mut device] =
+        ["neighbour", "device"].map(|name| hub.start_member(name, &["writer"]));
+    neighbour.wait_for_same_view(&hub);
     hub.kill();
-    let put_value = |device: &TestNode, key: &str| {
-        let request = device.build_request(reqwest::Method::POST, "/v1/operations");
-        let body = json!({"type": "kv.put", "key": key, "value": 1});
-        crate::support::send_request(request.header("Idempotency-Key", key).json(&body)).expect_ok()
-    };
-    put_value(&device, "damaged-key");
-    let id = put_value(&device, "intact-key")["id"].take();
-    let id = id.as_str().unwrap();
+    assert!(device.terminate());
+    device.start(&["--site", "neighbour", "--peer", &neighbour.listen_address]);
+    let damaged_id = put_value(&device, "damaged-key").expect_ok()["id"].take();
+    wait_for_key(&neighbour, "damaged-key");
+    assert!(neighbour.terminate());
+    let id = put_value(&device, "intact-key").expect_ok()["id"].take();
     assert!(device.terminate());
     damage_wal(&device, b"damaged-key");
 
     hub.start(&["--site", "hub"]);
     device.start(&["--site", "device", "--peer", &hub.listen_address]);
-    let (log, _) = id.split_once(':').unwrap();
-    wait_until("the status names the command", || {
-        (hub.run_text(&["status"], b"")).contains(&format!("`kumo log waive {log}` on a hub"))
-    });
     device.wait_until_ready();
-    (device.get(&format!("/v1/operations/{id}"))).assert_error(409, "entry_detached", "is saved");
+    let path = format!("/v1/operations/{}", id.as_str().unwrap());
+    device
+        .get(&path)
+        .assert_error(409, "entry_detached", r#""key":"intact-key""#);
+    put_value(&device, "intact-key").assert_error(503, "entry_detached", "is saved");
     assert!(
         device
             .run_text(&["status"], b"")
             .contains("do not enter them again")
     );
-    assert_eq!(hub.run_json(&["log", "waive", log])["outcome"], "applied");
-    let receipt = device
-        .get(&format!(
-            "/v1/operations/{id}?wait=confirmed&timeout_ms=30000"
-        ))
-        .expect_ok();
-    assert_eq!(receipt["status"], "confirmed");
-    assert_eq!(put_value(&device, "intact-key")["id"], receipt["id"]);
-    hub.wait_for_same_view(&device);
-    assert_eq!(list_confirmed_ids(&hub), [receipt["id"].clone()]);
+
+    neighbour.start(&["--site", "neighbour", "--peer", &hub.listen_address]);
+    wait_until("both writes are confirmed once", || {
+        list_confirmed_ids(&device) == [damaged_id.clone(), id.clone()]
+    });
+    assert_eq!(device.get(&path).expect_ok()["status"], "confirmed");
+    assert_eq!(put_value(&device, "intact-key").expect_ok()["id"], id);
+}
+
+/// Writes `key`, which is also the idempotency key.
+pub fn put_value(node: &TestNode, key: &str) -> Response {
+    let request = node.build_request(reqwest::Method::POST, "/v1/operations");
+    let body = json!({"type": "kv.put", "key": key, "value": 1});
+    send_request(request.header("Idempotency-Key", key).json(&body))
+}
+
+fn wait_for_key(node: &TestNode, key: &str) {
+    wait_until("the node shows the key", || {
+        node.get(&format!("/v1/kv/{key}")).status == 200
+    });
+}
+
+#[test]
+fn an_admin_whose_own_write_waits_waives_the_log_of_a_destroyed_member_and_then_removes_it() {
+    let mut hub = TestNode::start_founder();
+    let mut laptop = hub.start_member("laptop", &["writer", "admin"]);
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.write_confirmed(&[build_receive("north", "rice", 1)]);
+    laptop.wait_for_same_view(&hub);
+    hub.kill();
+    assert!(laptop.terminate());
+    laptop.start(&["--site", "tablet", "--peer", &tablet.listen_address]);
+    let lost_id = put_value(&tablet, "damaged-key").expect_ok()["id"].take();
+    wait_for_key(&laptop, "damaged-key");
+    let id = put_value(&laptop, "intact-key").expect_ok()["id"].take();
+    tablet.kill();
+    assert!(laptop.terminate());
+    damage_wal(&laptop, b"damaged-key");
+
+    hub.start(&["--site", "hub"]);
+    laptop.start(&["--site", "laptop", "--peer", &hub.listen_address]);
+    wait_until("each status names the tablet", || {
+        [&hub, &laptop].iter().all(|node| {
+            node.run_text(&["status"], b"")
+                .contains(r#""tablet" may store"#)
+        })
+    });
+    let (log, _) = lost_id.as_str().unwrap().split_once(':').unwrap();
+    laptop.assert_command_fails(&["log", "waive", log], b"", "--destroyed");
+    wait_until("the waiver needs no other answer", || {
+        laptop
+            .run_command(&["log", "waive", log, "--destroyed", "tablet"], b"")
+            .status
+            .success()
+    });
+    wait_until("the write is confirmed", || {
+        list_confirmed_ids(&laptop).contains(&id)
+    });
+    assert_eq!(
+        laptop.run_json(&["member", "remove", "tablet"])["outcome"],
+        "applied"
+    );
 }
 
 fn check_waiver(has_laptop: bool) {

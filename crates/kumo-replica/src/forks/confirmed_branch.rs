@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use kumo_log::{ForkProof, Hash, Head, codec, extend_chain, pack};
 use kumo_store::{HistoryReader, StoreError};
-use kumo_sync::{replication::Peers, topology::LinkId};
+use kumo_sync::{
+    replication::{Peers, Query},
+    topology::LinkId,
+};
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
 use super::Forks;
@@ -15,10 +18,9 @@ use crate::{
     divergence::{Comparison, send_comparison},
     environment::Environment,
     event::Event,
-    fleet::FleetMonitor,
+    hub_queries::{BRANCH_QUERY_PREFIX, answer_peer_query},
     jobs::JobOutput,
     records::RecordKind,
-    routed_messages::{MessageBody, send_message},
     storage::ChainStorage,
 };
 
@@ -46,24 +48,46 @@ impl Forks {
             }
             return;
         }
-        self.start_comparison(storage, env, proof);
+        self.start_comparison(storage, env, proof, true);
     }
 
+    /// Compares the branch of `query`, or fails it if that is not possible now.
+    pub fn handle_branch_query(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        link: LinkId,
+        query: Query,
+    ) {
+        if let Some(proof) = decode_branch_query(&query.body)
+            && let is_urgent = query.path.first() == Some(&proof.header.writer)
+            && self.start_comparison(storage, env, proof, is_urgent)
+        {
+            self.running_query = Some((link, query));
+        } else {
+            answer_peer_query(peers, env, link, &query, None);
+        }
+    }
+
+    /// Returns whether the comparison has started. It `is_urgent` if receipts or a known fork wait for it.
     pub(super) fn start_comparison(
         &mut self,
         storage: &ChainStorage,
         env: &mut Environment,
         proof: ForkProof,
-    ) {
+        is_urgent: bool,
+    ) -> bool {
         let (chain, branch) = (storage.chain(), proof.losing_branch);
         if env.now() >= self.compare_at
+            && (is_urgent || env.now() >= self.background_compare_at)
             && !self.is_forked(&branch.head.log)
             && let Some(log) = chain.logs().get(&branch.head.log)
             && log.header == proof.header
             && (1..=log.length).contains(&branch.head.length)
             && branch.verify(&log.header, chain.database())
         {
-            self.compare_at = Duration::MAX;
+            (self.compare_at, self.is_comparison_urgent) = (Duration::MAX, is_urgent);
             let (history, last_index) = (storage.history().clone(), log.checkpoint_index);
             env.start_job(move || {
                 let hash = compute_confirmed_hash(&history, branch.head, last_index).inspect_err(
@@ -73,44 +97,45 @@ impl Forks {
                 );
                 JobOutput::BranchComparison(hash.ok().map(|hash| (proof, hash == branch.hash)))
             });
+            return true;
         }
+        false
     }
 
-    /// Reports `result`, a branch and whether it is the confirmed one, to the branch's writer.
+    /// Reports `result`, a branch and whether it is the confirmed one, to the node that asked.
     pub fn finish_comparison(
         &mut self,
         storage: &mut ChainStorage,
         peers: &mut Peers,
-        fleet: &FleetMonitor,
         view: &ViewHandle,
         env: &mut Environment,
         result: Option<(ForkProof, bool)>,
     ) {
-        self.compare_at = env.now() + COMPARISON_DELAY;
+        self.background_compare_at = env.now() + COMPARISON_DELAY;
+        self.compare_at = match self.is_comparison_urgent {
+            true => self.background_compare_at,
+            false => env.now(),
+        };
+        if let Some((link, query)) = self.running_query.take() {
+            let body = result
+                .as_ref()
+                .map(|(_, is_confirmed)| codec::encode(is_confirmed).into());
+            answer_peer_query(peers, env, link, &query, body);
+        }
         let Some((proof, is_confirmed)) = result else {
             return;
         };
-        let (writer, branch) = (proof.header.writer, proof.losing_branch);
-        if writer == env.key() {
-            self.handle_branch_report(storage, view, env, branch, is_confirmed);
-        } else {
-            send_message(
-                storage,
-                peers,
-                fleet,
-                env,
-                writer,
-                MessageBody::BranchReport {
-                    branch,
-                    is_confirmed,
-                },
-            );
-        }
+        let branch = proof.losing_branch;
+        self.handle_branch_report(storage, view, env, branch, is_confirmed);
         if !is_confirmed && !self.is_forked(&branch.head.log) {
             env.emit_event(Event::ForkRecorded(branch.head.log));
             self.insert(proof, Bytes::new());
         }
     }
+}
+
+pub(super) fn decode_branch_query(body: &[u8]) -> Option<ForkProof> {
+    codec::decode("branch query", body.strip_prefix(BRANCH_QUERY_PREFIX)?).ok()
 }
 
 /// Compares the own logs that ended below their confirmed length in the WAL with the stored history.

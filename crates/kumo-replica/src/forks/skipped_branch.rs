@@ -1,25 +1,35 @@
-//! Own unconfirmed entries whose log is longer in a snapshot.
+//! Unconfirmed entries whose log is longer in a snapshot.
 //!
 //! The snapshot has only the log's last hash, so the node keeps the signed end of those entries until a
 //! confirmer has compared it with the history.
 
+use std::time::Duration;
+
 use kumo_chain::ChainState;
 use kumo_log::{ForkProof, SignedHead, codec};
 use kumo_store::{RecordChange, StoreError};
-use kumo_sync::replication::Peers;
+use kumo_sync::{fetch::Backoff, replication::Peers};
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
-use super::{Forks, REPORT_INTERVAL, confirmed_branch::send_proof};
+use super::{Forks, REPORT_INTERVAL, confirmed_branch::decode_branch_query};
 use crate::{
     displaced_entries::{build_displacement_key, build_displacement_record, publish_displacements},
     environment::Environment,
+    hub_queries::HubQueries,
     records::RecordKind,
     storage::ChainStorage,
 };
 
+/// The time between unanswered queries for other writers' branches, which a hub of an earlier release never answers.
+const QUERY_INTERVAL: Backoff = Backoff::new(REPORT_INTERVAL, Duration::from_secs(300));
+
 type SkippedBranch = (ForkProof, DisplacedRange);
 
-/// Records the own branches that a fast-forward to `chain` drops without a comparison. Returns whether there is one.
+fn build_key_suffix(branch: &SignedHead) -> Vec<u8> {
+    [&branch.head.log.0[..], &branch.head.length.to_be_bytes()].concat()
+}
+
+/// Records the branches that a fast-forward to `chain` drops without a comparison. Returns whether there is one.
 pub(crate) fn record_skipped_branches(
     storage: &mut ChainStorage,
     view: &ViewHandle,
@@ -28,8 +38,7 @@ pub(crate) fn record_skipped_branches(
 ) -> Result<bool, StoreError> {
     let (graph, mut changes) = (storage.graph(), Vec::new());
     for (log, header, lengths) in graph.iter_logs() {
-        if header.writer == env.key()
-            && lengths.stored < chain.get_log_length(&log)
+        if lengths.stored < chain.get_log_length(&log)
             && let Some(losing_branch) = graph
                 .get_signed_heads(&log, lengths.stored - 1..lengths.stored)?
                 .pop()
@@ -45,7 +54,9 @@ pub(crate) fn record_skipped_branches(
                     false => Displacement::Unverified,
                 },
             };
-            changes.push(build_displacement_record(&range));
+            if header.writer == env.key() {
+                changes.push(build_displacement_record(&range));
+            }
             if is_forked {
                 continue;
             }
@@ -56,7 +67,7 @@ pub(crate) fn record_skipped_branches(
                 },
                 range,
             );
-            let key = RecordKind::SkippedBranch.build_key(&log.0);
+            let key = RecordKind::SkippedBranch.build_key(&build_key_suffix(&losing_branch));
             changes.push(RecordChange::put(&key, codec::encode(&branch)));
         }
     }
@@ -68,29 +79,69 @@ pub(crate) fn record_skipped_branches(
     Ok(true)
 }
 
+/// The status problem of a node whose receipts wait for a comparison.
+pub(crate) fn describe_unverified_entries(storage: &ChainStorage) -> Option<String> {
+    let ranges = RecordKind::DisplacedRange.read_all::<DisplacedRange>(storage);
+    let unverified =
+        (ranges.iter()).filter(|(_, range)| range.displacement == Displacement::Unverified);
+    let entry_count: u64 = unverified
+        .map(|(_, range)| range.indexes.end - range.indexes.start)
+        .sum();
+    (entry_count > 0).then(|| format!(
+        "a snapshot replaced {entry_count} entries of this node, which have no receipts until a hub has compared them \
+         with the history; connect this node to a hub of this release, through no relay of release 0.1.0"
+    ))
+}
+
 impl Forks {
-    /// Has a confirmer compare the next skipped branch. A confirmer drops a report that directly follows another.
-    pub(super) fn report_skipped_branch(
+    /// Has a confirmer compare the next skipped branch. Own branches come first, since their receipts wait.
+    pub fn report_skipped_branch(
         &mut self,
         storage: &ChainStorage,
         peers: &mut Peers,
+        queries: &mut HubQueries,
         env: &mut Environment,
     ) {
         let prefix = [RecordKind::SkippedBranch as u8];
-        if storage.iter_records(&prefix).next().is_none() || !env.is_due(self.skipped_report_at) {
+        if storage.iter_records(&prefix).next().is_none()
+            || peers.local_status().quorum_distance.is_none()
+            || !env.is_due(self.skipped_report_at)
+        {
             return;
         }
+        let mut branches = RecordKind::SkippedBranch.read_all::<SkippedBranch>(storage);
+        let is_own = |proof: &ForkProof| proof.header.writer == env.key();
+        let is_urgent = branches.iter().any(|(_, (proof, _))| is_own(proof));
+        branches.retain(|(_, (proof, _))| is_own(proof) == is_urgent);
         self.skipped_report_at = env.now() + REPORT_INTERVAL;
         env.wake_at(self.skipped_report_at);
-        let Some((_, (proof, _))) = RecordKind::SkippedBranch
-            .read_all::<SkippedBranch>(storage)
-            .pop()
-        else {
+        if branches.is_empty() || (!is_urgent && env.now() < self.background_report_at) {
             return;
-        };
-        match storage.is_confirmer(&env.key()) {
-            true => self.start_comparison(storage, env, proof),
-            false => send_proof(peers, None, proof, 0),
+        }
+        self.background_report_at = env.now() + QUERY_INTERVAL.compute_delay(self.unanswered_count);
+        // A branch that no confirmer can compare must not block the others.
+        let (_, (proof, _)) = branches.swap_remove(self.unanswered_count as usize % branches.len());
+        self.unanswered_count += 1;
+        if storage.is_confirmer(&env.key()) {
+            self.start_comparison(storage, env, proof, is_urgent);
+        } else {
+            queries.start_branch_query(peers, env, &proof);
+        }
+    }
+
+    /// Handles a confirmer's `answer` to this node's branch `query`.
+    pub fn handle_branch_answer(
+        &mut self,
+        storage: &mut ChainStorage,
+        view: &ViewHandle,
+        env: &mut Environment,
+        query: &[u8],
+        answer: &[u8],
+    ) {
+        if let Some(proof) = decode_branch_query(query)
+            && let Ok(is_confirmed) = codec::decode("branch answer", answer)
+        {
+            self.handle_branch_report(storage, view, env, proof.losing_branch, is_confirmed);
         }
     }
 
@@ -103,12 +154,13 @@ impl Forks {
         branch: SignedHead,
         is_confirmed: bool,
     ) {
-        let log = branch.head.log;
-        let record = RecordKind::SkippedBranch.read::<SkippedBranch>(storage, &log.0);
+        let (log, suffix) = (branch.head.log, build_key_suffix(&branch));
+        let record = RecordKind::SkippedBranch.read::<SkippedBranch>(storage, &suffix);
         let Some((proof, mut range)) = record.filter(|(proof, _)| proof.losing_branch == branch)
         else {
             return;
         };
+        let is_own = proof.header.writer == env.key();
         let range_change = if is_confirmed {
             RecordChange::delete(&build_displacement_key(&range))
         } else {
@@ -116,8 +168,12 @@ impl Forks {
             range.displacement = Displacement::Discarded;
             build_displacement_record(&range)
         };
-        let deletion = RecordChange::delete(&RecordKind::SkippedBranch.build_key(&log.0));
-        if let Err(error) = storage.change_records(vec![range_change, deletion]) {
+        self.unanswered_count = 0;
+        let mut changes = vec![RecordChange::delete(
+            &RecordKind::SkippedBranch.build_key(&suffix),
+        )];
+        changes.extend(is_own.then_some(range_change));
+        if let Err(error) = storage.change_records(changes) {
             tracing::warn!("cannot store the comparison of log {log}: {error}");
         }
         publish_displacements(storage, view);

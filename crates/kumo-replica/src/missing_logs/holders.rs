@@ -12,7 +12,7 @@ use kumo_log::{EntryId, LogId, PublicKey};
 
 use crate::storage::ChainStorage;
 
-/// How long a confirmer's answer or a writer's gap report is valid. Both are renewed with each scan.
+/// How long a confirmer's answer is valid. It is renewed with each scan.
 pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(40);
 
 /// For each writer, the writers whose staged entries wait for a staged entry of that one.

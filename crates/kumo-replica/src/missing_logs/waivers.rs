@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kumo_chain::Role;
-use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, codec};
+use kumo_log::{EntryId, LogId, MAX_HEADS, Payload};
 use kumo_order::build_waiver_heads;
 use kumo_sync::replication::Peers;
 
@@ -15,9 +15,26 @@ use crate::{
     Reply, RequestError, environment::Environment, local_writer::LocalWriter, storage::ChainStorage,
 };
 
+/// An admin's request to confirm the entries that wait for lost ones.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Waiver {
+    /// The logs of the lost entries.
+    pub logs: BTreeSet<LogId>,
+    /// The names of members whose disks are destroyed, so that they store no copy although they cannot say so.
+    pub destroyed_members: BTreeSet<String>,
+}
+
+impl From<BTreeSet<LogId>> for Waiver {
+    fn from(logs: BTreeSet<LogId>) -> Self {
+        Self {
+            logs,
+            destroyed_members: BTreeSet::new(),
+        }
+    }
+}
+
 impl MissingLogs {
-    /// Saves a waiver of `logs`, and closes those that have a reported gap. The reply names the last saved
-    /// entry, and is valid once storage is synced.
+    /// Saves `waiver`. The reply is valid once storage is synced.
     pub fn write_waiver(
         &self,
         storage: &mut ChainStorage,
@@ -25,16 +42,18 @@ impl MissingLogs {
         writer: &mut LocalWriter,
         sources: &EntrySources<'_>,
         env: &mut Environment,
-        mut logs: BTreeSet<LogId>,
+        waiver: Waiver,
     ) -> Result<Reply, RequestError> {
+        let Waiver {
+            mut logs,
+            destroyed_members,
+        } = waiver;
         if !(1..=MAX_HEADS).contains(&logs.len()) {
             return Err(RequestError::ItemCount(logs.len()));
         }
         // Only a confirmer is sent the staged entries, and linked to the other confirmers.
         let is_confirmer = storage.is_confirmer(&env.key());
-        let mut gaps = self.collect_gaps(storage, sources, env.now());
-        gaps.retain(|id, _| is_confirmer && logs.contains(&id.log));
-        if gaps.len() < logs.len() && !storage.get_roles(&env.key()).contains(Role::Admin) {
+        if !storage.get_roles(&env.key()).contains(Role::Admin) {
             return Err(RequestError::NotAdmin);
         }
         if peers.local_status().quorum_distance.is_none() {
@@ -44,29 +63,14 @@ impl MissingLogs {
             let context = RemedyContext::new(storage, peers, sources.fleet, env);
             self.check_waiver(
                 &context,
-                &find_missing_entries(storage, sources, &gaps),
+                &find_missing_entries(storage, sources),
+                &destroyed_members,
                 &mut logs,
             )?;
-            if gaps.is_empty() {
-                check_release(storage, &logs)?;
-            }
+            check_release(storage, &logs)?;
         }
-        let mut last_id = None;
-        for (id, gap) in gaps {
-            let body = codec::encode(&gap.header);
-            last_id =
-                Some(writer.write_control_entry(storage, env, &[], Payload::ForkProof(&body))?);
-            logs.remove(&id.log);
-        }
-        let first = match last_id.filter(|_| logs.is_empty()) {
-            Some(id) => id,
-            None => writer.write_control_entry(
-                storage,
-                env,
-                &build_waiver_heads(&logs),
-                Payload::Empty,
-            )?,
-        };
+        let first =
+            writer.write_control_entry(storage, env, &build_waiver_heads(&logs), Payload::Empty)?;
         Ok(Reply::Written {
             first,
             entry_count: 1,
@@ -79,6 +83,7 @@ impl MissingLogs {
         &self,
         context: &RemedyContext<'_>,
         missing: &MissingEntries,
+        destroyed_members: &BTreeSet<String>,
         logs: &mut BTreeSet<LogId>,
     ) -> Result<(), RequestError> {
         let ids = BTreeSet::from_iter(missing.values().flatten().copied());
@@ -98,15 +103,17 @@ impl MissingLogs {
             return Err(RequestError::WaiverUnsupported);
         }
         for id @ EntryId { log, .. } in ids.into_iter().filter(|id| logs.contains(&id.log)) {
-            match self.find_copy_remedy(context, id) {
-                None => {}
-                Some(Remedy::Upload(name)) => {
-                    return Err(RequestError::UploadInterrupted { log, name });
-                }
-                Some(Remedy::Contact(name)) => {
-                    return Err(RequestError::CopyPossible { log, name });
-                }
-                Some(_) => return Err(RequestError::LogNotMissing(log)),
+            for remedy in self.list_copy_remedies(context, id) {
+                return Err(match remedy {
+                    Remedy::Upload(name) | Remedy::Contact(name)
+                        if destroyed_members.contains(&name) =>
+                    {
+                        continue;
+                    }
+                    Remedy::Upload(name) => RequestError::UploadInterrupted { log, name },
+                    Remedy::Contact(name) => RequestError::CopyPossible { log, name },
+                    Remedy::Waiver | Remedy::Download => RequestError::LogNotMissing(log),
+                });
             }
         }
         Ok(())

@@ -13,6 +13,8 @@ pub(crate) struct StagedAllowance {
     pub key: PublicKey,
     /// Whether its process started on a damaged or copied disk that lacked a dependency of its writes.
     pub has_lost_data: bool,
+    /// Whether its disk has been damaged.
+    pub is_damaged: bool,
     /// Its stored entries, for the writers of their logs.
     pub tail: Option<TailSnapshot>,
 }
@@ -27,10 +29,11 @@ impl StagedAllowance {
         entries: &[ModelEntry],
     ) -> Vec<EntryId> {
         let is_forked = |log: &LogId| {
-            let state = chain.logs().get(log);
-            state.is_some_and(|state| {
-                !state.is_closed && ledger.may_have_forked(&state.header.writer)
-            })
+            match chain.logs().get(log) {
+                Some(state) => !state.is_closed && ledger.may_have_forked(&state.header.writer),
+                // Damage may have taken the checkpoint that discarded the branch.
+                None => self.is_damaged && ledger.is_log_of_forked_key(log),
+            }
         };
         // A view omits the node's staged membership changes, which may wait for a forked log.
         let is_stored_own_entry = |head: Head| {

@@ -198,7 +198,7 @@ impl WriteLedger {
                         "{write_id:?} is both {id} and {other_id}"
                     );
                 }
-                check_reply(write_id, write, offset, id, &self.closed_lengths)?;
+                check_reply(write_id, write, offset, id)?;
                 let unforked = write.seen_lengths.iter();
                 for (log, length) in unforked.filter(|(log, _)| !self.forked_logs.contains(log)) {
                     ensure!(
@@ -247,6 +247,10 @@ impl WriteLedger {
     /// Whether `key` has a cloned process, or has signed two imported branches.
     pub fn may_have_forked(&self, key: &PublicKey) -> bool {
         self.forked_keys.contains(key) || self.imported_fork_keys.contains(key)
+    }
+
+    pub fn is_log_of_forked_key(&self, log: &LogId) -> bool {
+        self.forked_logs.contains(log)
     }
 
     /// Notes which of the unconfirmed `entries` of a view may be discarded.
@@ -303,9 +307,8 @@ impl WriteLedger {
             );
         }
         let mut entries = self.confirmed.iter();
-        entries.try_for_each(|(&(write, offset), id)| {
-            check_reply(write, self.get(write), offset, *id, &self.closed_lengths)
-        })
+        entries
+            .try_for_each(|(&(write, offset), id)| check_reply(write, self.get(write), offset, *id))
     }
 }
 
@@ -314,16 +317,8 @@ fn check_reply(
     write: &Write,
     offset: usize,
     id: EntryId,
-    closed_lengths: &Lengths,
 ) -> Result<(), Violation> {
-    let is_past_closure = |first: &EntryId| {
-        (closed_lengths.get(&first.log))
-            .is_some_and(|length| *length <= first.index + offset as u64)
-    };
     match &write.state {
-        // A damaged node copies such an entry to a new log.
-        WriteState::Saved(first)
-            if write.may_be_lost && id.log != first.log && is_past_closure(first) => {}
         WriteState::Saved(first) => ensure!(
             (first.log, first.index + offset as u64) == (id.log, id.index),
             ExactlyOnce,

@@ -30,7 +30,12 @@ impl Cluster {
         logs: &[kumo_log::LogId],
     ) -> Result<Result<(), RequestError>, Violation> {
         Ok(self
-            .run_command(node, Request::WaiveLogs(logs.iter().copied().collect()))?
+            .run_command(
+                node,
+                Request::WaiveLogs(
+                    std::collections::BTreeSet::from_iter(logs.iter().copied()).into(),
+                ),
+            )?
             .map(drop))
     }
 

@@ -118,7 +118,7 @@ impl Cluster {
             if !logs.is_empty() {
                 self.statistics.count_event("waiver");
                 let reply =
-                    self.run_command(self.list_confirmers()[0], Request::WaiveLogs(logs))?;
+                    self.run_command(self.list_confirmers()[0], Request::WaiveLogs(logs.into()))?;
                 reply.map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
             }
             self.converge()?;

@@ -1,8 +1,8 @@
 //! Intact entries that follow a destroyed entry of their log.
 
-use kumo_log::{EntryId, LogId, LogWriter, Payload, batch::Batch};
+use kumo_log::{LogId, LogWriter, batch::Batch};
 use kumo_replica::RequestError;
-use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_sim::{Cluster, NodeId, Violation};
 
 use crate::support::*;
 
@@ -11,14 +11,10 @@ const OPERATIONS: [&str; 5] = ["first", "second", "third", "fourth", "fifth"];
 
 /// Has `node` save [`OPERATIONS`] offline, damages those at `damaged_indexes`, and connects it again.
 fn damage_log(
-    rules_version: u32,
     node: NodeId,
     damaged_indexes: &[usize],
 ) -> Result<(Cluster, LogId, Vec<Batch>), Violation> {
-    let mut cluster = start_cluster_with(ClusterConfig {
-        rules_version: Some(rules_version),
-        ..ClusterConfig::new(3, 1)
-    })?;
+    let mut cluster = start_cluster(3, 1)?;
     let mut log = LogWriter::new(
         cluster.get_keypair(node).clone(),
         *cluster.chain().database(),
@@ -54,122 +50,35 @@ fn damage_log(
     Ok((cluster, log.head().log, batches.into()))
 }
 
-/// Checks that the confirmed operations are those at `indexes`, and that `node` finds each by its id in `log`.
-fn assert_confirmed(cluster: &Cluster, node: NodeId, log: LogId, indexes: &[u64]) {
-    let view = read_view(cluster, node);
-    assert_eq!(view.length(), cluster.chain().confirmed_length());
-    let history = view.read_history(0, 1000).unwrap();
-    let actual = history
-        .iter()
-        .filter_map(|item| match item.entry().payload {
-            Payload::Operation { bytes, .. } => Some((item.id, str::from_utf8(bytes).unwrap())),
-            _ => None,
-        });
-    let expected = (indexes.iter()).map(|&index| {
-        (
-            view.resolve_entry_id(EntryId { log, index }),
-            OPERATIONS[index as usize],
-        )
-    });
-    assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected));
-    assert!(cluster.is_member(node));
-}
-
 #[test]
-fn a_waiver_orders_the_intact_entries_once_although_the_lost_ones_return() -> TestResult {
-    for (node, damaged_indexes, intact_indexes) in [
-        (DEVICE, &[0][..], &[1, 2, 3, 4][..]),
-        (DEVICE, &[1, 3], &[0, 2, 4]),
-        (1, &[2], &[0, 1, 3, 4]),
-    ] {
-        let (mut cluster, log, batches) = damage_log(3, node, damaged_indexes)?;
-        for node in [0, node] {
-            let problems = get_status(&cluster, node).problems.concat();
-            assert!(
-                problems.contains(&format!("`kumo log waive {log}` on a hub")),
-                "{problems}"
-            );
-        }
-        assert_eq!(cluster.waive_logs(1, &[log])?, Ok(()));
+fn no_waiver_ends_a_log_with_a_gap_and_a_late_copy_confirms_all_of_it() -> TestResult {
+    for (node, damaged_indexes) in [(DEVICE, &[0][..]), (DEVICE, &[1, 3]), (1, &[2])] {
+        let (mut cluster, log, batches) = damage_log(node, damaged_indexes)?;
+        let problems = get_status(&cluster, node).problems.concat();
+        assert!(problems.contains("follow a damaged one"), "{problems}");
+        // Only a hub has later entries, its anchors, that wait for the lost one.
+        let expected = (node == DEVICE).then_some(RequestError::LogNotMissing(log));
+        assert_eq!(cluster.waive_logs(0, &[log])?.err(), expected);
         run_seconds(&mut cluster, 10)?;
-        assert_confirmed(&cluster, node, log, intact_indexes);
-        for batch in &batches {
-            drop(cluster.import_batch(0, batch)?);
+        for index in damaged_indexes {
+            assert_eq!(cluster.import_batch(0, &batches[*index])?, Ok(()));
+            run_seconds(&mut cluster, 5)?;
         }
-        restart_node(&mut cluster, node, true)?;
-        finish_scenario(&mut cluster)?;
-        assert_confirmed(&cluster, node, log, intact_indexes);
-        assert_eq!(get_status(&cluster, 0).problems, [""; 0]);
+        assert_eq!(
+            cluster.chain().get_log_length(&log),
+            OPERATIONS.len() as u64
+        );
     }
     Ok(())
 }
 
 #[test]
-fn entries_that_are_confirmed_before_the_closure_are_not_copied() -> TestResult {
-    let (mut cluster, log, batches) = damage_log(3, DEVICE, &[0])?;
-    let leader = find_leader(&cluster);
-    let follower = (leader + 1) % 3;
-    cluster.isolate_nodes(&[follower, DEVICE]);
-    assert_eq!(cluster.waive_logs(follower, &[log])?, Ok(()));
-    cluster.stop_node(DEVICE, false);
-    for batch in &batches[..3] {
-        assert_eq!(cluster.import_batch(leader, batch)?, Ok(()));
-    }
-    run_seconds(&mut cluster, 2)?;
-    cluster.heal_network();
-    cluster.run_until(TIMEOUT, |cluster| cluster.chain().logs()[&log].is_closed)?;
-    assert_eq!(cluster.chain().get_log_length(&log), 3);
-    cluster.start_node(DEVICE)?;
-    run_seconds(&mut cluster, 10)?;
-    assert_confirmed(&cluster, DEVICE, log, &[0, 1, 2, 3, 4]);
-    Ok(())
-}
-
-#[test]
-fn a_crash_or_a_restore_repeats_no_copy() -> TestResult {
-    for (call_count, is_power_loss) in (0..16).flat_map(|count| [(count, false), (count, true)]) {
-        let (mut cluster, log, _) = damage_log(3, DEVICE, &[1, 3])?;
-        let backup = cluster.back_up_disk(DEVICE);
-        cluster.crash_after_calls(DEVICE, call_count, is_power_loss);
-        assert_eq!(cluster.waive_logs(0, &[log])?, Ok(()));
-        run_seconds(&mut cluster, 5)?;
-        for _ in 0..2 {
-            restart_node(&mut cluster, DEVICE, is_power_loss)?;
-            run_seconds(&mut cluster, 10)?;
-            assert_confirmed(&cluster, DEVICE, log, &[0, 2, 4]);
-            cluster.restore_disk(DEVICE, &backup);
-        }
-    }
-    Ok(())
-}
-
-#[test]
-fn a_closure_has_no_effect_under_rules_version_2() -> TestResult {
-    let (mut cluster, log, batches) = damage_log(2, DEVICE, &[0])?;
-    assert_eq!(
-        cluster.waive_logs(0, &[log])?,
-        Err(RequestError::LogNotMissing(log))
+#[should_panic(expected = "the intact write is not ordered")]
+fn known_issue_an_intact_write_behind_a_damaged_one_is_never_ordered() {
+    let (cluster, ..) = damage_log(DEVICE, &[0]).unwrap();
+    let history = read_view(&cluster, 0).read_history(0, 1000).unwrap();
+    assert!(
+        (history.iter()).any(|item| item.bytes().ends_with(OPERATIONS[1].as_bytes())),
+        "the intact write is not ordered"
     );
-    let mut builder = kumo_log::EntriesBuilder::default();
-    builder.push(&kumo_log::EntryFields {
-        timestamp_ms: 0,
-        checkpoint_count: cluster.chain().checkpoint_count(),
-        heads: &[],
-        payload: Payload::ForkProof(&kumo_log::codec::encode(&batches[0].runs()[0].header)),
-    });
-    let mut hub_log = LogWriter::new(
-        cluster.get_keypair(0).clone(),
-        *cluster.chain().database(),
-        [0; 16],
-    );
-    for batch in [
-        &Batch::encode(hub_log.append(&builder.finish())),
-        &batches[0],
-    ] {
-        assert_eq!(cluster.import_batch(0, batch)?, Ok(()));
-        run_seconds(&mut cluster, 5)?;
-        assert_eq!(cluster.chain().get_log_length(&hub_log.head().log), 1);
-    }
-    assert_confirmed(&cluster, DEVICE, log, &[0, 1, 2, 3, 4]);
-    Ok(())
 }

@@ -114,3 +114,26 @@ fn an_issue_that_follows_a_losing_branch_stays_in_the_view() -> TestResult {
     }
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_neighbour_that_returns_through_a_snapshot_reports_the_losing_branch() -> TestResult {
+    let (mut cluster, neighbour) = (start_cluster_with(create_config(2))?, DEVICE + 1);
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[clone, neighbour]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, neighbour, losing).is_some()
+    })?;
+    let winning = save_operations(&mut cluster, DEVICE, &[PUT; 6])?;
+    wait_until_confirmed(&mut cluster, winning)?;
+    for node in [clone, DEVICE] {
+        cluster.stop_node(node, false);
+    }
+    write_history(&mut cluster, 40)?;
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        count_fast_forwards(cluster, neighbour) == 1
+    })?;
+    cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))
+}

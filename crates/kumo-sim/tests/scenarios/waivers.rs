@@ -2,7 +2,7 @@
 
 use kumo_chain::Role;
 use kumo_log::{EntriesBuilder, EntryFields, Head, LogWriter, Payload, batch::Batch};
-use kumo_replica::RequestError;
+use kumo_replica::{Reply, Request, RequestError, Waiver};
 use kumo_sim::{Cluster, NodeId, Violation};
 
 use crate::support::*;
@@ -291,4 +291,62 @@ fn a_writer_can_neither_waive_a_log_nor_have_an_invalid_entry_confirmed_by_a_wai
     let invalid_log = open_log(&cluster, 3).head().log;
     assert_eq!(cluster.chain().get_log_length(&invalid_log), 0);
     Ok(())
+}
+
+#[test]
+fn a_waiver_needs_no_answer_from_exactly_the_members_that_it_declares_destroyed() -> TestResult {
+    let mut cluster = start_cluster(HUBS.len(), 1)?;
+    let (blocked, lost, _) = deliver_blocked_log(&mut cluster)?;
+    for node in [2, DEVICE] {
+        cluster.stop_node(node, false);
+    }
+    restart_node(&mut cluster, 0, false)?;
+    run_seconds(&mut cluster, 60)?;
+    let format_name = |node: &NodeId| format!("node-{node}");
+    for (destroyed, holder) in [
+        (&[2][..], Some(DEVICE)),
+        (&[DEVICE], Some(2)),
+        (&[2, DEVICE], None),
+    ] {
+        let waiver = Waiver {
+            logs: [lost.log].into(),
+            destroyed_members: destroyed.iter().map(format_name).collect(),
+        };
+        let expected = holder.map(|node| RequestError::CopyPossible {
+            log: lost.log,
+            name: format_name(&node),
+        });
+        assert_eq!(
+            cluster.run_command(0, Request::WaiveLogs(waiver))?.err(),
+            expected
+        );
+    }
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
+    assert!(cluster.is_member(DEVICE));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a waiver without effect is confirmed")]
+fn known_issue_a_waiver_is_confirmed_although_the_lost_entries_arrived_after_its_check() {
+    let run_scenario = || -> Result<bool, Violation> {
+        let mut cluster = start_cluster(HUBS.len(), 1)?;
+        confirm_roles(&mut cluster, 0, &[(DEVICE, ADMIN_ROLES)])?;
+        let (blocked, lost, lost_batches) = deliver_blocked_log(&mut cluster)?;
+        cluster.isolate_nodes(&[DEVICE]);
+        let request = Request::WaiveLogs(std::collections::BTreeSet::from([lost.log]).into());
+        let Ok(Reply::Written { first, .. }) = cluster.run_command(DEVICE, request)? else {
+            panic!("the waiver is not saved");
+        };
+        for batch in &lost_batches {
+            assert_eq!(cluster.import_batch(0, batch)?, Ok(()));
+        }
+        cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
+        finish_scenario(&mut cluster)?;
+        Ok(cluster.chain().get_log_length(&first.log) > first.index)
+    };
+    assert!(
+        !run_scenario().unwrap(),
+        "a waiver without effect is confirmed"
+    );
 }

@@ -190,6 +190,9 @@ async fn answer_query(node: &Node, query: Bytes) -> Option<Bytes> {
     if query == rules::RELEASES_QUERY {
         return rules::answer_releases_query(node).await;
     }
+    if query == Node::POSSIBLE_HOLDERS_QUERY {
+        return waivers::answer_possible_holders_query(node).await;
+    }
     if query == waivers::MISSING_LOGS_QUERY {
         return waivers::answer_missing_logs_query(node).await;
     }
