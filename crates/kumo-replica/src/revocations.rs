@@ -74,6 +74,9 @@ pub(crate) struct Revocations {
     own: Option<SignedRevocation>,
     /// This node's checkpoint count when it received or restored `own`.
     count_at_receipt: u64,
+    /// Whether storage refused the last change of `own`, and when to repeat that write.
+    is_record_stale: bool,
+    store_at: Duration,
     /// When to send the next query on each link, or `Duration::MAX` once it has delivered an answer.
     query_times: BTreeMap<LinkId, Duration>,
     /// When each sender's next query is admitted.
@@ -123,6 +126,11 @@ impl Revocations {
         if self.own.as_ref().is_some_and(is_obsolete) {
             self.query_times.clear();
             self.set_own_revocation(storage, view, None);
+        }
+        if self.is_record_stale && env.is_due(self.store_at) {
+            self.store_at = env.now() + QUERY_INTERVAL;
+            env.wake_at(self.store_at);
+            self.store_own_revocation(storage);
         }
         let reporters =
             (peers.iter()).filter(|(_, peer)| peer.protocol_version >= 2 && reports_removal(peer));
@@ -260,16 +268,20 @@ impl Revocations {
         view: &ViewHandle,
         own: Option<SignedRevocation>,
     ) {
+        view.set_revocation(own.as_ref().map(|signed| signed.revocation.clone()));
+        (self.own, self.count_at_receipt) = (own, storage.checkpoint_count());
+        self.store_own_revocation(storage);
+    }
+
+    fn store_own_revocation(&mut self, storage: &mut ChainStorage) {
         let key = RecordKind::Revocation.build_key(&[]);
-        let result = match &own {
+        let result = match &self.own {
             Some(signed) => storage.put_record(&key, codec::encode(signed)),
             None => storage.delete_record(&key),
         };
-        if let Err(error) = result {
-            tracing::warn!("cannot store this node's revocation: {error}");
-        }
-        view.set_revocation(own.as_ref().map(|signed| signed.revocation.clone()));
-        (self.own, self.count_at_receipt) = (own, storage.checkpoint_count());
+        self.is_record_stale = result
+            .inspect_err(|error| tracing::debug!("cannot store this node's revocation: {error}"))
+            .is_err();
     }
 }
 

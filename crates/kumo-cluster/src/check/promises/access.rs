@@ -8,7 +8,7 @@ use crate::check::record::{Failure, Request};
 /// A period in which a node was no member.
 pub(super) struct Removal {
     /// The confirmed length of the checkpoint that removed it.
-    confirmed_length: u64,
+    pub confirmed_length: u64,
     /// From the first request that may have removed it to the request that added it again.
     pub interval: Interval,
 }

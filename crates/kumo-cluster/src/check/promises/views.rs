@@ -10,7 +10,7 @@ use kumo_view::reference::Replay;
 use kumo_view::{Application, Context, Reason, Writer};
 use serde_json::{Value, json};
 
-use super::{Index, Promise, Report, order};
+use super::{Index, Promise, Report, access, order};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{
     Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Record, Request,
@@ -53,7 +53,7 @@ impl Model {
     }
 
     /// Applies `entry`, and returns whether `reason` is its outcome.
-    fn apply_entry(&mut self, entry: &Entry, reason: Option<&str>) -> bool {
+    fn apply_entry(&mut self, entry: &Entry, is_revoked: bool, reason: Option<&str>) -> bool {
         let operation = entry.operation.as_ref();
         let Some(json) = operation.filter(|_| entry.kind == EntryKind::Operation) else {
             return true;
@@ -64,7 +64,7 @@ impl Model {
             key: PublicKey([0; 32]),
             name: entry.writer.clone(),
             is_admin: self.has_role(&entry.writer, "admin"),
-            is_revoked: !self.has_role(&entry.writer, "writer"),
+            is_revoked: is_revoked || !self.has_role(&entry.writer, "writer"),
             rules_version: self.rules_version,
         };
         let outcome = self.replay.apply_operation(
@@ -178,7 +178,10 @@ fn compare_digests(index: &Index<'_>, report: &mut Report) {
 impl Checker<'_, '_> {
     fn apply_checkpoint(&mut self, entries: &[Entry]) {
         for entry in entries {
-            if !self.model.apply_entry(entry, entry.reason.as_deref()) {
+            if !self
+                .model
+                .apply_entry(entry, false, entry.reason.as_deref())
+            {
                 let message = format!("a plain replay gives another outcome for {entry:?}");
                 self.report.add_violation(Promise::P4, message);
             }
@@ -304,11 +307,25 @@ impl Checker<'_, '_> {
         if self.spend_row_visits() {
             self.report
                 .add_count("tentative_outcomes_replayed", entries.len());
-            let mut model = self.model.clone();
-            let mut pairs = entries.iter().zip(tail);
-            let differing =
-                pairs.find(|(entry, seen)| !model.apply_entry(entry, seen.reason.as_deref()));
-            if let Some((_, seen)) = differing {
+            let name = &index.record.nodes[event.node];
+            // A removed node may know that its entries from the final position `revoked_from` on are revoked.
+            let find_difference = |revoked_from: u64| {
+                let mut model = self.model.clone();
+                entries.iter().zip(tail).find(|(entry, seen)| {
+                    let is_revoked = entry.writer == *name && entry.position >= revoked_from;
+                    !model.apply_entry(entry, is_revoked, seen.reason.as_deref())
+                })
+            };
+            let is_explained = |removal: &access::Removal| {
+                removal.confirmed_length > start
+                    && removal.interval.start <= event.interval.end
+                    && find_difference(removal.confirmed_length).is_none()
+            };
+            if let Some((_, seen)) = find_difference(u64::MAX)
+                && !access::list_removals(index, event.node)
+                    .iter()
+                    .any(is_explained)
+            {
                 let problem = format!("a plain replay gives another outcome than {seen:?}");
                 index.report_event(self.report, Promise::P4, &problem, event);
             }

@@ -76,3 +76,39 @@ fn entry_may_omit_only_the_changes_that_restate_the_membership() {
     assert_passes(omit_role("reader"));
     assert_violates(Promise::P1, omit_role("writer"));
 }
+
+#[test]
+fn removed_member_may_show_only_the_entries_after_its_removal_as_revoked() {
+    let show_revoked_from = |first_index: usize| {
+        move |record: &mut Record| {
+            confirm_change(
+                record,
+                &json!({"type": "member.remove", "name": NAMES[OTHER_HUB]}),
+            );
+            let (id, operation) = (create_id(OTHER_HUB, 1), create_operation(2, 0));
+            record.writes.insert(2, vec![operation.to_string()]);
+            let mut entry = create_entry(id, 4, operation);
+            entry.reason = Some("writer_revoked".into());
+            record.history.push(entry);
+            record.checkpoints.push(Checkpoint {
+                confirmed_length: 5,
+                cuts: vec![[(id.log, 2)].into()],
+            });
+            record.add_success(
+                OTHER_HUB,
+                Request::Write { key: 2 },
+                [0, 2],
+                create_entries(&[(id, 1)]),
+            );
+            let mut page = create_entries(&[(create_id(OTHER_HUB, 0), 0), (id, 1)]);
+            if let Body::Entries(entries) = &mut page {
+                for seen in &mut entries[first_index..] {
+                    seen.reason = Some("writer_revoked".into());
+                }
+            }
+            record.add_success(OTHER_HUB, Request::History, [0, 2], page);
+        }
+    };
+    assert_passes(show_revoked_from(1));
+    assert_violates(Promise::P4, show_revoked_from(0));
+}
