@@ -72,7 +72,7 @@ fn saved_acceptance_of_an_equal_second_shipment_requests_recounts() {
         json!({"site": "south", "counted": 20}),
     ));
     hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
-    assert_eq!(hub.format_stock(), ["north rice 80", "south rice 30?"]);
+    assert_eq!(hub.format_stock(), ["north rice 80?", "south rice 30?"]);
 }
 
 #[test]
@@ -618,4 +618,58 @@ fn offer_takes_the_early_receipt_with_its_quantity() {
     let (hub, _) = create_devices(3, &operations);
     let losses = kumo_ledger::query::list_losses(&hub.replay, None, None, crate::fixture::ALL);
     assert!(losses.unwrap().items.is_empty());
+}
+
+#[test]
+fn end_of_a_leftover_handoff_requests_recounts() {
+    let mistyped = build_transfer(
+        "handoff.accept",
+        json!({"handoff": "h", "lot": "L7", "quantity": 40}),
+    );
+    let (with_near_match, _) = create_devices(3, &[mistyped, build_offer(40)]);
+    let (mut with_second_offer, [id]) = create_conflicts(&[], [build_offer(40)]);
+    with_second_offer.write(build_batch([build_offer(40), build_acceptance("h", 40)]));
+    with_second_offer.correct_conflict(id);
+    let (mut with_resolution, [id]) =
+        create_conflicts(&[build_offer(40)], [build_acceptance("h", 40)]);
+    with_resolution.write(build_resolution(id));
+    for mut hub in [with_near_match, with_second_offer, with_resolution] {
+        hub.write(build_count(60));
+        hub.write(build_cancellation());
+        assert_eq!(hub.format_stock()[0], "north rice 100?");
+    }
+}
+
+#[test]
+fn offer_that_takes_a_counted_early_receipt_requests_recounts() {
+    let count = build_stock("count", json!({"site": "south", "counted": 30}));
+    let (hub, _) = create_devices(
+        3,
+        &[build_content_acceptance(30), count.clone(), build_offer(50)],
+    );
+    assert_eq!(hub.format_stock(), ["north rice 50?", "south rice 30?"]);
+    let (hub, _) = create_devices(
+        3,
+        &[
+            build_offer(10),
+            build_acceptance("h", 10),
+            build_content_acceptance(20),
+            count,
+            build_offer(20),
+        ],
+    );
+    assert!(hub.list_handoffs().is_empty());
+}
+
+#[test]
+fn removed_writer_that_resolves_an_applied_entry_flags_its_rows() {
+    let (mut hub, mut tablet) = create_devices(3, &[]);
+    tablet.clock = -1;
+    tablet.write(build_reservation("r", "tablet", 100));
+    let id = hub.write(build_issue(40));
+    tablet.pull_entries(&hub);
+    tablet.write(build_resolution(id));
+    hub.confirm_change(3, Some("tablet"));
+    hub.pull_entries(&tablet);
+    assert_eq!(hub.format_stock(), ["north rice 60?"]);
 }

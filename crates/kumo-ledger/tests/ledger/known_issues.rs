@@ -67,3 +67,27 @@ fn known_issue_a_corrected_offer_leaves_its_delivery_with_a_cancelled_one() {
         "a delivered handoff is in transit"
     );
 }
+
+#[test]
+#[should_panic(expected = "the retry booked a loss")]
+fn known_issue_a_retry_that_ends_another_handoff_books_a_loss() {
+    let mut hub = Device::new("hub", Ledger.rules_version());
+    hub.write(build_receipt(100));
+    let mut tablet = hub.create_peer("tablet", 2);
+    tablet.write(build_offer(2));
+    hub.write(build_offer(5));
+    let mut restored = hub.create_peer("tablet", 1);
+    restored.incarnation = 1;
+    for device in [&mut tablet, &mut restored] {
+        let options = crate::device::WriteOptions {
+            skips_precheck: false,
+            idempotency_key: Some(7),
+        };
+        device
+            .write_with_options(build_acceptance("h", 2), options)
+            .unwrap();
+        hub.pull_entries(device);
+    }
+    let losses = kumo_ledger::query::list_losses(&hub.replay, None, None, crate::fixture::ALL);
+    assert!(losses.unwrap().items.is_empty(), "the retry booked a loss");
+}

@@ -10,7 +10,7 @@ use super::{ExactExecutor, Report};
 use crate::identity::Identity;
 use crate::operation::Acceptance;
 use crate::reason::{EXCESS_QUANTITY, NOT_FOUND};
-use crate::rows::{Delivery, Handoff, OfferState, Route, Table};
+use crate::rows::{Delivery, Handoff, OfferState, Route, StockKey, Table};
 use crate::rules::{Mode, Verdict, decode_row, ensure};
 
 /// An owned [`Offer`].
@@ -179,7 +179,7 @@ impl ExactExecutor<'_, '_> {
             delivery.quantity <= row.quantity || !is_checked,
             EXCESS_QUANTITY,
         )?;
-        self.check_other_open_offers(offer, report)?;
+        self.check_other_open_offers(offer, &destination, report)?;
         self.update_offer(offer, |row| row.delivery = Some(delivery))?;
         // A refused acceptance may show that the goods arrived before a count.
         if delivery.counts != Identity::ZERO {
@@ -192,7 +192,7 @@ impl ExactExecutor<'_, '_> {
             was_in_doubt
         })?;
         // A count since the earlier flag may include these goods.
-        if was_in_doubt {
+        if was_in_doubt && report.mode != Mode::Correction {
             self.request_recount(&destination)?;
         }
         self.credit_stock(&destination, delivery.quantity, report)
@@ -217,11 +217,11 @@ impl ExactExecutor<'_, '_> {
             }
             return self.skip_credit(&route.source, quantity, report);
         }
-        self.check_other_open_offers(offer, report)?;
+        self.check_other_open_offers(offer, &route.source, report)?;
         self.record_route_step(offer.get_waybill(), false, report)?;
         self.index_offer_name(offer);
         self.check_refused_name(offer.get_waybill(), report)?;
-        if self.read_waybill(offer.get_waybill())?.may_hide_delivery {
+        if self.read_waybill(offer.get_waybill())?.may_hide_delivery && !is_corrected {
             self.request_recount(&route.source)?;
         }
         self.update_offer(offer, |row| {
@@ -238,10 +238,22 @@ impl ExactExecutor<'_, '_> {
 
     /// While the waybill has another open offer or an early receipt, the end of `offer` may be that of
     /// the other's goods. A correction goes by what its writer saw, because other corrections open offers.
-    fn check_other_open_offers(&mut self, offer: Offer<'_>, report: Report<'_>) -> Verdict {
+    fn check_other_open_offers(
+        &mut self,
+        offer: Offer<'_>,
+        credited: &StockKey<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
         let has_receipt = self
             .read_waybill(offer.get_waybill())?
             .has_unmatched_receipt();
+        let was_in_doubt = report
+            .observed
+            .state
+            .is_some_and(|state| state.instance.is_some() && !state.is_settled);
+        if was_in_doubt {
+            self.request_recount(credited)?;
+        }
         if report.may_match_receipts() && (has_receipt || self.has_other_open_offer(offer)?) {
             self.request_route_recounts(offer.handoff.route)?;
         } else if has_receipt || report.observed.state.is_some_and(|state| !state.is_settled) {
@@ -325,6 +337,7 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
+            self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
             if let ContentMatch::Offer(id) = self.take_content_match(waybill, report)? {
                 self.check_cancellation(id, waybill.route)?;
             }
@@ -334,6 +347,9 @@ impl ExactExecutor<'_, '_> {
             }
         } else if let Some(buffer) = self.find_offer(name, report)? {
             let offer = buffer.decode_offer()?;
+            if !self.read_offer(offer.compute_identity())?.has_ended() {
+                self.update_waybill(offer.get_waybill(), |row| row.may_hide_delivery = true)?;
+            }
             match (
                 acceptance,
                 self.read_offer(offer.compute_identity())?.delivery,

@@ -219,7 +219,15 @@ impl ExactExecutor<'_, '_> {
         self.move_receipt_to_front(waybill, offer.handoff.quantity)?;
         let delivery = self.pop_early_receipt(waybill, |_| true)?;
         self.update_offer(offer, |row| row.delivery = delivery)?;
-        match row.has_doubtful_receipt {
+        let counts = self
+            .read_stock(&waybill.route.destination())?
+            .history
+            .counts;
+        // A count may have settled the receipt of a shipment whose offer was never written.
+        let is_stale = delivery.is_some_and(|delivery| {
+            delivery.counts != counts && delivery.quantity != offer.handoff.quantity
+        });
+        match row.has_doubtful_receipt || is_stale {
             true => self.request_route_recounts(waybill.route),
             false => self.request_recounts_if_reused(waybill),
         }
@@ -264,12 +272,14 @@ impl ExactExecutor<'_, '_> {
         Ok(delivery)
     }
 
-    /// Removes the doubtful early receipts that a count has settled, and that the new offer `report` has seen.
+    /// Removes the doubtful early receipts that a count has settled, and that the new `offer` has seen.
+    /// One with its quantity stays.
     pub(super) fn remove_counted_receipts(
         &mut self,
-        waybill: Waybill<'_>,
+        offer: Offer<'_>,
         report: Report<'_>,
     ) -> Verdict {
+        let waybill = offer.get_waybill();
         let row = self.read_waybill(waybill)?;
         if row.has_doubtful_receipt && row.history == report.get_state().history {
             let counts = self
@@ -278,7 +288,9 @@ impl ExactExecutor<'_, '_> {
                 .counts;
             for _ in 0..MAX_CANDIDATE_COUNT {
                 if self
-                    .pop_early_receipt(waybill, |delivery| delivery.counts != counts)?
+                    .pop_early_receipt(waybill, |delivery| {
+                        delivery.counts != counts && delivery.quantity != offer.handoff.quantity
+                    })?
                     .is_none()
                 {
                     break;

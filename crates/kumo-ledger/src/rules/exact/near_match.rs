@@ -154,6 +154,13 @@ impl ExactExecutor<'_, '_> {
             },
             |row| row.has_doubtful_receipt = true,
         )?;
+        self.update_waybill(
+            Waybill {
+                name,
+                route: offered,
+            },
+            |row| row.may_hide_delivery = true,
+        )?;
         self.request_recount(&received.destination())?;
         if is_accepted {
             self.request_recount(&offered.destination())?;

@@ -125,6 +125,7 @@ impl ExactExecutor<'_, '_> {
                 (state.instance, waybill) =
                     (Some(offer.compute_identity()), Some(offer.get_waybill()));
                 state.is_settled = !self.has_other_open_offer(offer)?
+                    && !self.read_waybill(offer.get_waybill())?.may_hide_delivery
                     && !self.matches_earlier_offer(offer, operation)?;
                 if offer.name != *name {
                     state.names = offer.name;

@@ -105,7 +105,7 @@ impl ExactExecutor<'_, '_> {
             let is_open = self.base.transaction.get(slot).is_some()
                 || self.read_offer(offer.compute_identity())?.is_open();
             ensure(!is_open, ALREADY_EXISTS)?;
-            self.remove_counted_receipts(waybill, report)?;
+            self.remove_counted_receipts(offer, report)?;
             delivery = self.take_misassigned_delivery(waybill, report)?;
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
             self.record_waybill_step(waybill, report)?;
@@ -119,6 +119,10 @@ impl ExactExecutor<'_, '_> {
         self.check_refused_name(waybill, report)?;
         if is_new || report.may_match_receipts() {
             self.match_early_receipt(offer)?;
+        }
+        // It may be a second record of a shipment that is delivered.
+        if report.mode != Mode::Normal {
+            self.update_waybill(waybill, |row| row.may_hide_delivery |= row.offer_count > 1)?;
         }
         self.record_route_step(waybill, false, report)
     }
@@ -140,7 +144,7 @@ impl ExactExecutor<'_, '_> {
         };
         self.insert_offer(offer, row, self.base.writer)?;
         if state == OfferState::Conflict {
-            self.remove_counted_receipts(offer.get_waybill(), report)?;
+            self.remove_counted_receipts(offer, report)?;
             self.index_offer_name(offer);
             self.match_early_receipt(offer)?;
         }

@@ -106,6 +106,13 @@ impl ExactExecutor<'_, '_> {
                 Operation::CorrectConflict(id) => {
                     ExactExecutor::new(executor.base).dispute_resolution(id, report)?
                 }
+                // The entry that a revoked writer resolves may be applied, and then no conflict names its rows.
+                Operation::ResolveConflict(id)
+                    if is_conflict && executor.read_conflict_row(id).is_none() =>
+                {
+                    ExactExecutor::new(executor.base)
+                        .record_rejected_resolution(operation, report)?
+                }
                 _ => {}
             }
             for (stock, direction, quantity) in list_changes(operation, report) {

@@ -92,26 +92,6 @@ fn select_features(seed: u64) -> Vec<Feature> {
     enabled.map(|(feature, _)| *feature).collect()
 }
 
-/// Asserts each bug's own violation, because `should_panic` would apply under both rules versions.
-#[test]
-fn known_issue_two_seeds_give_a_violation_under_version_3() {
-    let expected_quantity = Violation::UnflaggedQuantity {
-        key: ("north", "nets"),
-        actual: 0,
-        expected: 2,
-    };
-    for (seed, expected) in [
-        (11_031_454, expected_quantity),
-        (11_034_404, Violation::Transit("the losses differ")),
-    ] {
-        if RULES_VERSION >= 3 {
-            let result =
-                World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
-            assert_eq!(result, Err(expected));
-        }
-    }
-}
-
 #[test]
 fn random_features_give_a_violation_only_under_version_2() {
     let mut coverage = Coverage::default();
