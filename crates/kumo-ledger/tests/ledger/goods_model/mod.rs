@@ -80,7 +80,7 @@ fn find_violation(
             world.trace.join("\n"),
             world.features
         );
-        Some(violation).filter(|_| std::env::var("ALLSEEDS").is_err())
+        Some(violation)
     })
 }
 
