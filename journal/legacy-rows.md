@@ -55,7 +55,8 @@ The checker's model has no rules 3, so the first two runs do not check rows and 
 ## Limits
 
 - If nodes had shown different outcomes, the minority's change.
-- An unverified node still serves its latest view and receipts, and its confirmed view while offline. Only its status says that they may differ.
+- An unverified node still serves its latest view, with its history and the replies to writes, and its confirmed view and receipts while offline.
+  Only its status says that they may differ.
 - A hub that is restored from an earlier release's bundle shows the assumed outcomes until a node with the choice connects. If it certifies a
   snapshot first, they stay.
 - If no hub keeps its disk through the upgrade, which includes replacing every preview hub by a new member, and no snapshot followed the raise, no hub has the input, and they choose no tombstones. Devices

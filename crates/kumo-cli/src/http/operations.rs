@@ -553,6 +553,10 @@ pub async fn get_receipt(
             })
             .await?;
     }
+    if is_confirmed(&reader, id) {
+        // The outcome is part of the confirmed view, which a node refuses while it may differ from the hubs'.
+        state.node.read_view(ViewKind::Confirmed)?;
+    }
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
     let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {

@@ -411,6 +411,9 @@ fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
     wait_until("the linked hub refuses its view", || {
         get_status_code() == 503
     });
+    let id = get_history(&hub)[COUNTED_LENGTH - 1]["id"].take();
+    let receipt = hub.get(&format!("/v1/operations/{}", id.as_str().unwrap()));
+    assert_eq!(receipt.status, 503, "{}", receipt.body);
     trust_disk(&mut second);
     wait_until("the hubs have chosen", || {
         get_status_code() == 200 && !has_unverified_view(&hub)
