@@ -8,3 +8,4 @@
 - **Fix.** Recovery compares the synced position with the length of its own segment.
 - **Test.** `a_truncation_is_reported_although_an_unsynced_segment_follows`, which also crashes the next start at each call.
 - **Cost.** None.
+- **Original case.** On 77dd1f8 with this fix, the seed reports the damage and passes.

@@ -7,3 +7,4 @@
 - **Test.** Every simulator run.
 - **Seen since.** Seed 1000000600601 failed this check on 77dd1f8. A forked copy lost its only checkpoint to damage, and then
   showed an entry that waits for the losing branch. It was not established whether the node or the check is wrong.
+  Seed 1000700474 fails it too, with no damage, just after a forked copy learns of its fork.
