@@ -94,6 +94,11 @@ impl StagedWrites {
         self.logs.insert(end.log, WrittenPart { rank, length });
     }
 
+    /// Forgets the operations of `log`, whose indexes now name the entries of another branch.
+    pub fn remove_log(&mut self, log: &LogId) {
+        self.logs.remove(log);
+    }
+
     /// Keeps the entries up to `ends`, which wait only for the losing branch of a fork, in the node's view.
     pub fn set_withdrawn_ends(&mut self, ends: Vec<Head>) {
         self.withdrawn_ends = ends;

@@ -139,6 +139,9 @@ impl OwnEnds {
             let length = lengths.entry(branch.log).or_default();
             *length = branch.length.max(*length);
         }
+        for log in lengths.keys() {
+            self.staged_writes.remove_log(log);
+        }
         let graph = storage.graph_mut();
         lengths.retain(|log, length| {
             let state = graph.chain().logs().get(log);

@@ -47,6 +47,12 @@ const REGRESSION_SEEDS: &[u64] = &[
     300_064_041,
     400_019_255,
     400_157_360,
+    1_000_700_474,
+    1_000_770_280,
+    1_000_770_537,
+    1_000_771_369,
+    1_000_910_523,
+    1_000_000_600_601,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.
@@ -63,7 +69,12 @@ fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
 }
 
 fn list_camp_seeds() -> impl Iterator<Item = u64> {
-    (0..SEEDS_PER_TEST / 4).chain([1_000_050_306])
+    (0..SEEDS_PER_TEST / 4).chain([
+        1_000_050_306,
+        1_000_770_537,
+        1_000_771_369,
+        1_000_000_600_601,
+    ])
 }
 
 /// Skips the `seeds` with several founders, whose runs do not depend on the enforcement.

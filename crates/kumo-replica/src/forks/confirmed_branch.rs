@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kumo_log::{ForkProof, Hash, Head, codec, extend_chain, pack};
+use kumo_log::{DatabaseId, ForkProof, Hash, Head, codec, extend_chain, pack};
 use kumo_store::{HistoryReader, StoreError};
 use kumo_sync::{
     replication::{Peers, Query},
@@ -89,12 +89,12 @@ impl Forks {
         {
             (self.compare_at, self.is_comparison_urgent) = (Duration::MAX, is_urgent);
             let (history, last_index) = (storage.history().clone(), log.checkpoint_index);
+            let database = env.database();
             env.start_job(move || {
-                let hash = compute_confirmed_hash(&history, branch.head, last_index).inspect_err(
-                    |error| {
+                let hash = compute_confirmed_hash(&database, &history, branch.head, last_index)
+                    .inspect_err(|error| {
                         tracing::warn!("cannot compare {:?} with the history: {error}", branch.head)
-                    },
-                );
+                    });
                 JobOutput::BranchComparison(hash.ok().map(|hash| (proof, hash == branch.hash)))
             });
             return true;
@@ -149,7 +149,7 @@ pub(crate) fn compare_recovered_runs(
         if storage
             .get_record(&RecordKind::ForkEvidence.build_key(&head.log.0))
             .is_none()
-            && compute_confirmed_hash(storage.history(), head, last_index)
+            && compute_confirmed_hash(&env.database(), storage.history(), head, last_index)
                 .is_ok_and(|hash| hash != run.end_hash)
         {
             env.emit_event(Event::OwnEntriesDiscarded(DisplacedRange {
@@ -180,10 +180,39 @@ pub(super) fn send_proof(
 
 /// The chain hash of the confirmed branch at `head`, which the checkpoints up to `last_index` cover.
 fn compute_confirmed_hash(
+    database: &DatabaseId,
     history: &HistoryReader,
     head: Head,
     last_index: u64,
 ) -> Result<Hash, Box<dyn std::error::Error>> {
+    // A damaged chain state of a segment is not repaired, since the headers determine it.
+    let (index, previous_hash) = search_chain_states(history, head, last_index)
+        .or_else(|_| search_headers(history, head, last_index))?;
+    let record = history.read_record(index)?;
+    let slice = (pack::decode(&record.pack)?.into_iter())
+        .find(|slice| {
+            slice.log == head.log && (slice.start + 1..=slice.end()).contains(&head.length)
+        })
+        .ok_or("no stored checkpoint confirms the entry")?;
+    let previous_hash = match previous_hash {
+        Some(hash) => hash,
+        None => (record.checkpoint.logs.iter())
+            .find_map(|update| update.header.filter(|_| update.log == head.log))
+            .ok_or("the log's first checkpoint has no header")?
+            .initial_hash(database),
+    };
+    Ok(extend_chain(
+        previous_hash,
+        &slice.intersect(0..head.length).entries,
+    ))
+}
+
+/// The index of the checkpoint that confirms `head`, and the log's hash before it unless the log starts there.
+fn search_chain_states(
+    history: &HistoryReader,
+    head: Head,
+    last_index: u64,
+) -> Result<(u64, Option<Hash>), StoreError> {
     let mut indexes = history.get_first_index()..last_index;
     while !indexes.is_empty() {
         let middle = indexes.start.midpoint(indexes.end);
@@ -196,24 +225,30 @@ fn compute_confirmed_hash(
             false => indexes.end = middle,
         }
     }
-    let (chain, record) = (
-        history.read_chain_state(indexes.start)?,
-        history.read_record(indexes.start)?,
-    );
-    let slice = (pack::decode(&record.pack)?.into_iter())
-        .find(|slice| {
-            slice.log == head.log && (slice.start + 1..=slice.end()).contains(&head.length)
-        })
-        .ok_or("no stored checkpoint confirms the entry")?;
-    let previous_hash = match chain.logs().get(&head.log) {
-        Some(state) => state.hash,
-        None => (record.checkpoint.logs.iter())
-            .find_map(|update| update.header.filter(|_| update.log == head.log))
-            .ok_or("the log's first checkpoint has no header")?
-            .initial_hash(chain.database()),
-    };
-    Ok(extend_chain(
-        previous_hash,
-        &slice.intersect(0..head.length).entries,
+    let chain = history.read_chain_state(indexes.start)?;
+    Ok((
+        indexes.start,
+        chain.logs().get(&head.log).map(|state| state.hash),
     ))
+}
+
+/// Like [`search_chain_states`], but reads every header from `last_index` back.
+fn search_headers(
+    history: &HistoryReader,
+    head: Head,
+    last_index: u64,
+) -> Result<(u64, Option<Hash>), StoreError> {
+    let mut confirming_index = last_index;
+    for index in (0..=last_index).rev() {
+        let checkpoint = history.read_header(index)?.0;
+        match checkpoint.logs.iter().find(|update| update.log == head.log) {
+            Some(update) if update.length < head.length => {
+                return Ok((confirming_index, Some(update.hash)));
+            }
+            Some(update) if update.header.is_some() => return Ok((index, None)),
+            Some(_) => confirming_index = index,
+            None => {}
+        }
+    }
+    Ok((confirming_index, None))
 }

@@ -11,7 +11,7 @@ use kumo_store::{RecordChange, StoreError};
 use kumo_sync::{fetch::Backoff, replication::Peers};
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
-use super::{Forks, REPORT_INTERVAL, confirmed_branch::decode_branch_query};
+use super::{Forks, confirmed_branch::decode_branch_query};
 use crate::{
     displaced_entries::{build_displacement_key, build_displacement_record, publish_displacements},
     environment::Environment,
@@ -20,8 +20,10 @@ use crate::{
     storage::ChainStorage,
 };
 
+/// It differs from the interval of fork reports, since a confirmer refuses a query that directly follows one.
+const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 /// The time between unanswered queries for other writers' branches, which a hub of an earlier release never answers.
-const QUERY_INTERVAL: Backoff = Backoff::new(REPORT_INTERVAL, Duration::from_secs(300));
+const BACKGROUND_QUERY_INTERVAL: Backoff = Backoff::new(QUERY_INTERVAL, Duration::from_secs(300));
 
 type SkippedBranch = (ForkProof, DisplacedRange);
 
@@ -57,9 +59,7 @@ pub(crate) fn record_skipped_branches(
             if header.writer == env.key() {
                 changes.push(build_displacement_record(&range));
             }
-            if is_forked {
-                continue;
-            }
+            // The evidence of a known fork may be the branch that has won, so this one is compared too.
             let branch: SkippedBranch = (
                 ForkProof {
                     header,
@@ -113,12 +113,13 @@ impl Forks {
         let is_own = |proof: &ForkProof| proof.header.writer == env.key();
         let is_urgent = branches.iter().any(|(_, (proof, _))| is_own(proof));
         branches.retain(|(_, (proof, _))| is_own(proof) == is_urgent);
-        self.skipped_report_at = env.now() + REPORT_INTERVAL;
+        self.skipped_report_at = env.now() + QUERY_INTERVAL;
         env.wake_at(self.skipped_report_at);
         if branches.is_empty() || (!is_urgent && env.now() < self.background_report_at) {
             return;
         }
-        self.background_report_at = env.now() + QUERY_INTERVAL.compute_delay(self.unanswered_count);
+        self.background_report_at =
+            env.now() + BACKGROUND_QUERY_INTERVAL.compute_delay(self.unanswered_count);
         // A branch that no confirmer can compare must not block the others.
         let (_, (proof, _)) = branches.swap_remove(self.unanswered_count as usize % branches.len());
         self.unanswered_count += 1;
