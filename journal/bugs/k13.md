@@ -17,3 +17,5 @@
   and offers a snapshot only if they fit (`a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1`, and a run
   with that release's binary). This cannot work if the relay runs an earlier release, or was enrolled after the device's
   last checkpoint: 0.1.0 tells a non-member nothing, and looks like a new device.
+- **Report:** The relay recorded faults only for peers that compare chains, so it listed no problem for such a device.
+  It now does. [disasters-1](disasters-1.md) has the cost of the comparison.

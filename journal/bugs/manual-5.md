@@ -5,6 +5,6 @@
   overwrote.
 - **Cause:** Nothing recorded that earlier writes were pending.
 - **Fix:** `follow` records the ends of the node's own unmerged logs. The node refuses operations until its chain has
-  them, or the bundle is deleted.
+  them. [disasters-3](disasters-3.md), [4](disasters-4.md) and [5](disasters-5.md) widen this guard.
 - **Test:** `a_moved_hub_keeps_the_shared_history_and_writes_only_after_its_earlier_writes`.
 - **Cost:** Such a node answers writes with `catching_up` until the merge.

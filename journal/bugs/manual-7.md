@@ -9,3 +9,5 @@
   includes those of the takeovers directly before it.
 - **Test:** `the_code_of_a_corrected_takeover_suffices`.
 - **Cost:** An earlier release must accept the parts of such a code one by one.
+- **Status:** It said "Confirmation is working", since hubs of another chain answer heartbeats. A hub now reports no
+  quorum while the others are no majority without them (`hubs_that_each_ran_the_takeover_report_no_quorum`).

@@ -21,9 +21,9 @@ pub enum NodeError {
     /// The view could not be read.
     #[error(transparent)]
     View(#[from] ViewError),
-    /// The write would be ordered before this node's writes on its former chain.
+    /// The write would be ordered before entries that this node showed on its former chain.
     #[error(
-        "this node's earlier writes are not merged yet; run `kumo recover choose-chain` with its unmerged-*.kumo on a hub"
+        "this node refuses writes until those of its former chain are merged; run `kumo recover choose-chain` with its unmerged-*.kumo on a hub, or, to do without them, delete that file and run `kumo storage acknowledge-loss`"
     )]
     UnmergedWrites,
     /// The view has no such entry.

@@ -83,6 +83,7 @@ struct Inner {
     keypair: Keypair,
     settings: Settings,
     unmerged_bundles: Vec<std::path::PathBuf>,
+    unmerged_writes: crate::recovery::UnmergedWrites,
 }
 
 impl Node {
@@ -124,6 +125,7 @@ impl Node {
         )?;
         let inner = Inner {
             unmerged_bundles: directory.list_unmerged_bundles(),
+            unmerged_writes: crate::recovery::UnmergedWrites::read_file(&directory.data_path()),
             runtime,
             data_path: directory.data_path(),
             database: identity.database,
@@ -186,9 +188,6 @@ impl Node {
             precheck,
             idempotency,
         } = options;
-        if self.inner.unmerged_bundles.iter().any(|path| path.exists()) {
-            self.check_unmerged_writes()?;
-        }
         self.save_entries(Request::Write {
             operations,
             precheck,
@@ -227,6 +226,11 @@ impl Node {
                 (status.problems).extend(
                     paths.filter_map(|path| crate::recovery::describe_unmerged_bundle(path)),
                 );
+                if let Err(error @ NodeError::UnmergedWrites) = self.check_unmerged_writes()
+                    && !self.has_unmerged_bundle()
+                {
+                    status.problems.push(error.to_string());
+                }
                 self.shared().disk_state.add_problem(&mut status);
                 Ok(*status)
             }
@@ -248,8 +252,13 @@ impl Node {
         self.send_request(Request::TrustDisk).await.map(drop)
     }
 
-    /// Removes the reports of lost data from the status, durably. It restores nothing.
+    /// Removes the reports of lost data from the status, durably. It restores nothing. If the bundle of
+    /// [`follow_chain`](crate::follow_chain) is gone, the node also stops waiting for its merge.
     pub async fn acknowledge_loss(&self) -> Result<(), NodeError> {
+        if !self.has_unmerged_bundle() {
+            (self.inner.unmerged_writes.discard_ends(self.data_path()))
+                .map_err(|error| NodeError::Failed(error.to_string()))?;
+        }
         self.send_request(Request::AcknowledgeLoss).await.map(drop)
     }
 
@@ -408,7 +417,18 @@ impl Node {
         Err(error)
     }
 
+    fn has_unmerged_bundle(&self) -> bool {
+        self.inner.unmerged_bundles.iter().any(|path| path.exists())
+    }
+
+    fn check_unmerged_writes(&self) -> Result<(), NodeError> {
+        self.inner.unmerged_writes.check_merged(&self.shared().view)
+    }
+
     pub(crate) async fn save_entries(&self, request: Request) -> Result<SavedEntries, NodeError> {
+        if crate::recovery::must_follow_merge(&request) {
+            self.check_unmerged_writes()?;
+        }
         match self.send_request(request).await? {
             Reply::Written {
                 first,

@@ -6,7 +6,7 @@ mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kumo_chain::{CertificateError, ChainState, LogUpdate, SnapshotError};
+use kumo_chain::{CertificateError, ChainState, LogUpdate, Role, SnapshotError};
 use kumo_log::{Hash, PublicKey, codec};
 use kumo_sync::{
     replication::{Access, ChainRelation, CheckpointItem, Message, Peer, Peers},
@@ -17,8 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use self::view_comparison::ViewComparison;
 use crate::{
-    environment::Environment, event::Event, history_repair::gap_survey::HistoryAnswer,
-    removed_upload::find_lost_position, replication::bundle::history::can_precede,
+    environment::Environment,
+    event::Event,
+    history_repair::gap_survey::HistoryAnswer,
+    removed_upload::find_lost_position,
+    replication::bundle::history::{can_precede, list_log_ends},
     storage::ChainStorage,
 };
 
@@ -28,7 +31,7 @@ const FAULT_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_FAULT_COUNT: usize = 16;
 /// The most items of a [`Comparison::LogEnds`].
 const MAX_LOG_END_COUNT: usize = 4;
-/// The number of its last checkpoints that a peer of release 0.1.0 is asked for.
+/// The most checkpoints that a peer of release 0.1.0 is asked for.
 const COMPARED_CHECKPOINT_COUNT: u64 = 4;
 const MAX_EMPTY_REPLY_COUNT: u8 = 3;
 const HISTORY_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -79,6 +82,8 @@ struct LinkState {
     /// When a peer of release 0.1.0 is asked again for its last checkpoints. `Duration::MAX` once it has replied.
     history_request_at: Option<Duration>,
     empty_reply_count: u8,
+    /// The indexes of that peer's checkpoints that remain to be compared, from the end.
+    uncompared_indexes: Option<std::ops::Range<u64>>,
     is_position_sent: bool,
     is_position_received: bool,
     /// The index and the hash of that position, while it is ahead of this node's chain.
@@ -115,14 +120,8 @@ pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: Sn
 
 fn build_log_ends(chain: &ChainState) -> Option<Comparison> {
     let index = chain.checkpoint_count().checked_sub(1)?;
-    let logs = (chain.logs().iter())
-        .filter(|(_, state)| state.checkpoint_index == index && !state.is_closed);
-    let updates = logs.take(MAX_LOG_END_COUNT).map(|(log, state)| LogUpdate {
-        log: *log,
-        length: state.length,
-        hash: state.hash,
-        header: None,
-    });
+    let ends = list_log_ends(chain).into_iter().take(MAX_LOG_END_COUNT);
+    let updates = ends.filter_map(|(changed_at, update)| (changed_at == index).then_some(update));
     Some(Comparison::LogEnds {
         index,
         updates: updates.collect(),
@@ -200,7 +199,8 @@ impl DivergenceMonitor {
     }
 
     /// Release 0.1.0 compares no chain, and installs any snapshot. If this node has pruned such a peer's next
-    /// checkpoint, it compares the peer's last ones before it offers a snapshot or accepts entries.
+    /// checkpoint, it compares the peer's last ones before it offers a snapshot or accepts entries. Each comes with
+    /// its whole pack, so they are requested one by one.
     fn request_last_checkpoints(&mut self, peers: &mut Peers, env: &mut Environment) {
         let first_index = peers.local_status().first_checkpoint_index;
         let old_peers = peers.iter().filter(|(_, peer)| {
@@ -212,12 +212,14 @@ impl DivergenceMonitor {
         let old_peers = old_peers
             .map(|(link, peer)| (link, peer.checkpoint_count(), peer.has_partial_bulk_message));
         for (link, count, is_receiving) in Vec::from_iter(old_peers) {
-            let request_at = &mut self.links.entry(link).or_default().history_request_at;
+            let state = self.links.entry(link).or_default();
+            let request_at = &mut state.history_request_at;
             if request_at.is_none_or(|time| !is_receiving && env.is_due(time)) {
                 env.wake_at(*request_at.insert(env.now() + HISTORY_REPLY_TIMEOUT));
                 peers.set_chain_relation(link, ChainRelation::Pending);
                 let indexes = count.saturating_sub(COMPARED_CHECKPOINT_COUNT)..count;
-                peers.send(link, &Message::HistoryRequest(indexes));
+                let end = state.uncompared_indexes.get_or_insert(indexes).end;
+                peers.send(link, &Message::HistoryRequest(end.saturating_sub(1)..end));
             }
         }
     }
@@ -248,14 +250,31 @@ impl DivergenceMonitor {
             return state.empty_reply_count += 1;
         }
         state.history_request_at = Some(Duration::MAX);
-        let mut checkpoints = items.iter().map(|item| &item.checkpoint);
-        let relation = match checkpoints
+        let checkpoints = items.iter().map(|item| &item.checkpoint);
+        if (checkpoints.clone())
             .any(|checkpoint| contradicts_logs(storage, checkpoint.index, &checkpoint.logs))
         {
-            true => ChainRelation::Diverged,
-            false => ChainRelation::Compatible,
-        };
-        peers.set_chain_relation(link, relation);
+            return peers.set_chain_relation(link, ChainRelation::Diverged);
+        }
+        // A device uploads its entries to both chains, whereas a hub starts new logs on a second chain.
+        let has_hub_entry = (checkpoints.flat_map(|checkpoint| &checkpoint.logs))
+            .filter_map(|update| storage.chain().logs().get(&update.log))
+            .any(|log| {
+                (storage.chain().membership())
+                    .has_ever_had_role(&log.header.writer, Role::Confirmer)
+            });
+        let first_index = status.map_or(0, |status| status.first_checkpoint_index);
+        match &mut state.uncompared_indexes {
+            Some(indexes)
+                if !has_hub_entry
+                    && !items.is_empty()
+                    && indexes.end.saturating_sub(1) > indexes.start.max(first_index) =>
+            {
+                indexes.end -= 1;
+                state.history_request_at = None;
+            }
+            _ => peers.set_chain_relation(link, ChainRelation::Compatible),
+        }
     }
 
     /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
@@ -289,6 +308,9 @@ impl DivergenceMonitor {
             Some(position) => (position.checkpoint_count, position.last_hash),
             None => (storage.checkpoint_count(), storage.chain().last_hash()),
         };
+        for (_, peer) in peers.iter().filter(|(_, peer)| peer.is_diverged()) {
+            self.record_fault(env.now(), peer, ChainFault::Diverged);
+        }
         let mut messages = Vec::new();
         for (link, peer) in peers.iter().filter(|(_, peer)| peer.protocol_version >= 2) {
             let state = self.links.entry(link).or_default();
@@ -296,7 +318,6 @@ impl DivergenceMonitor {
                 if !std::mem::replace(&mut state.is_divergence_sent, true) {
                     messages.push((link, Comparison::Result { is_diverged: true }));
                 }
-                self.record_fault(env.now(), peer, ChainFault::Diverged);
             } else if peer.access == Access::Member {
                 if let Some(index) = count.checked_sub(1)
                     && !std::mem::replace(&mut state.is_position_sent, true)

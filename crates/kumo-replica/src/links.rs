@@ -1,6 +1,6 @@
 //! The status that a node reports on its links, and what it concludes from them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kumo_chain::Genesis;
 use kumo_log::codec;
@@ -30,6 +30,7 @@ const QUORUM_EVIDENCE_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct LinkMonitor {
+    pub has_hub_site: bool,
     observed_keys: ObservedKeys,
     watchdog: UpstreamWatchdog,
     /// When the time of the current contact with a hub was last stored.
@@ -56,7 +57,9 @@ impl LinkMonitor {
         readiness: &Readiness,
         env: &mut Environment,
     ) {
-        let has_majority = role.is_confirming && has_quorum_evidence(role, peers, env);
+        let has_majority = role.is_confirming
+            && !lacks_compatible_majority(storage, peers)
+            && has_quorum_evidence(role, peers, env);
         let first_checkpoint_index = storage.history().get_first_index();
         let complete_history_epoch = get_durable_epoch(storage, env)
             .filter(|_| storage.history().find_missing_range(0).is_none());
@@ -75,6 +78,9 @@ impl LinkMonitor {
         };
         let deadline = peers.advance(env.now(), local);
         env.wake_at(deadline);
+        if self.has_hub_site {
+            exclude_sources(peers, readiness, env);
+        }
         peers.supply_genesis(storage.chain().genesis());
         self.record_hub_contact(storage, peers, env);
         self.watchdog.check_upstream(storage, peers, readiness, env);
@@ -145,6 +151,29 @@ fn has_quorum_evidence(role: ConfirmerRole, peers: &Peers, env: &mut Environment
         })
     };
     is_recent && (role.is_leader || is_reported())
+}
+
+/// Makes a hub that lost its data copy the chain that a majority confirms, since any other peer may have an
+/// abandoned one. Without a link to such a hub, the longest chain is the best that is known.
+pub(crate) fn exclude_sources(peers: &mut Peers, readiness: &Readiness, env: &mut Environment) {
+    const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+    let has_quorum_peer = peers.iter().any(|(_, peer)| peer.reports_quorum());
+    let requires_quorum = !readiness.is_writable()
+        && (!env.is_due(readiness.search_deadline())
+            || (has_quorum_peer && readiness.accepts_unproven_reports(env.now())));
+    if requires_quorum {
+        env.wake_at(env.now() + RECHECK_INTERVAL);
+    }
+    peers.require_quorum_source(requires_quorum);
+}
+
+/// Whether too many confirmers have another chain. They answer heartbeats, but vote for no checkpoint of this one.
+fn lacks_compatible_majority(storage: &ChainStorage, peers: &Peers) -> bool {
+    let confirmers = storage.chain().confirmers();
+    let diverged =
+        (peers.iter()).filter(|(_, peer)| peer.is_diverged() && storage.is_confirmer(&peer.key));
+    let diverged_count = BTreeSet::from_iter(diverged.map(|(_, peer)| peer.key)).len();
+    confirmers.keys.len() < confirmers.majority() + diverged_count
 }
 
 pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool {

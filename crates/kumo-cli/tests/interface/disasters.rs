@@ -4,7 +4,10 @@ mod backups;
 mod following;
 mod gateways;
 mod merged_members;
+mod pruned_fleet;
+mod pruned_recipes;
 mod reporting;
+mod unmerged_writes;
 
 use std::fs;
 

@@ -6,7 +6,7 @@ use crate::support::{Response, TestNode, build_receive, format_lines, send_reque
 
 const WRITE_COUNT: usize = 5000;
 
-fn damage_entries(node: &TestNode, writer: &TestNode) {
+pub fn damage_entries(node: &TestNode, writer: &TestNode) {
     damage_wal(
         node,
         &hex::decode(writer.identity["public_key"].as_str().unwrap()).unwrap(),
@@ -14,7 +14,7 @@ fn damage_entries(node: &TestNode, writer: &TestNode) {
 }
 
 /// Inverts the first byte of each copy of `key` in the write-ahead log of `node`.
-fn damage_wal(node: &TestNode, key: &[u8]) {
+pub fn damage_wal(node: &TestNode, key: &[u8]) {
     for file in std::fs::read_dir(node.data_directory().join("data/wal")).unwrap() {
         let path = file.unwrap().path();
         let mut bytes = std::fs::read(&path).unwrap();

@@ -124,9 +124,11 @@ pub async fn follow_chain(
                 .join(format!("{UNMERGED_PREFIX}{suffix}.kumo"));
             rename_durably(&bundle_path, summary.unmerged_bundle.insert(path))?;
         }
+        let other_lengths = follower.clamp_to_shown_entries(counts.other_lengths, &chain)?;
         let ends = counts
             .own_lengths
             .into_iter()
+            .chain(other_lengths)
             .map(|(log, length)| Head { log, length });
         save_unmerged_ends(&follower.download.data_path(), &directory.data_path(), ends)?;
         let path = directory.path().join(format!("replaced-data-{suffix}"));
@@ -235,6 +237,23 @@ impl Follower {
         Ok(logs
             .map(|(log, state)| state.length.saturating_sub(chosen.get_log_length(log)))
             .sum())
+    }
+
+    /// Limits `lengths` to the entries that the stopped node's view can have shown and `chosen` lacks.
+    fn clamp_to_shown_entries(
+        &self,
+        mut lengths: BTreeMap<LogId, u64>,
+        chosen: &ChainState,
+    ) -> Result<BTreeMap<LogId, u64>, SetupError> {
+        if !lengths.is_empty()
+            && let Some(graph) = self.directory.open_storage()?.graph()
+        {
+            lengths.retain(|log, length| {
+                *length = graph.get_relayable_length(log).min(*length);
+                *length > chosen.get_log_length(log)
+            });
+        }
+        Ok(lengths)
     }
 
     /// Returns a node with the peer's chain. A hub keeps the shared checkpoints that the peer has pruned.
@@ -503,6 +522,8 @@ struct UnmergedCounts {
     confirmed_count: u64,
     /// The length after the last such write in each log of this node.
     own_lengths: BTreeMap<LogId, u64>,
+    /// The same for the logs of other writers.
+    other_lengths: BTreeMap<LogId, u64>,
 }
 
 /// Writes the bundle of `own` from `first_index` on, and counts its entries that `chosen` lacks.
@@ -541,6 +562,8 @@ async fn export_lost_chain(
                 .or(state.map(|state| &state.header.writer));
             if write_count > 0 && writer == Some(&own_key) {
                 counts.own_lengths.insert(slice.log, slice.end());
+            } else if write_count > 0 {
+                counts.other_lengths.insert(slice.log, slice.end());
             }
             if is_confirmed {
                 counts.confirmed_count += missing.entries.len() as u64;

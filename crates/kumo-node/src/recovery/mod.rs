@@ -17,6 +17,7 @@ pub(crate) use self::follow::describe_unmerged_bundle;
 pub use self::follow::{FollowSummary, follow_chain};
 pub use self::merge::MergeSummary;
 pub use self::takeover::Takeover;
+pub(crate) use self::unmerged_writes::{UnmergedWrites, must_follow_merge};
 use crate::{BundleError, Node, NodeError, RequestError, SetupError};
 
 /// How long a recovery waits for one checkpoint.

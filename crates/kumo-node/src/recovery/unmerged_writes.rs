@@ -1,12 +1,15 @@
-//! The own writes that `follow` has left in a bundle. A new write would be ordered before them.
+//! The writes that `follow` has left in a bundle. A new write would be ordered before them.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use kumo_chain::Change;
 use kumo_log::Head;
-use kumo_view::ViewKind;
+use kumo_replica::Request;
+use kumo_view::{ViewHandle, ViewKind};
 
 use crate::directory::write_private_file;
-use crate::{Node, NodeError, SetupError};
+use crate::{NodeError, RequestError, SetupError};
 
 /// The number is the version of the format.
 const FILE_NAME: &str = "unmerged-writes-1.json";
@@ -27,15 +30,57 @@ pub(super) fn save_unmerged_ends(
     write_private_file(&data_path.join(FILE_NAME), &text)
 }
 
-impl Node {
-    /// Fails while the chain lacks a write that this node made on its former chain.
-    pub(crate) fn check_unmerged_writes(&self) -> Result<(), NodeError> {
-        let reader = self.shared().view.read(ViewKind::Confirmed);
-        let is_merged = |end: &Head| {
-            (reader.as_ref())
-                .is_some_and(|reader| reader.chain().get_log_length(&end.log) >= end.length)
-        };
-        let is_complete = read_unmerged_ends(self.data_path()).iter().all(is_merged);
-        is_complete.then_some(()).ok_or(NodeError::UnmergedWrites)
+/// Whether a merged entry could overwrite the effect of `request`. A merge keeps removals, and may need a readmission.
+pub(crate) fn must_follow_merge(request: &Request) -> bool {
+    match request {
+        Request::Write { .. } | Request::EnrolMember { .. } => true,
+        Request::ChangeMembership(changes, options) => {
+            !options.allows_readmission
+                && changes
+                    .iter()
+                    .any(|change| matches!(change, Change::Put(_)))
+        }
+        _ => false,
+    }
+}
+
+/// The log ends that a running node's chain must reach before the node writes.
+pub(crate) struct UnmergedWrites {
+    ends: Vec<Head>,
+    is_resolved: AtomicBool,
+}
+
+impl UnmergedWrites {
+    pub fn read_file(data_path: &Path) -> Self {
+        let ends = read_unmerged_ends(data_path);
+        Self {
+            is_resolved: ends.is_empty().into(),
+            ends,
+        }
+    }
+
+    /// Fails while the confirmed chain of `view` lacks one of the writes.
+    pub fn check_merged(&self, view: &ViewHandle) -> Result<(), NodeError> {
+        if self.is_resolved.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        let reader = (view.read(ViewKind::Confirmed)).ok_or(RequestError::CatchingUp)?;
+        if (self.ends.iter()).any(|end| {
+            (reader.chain().logs().get(&end.log))
+                .is_none_or(|state| state.length < end.length && !state.is_closed)
+        }) {
+            return Err(NodeError::UnmergedWrites);
+        }
+        self.is_resolved.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Stops waiting for the writes, durably.
+    pub fn discard_ends(&self, data_path: &Path) -> Result<(), SetupError> {
+        if !self.is_resolved.load(Ordering::SeqCst) {
+            write_private_file(&data_path.join(FILE_NAME), "[]")?;
+            self.is_resolved.store(true, Ordering::SeqCst);
+        }
+        Ok(())
     }
 }

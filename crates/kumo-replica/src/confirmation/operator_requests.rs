@@ -59,6 +59,8 @@ pub(super) struct PendingRequests {
     is_approval_restored: bool,
     /// The links on which this hub has repeated its approval.
     informed_links: BTreeSet<LinkId>,
+    /// The links on which this hub has repeated the choice of its chain.
+    choice_links: BTreeSet<LinkId>,
 }
 
 impl PendingRequests {
@@ -129,6 +131,28 @@ pub fn record_chain_choice(storage: &mut kumo_store::Storage) -> Result<(), Stor
 }
 
 impl ConfirmationDriver {
+    /// Repeats the operator's choice to each hub that has caught up with this chain. One that lost the record with its
+    /// disk would halt at the abandoned chain's certificate.
+    fn repeat_chain_choice(&mut self, storage: &ChainStorage, peers: &mut Peers) {
+        if peers.local_status().quorum_distance != Some(0)
+            || !RecordKind::ChosenChain.is_present(storage)
+        {
+            return;
+        }
+        let hubs = peers.iter().filter(|(_, peer)| {
+            storage.is_confirmer(&peer.key)
+                && peer.protocol_version >= 2
+                && peer.is_compatible()
+                && peer.status.is_some_and(|status| !status.is_catching_up)
+        });
+        let links = BTreeSet::from_iter(hubs.map(|(link, _)| link));
+        for link in links.difference(&self.pending_requests.choice_links) {
+            let request = codec::encode(&OperatorRequest::ChooseChain);
+            peers.send(*link, &Message::OperatorRequest(request.into()));
+        }
+        self.pending_requests.choice_links = links;
+    }
+
     /// Restores this hub's approval of an admin, repeats it to hubs that connect, and deletes it once obsolete.
     pub(super) fn advance_own_approval(
         &mut self,
@@ -136,6 +160,7 @@ impl ConfirmationDriver {
         peers: &mut Peers,
         env: &Environment,
     ) {
+        self.repeat_chain_choice(storage, peers);
         let requests = &mut self.pending_requests;
         if !std::mem::replace(&mut requests.is_approval_restored, true)
             && let Some((member, approved_at_ms)) = RecordKind::AdminApproval.read(storage, &[])

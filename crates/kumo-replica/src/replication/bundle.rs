@@ -42,7 +42,7 @@ pub struct ExportCursor {
     legacy_pages: VecDeque<Bytes>,
     next_index: u64,
     /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
-    position: Option<ChainPosition>,
+    position: Option<Bytes>,
     /// The unconfirmed entries to export, once the checkpoints have been.
     pending: Option<BTreeMap<LogId, Range<u64>>>,
     /// The batches of the entries that no peer is sent, which come last.
@@ -53,7 +53,7 @@ pub struct ExportCursor {
 pub(crate) enum BundleRecord {
     Genesis(Genesis),
     Checkpoints(Vec<CheckpointItem>),
-    Position(ChainPosition),
+    Position((ChainPosition, Vec<(u64, kumo_chain::LogUpdate)>)),
     LegacyPage(Bytes),
     Batch(Bytes),
 }
@@ -72,9 +72,8 @@ impl BundleRecord {
                 Ok(Self::Checkpoints(items))
             }
             Message::Batch(bytes) if is_legacy_page(&bytes) => Ok(Self::LegacyPage(bytes)),
-            Message::Batch(bytes) => {
-                Ok(ChainPosition::decode_batch(&bytes).map_or(Self::Batch(bytes), Self::Position))
-            }
+            Message::Batch(bytes) => Ok(ChainPosition::decode_with_log_ends(&bytes)
+                .map_or(Self::Batch(bytes), Self::Position)),
             _ => Err(to_invalid_record(
                 "the record is not a genesis record, checkpoint or batch",
             )),
@@ -124,13 +123,18 @@ pub(crate) fn export_records(
         let count = chain.checkpoint_count();
         let last_index =
             (count.checked_sub(1)).filter(|index| storage.history().read_record(*index).is_ok());
-        let position = (count > 0 && last_index.is_none()).then(|| ChainPosition {
-            checkpoint_count: count,
-            last_hash: chain.last_hash(),
+        let position = (count > 0 && last_index.is_none()).then(|| {
+            ChainPosition {
+                checkpoint_count: count,
+                last_hash: chain.last_hash(),
+            }
+            .encode_batch(&history::list_log_ends(&chain))
         });
         ExportCursor {
             legacy_pages: export_legacy_pages(storage).into(),
-            position: find_lost_position(storage, key).or(position),
+            position: find_lost_position(storage, key)
+                .map(|lost| lost.encode_batch(&[]))
+                .or(position),
             next_index: (first_checkpoint.unwrap_or(first_stored)).min(last_index.unwrap_or(count)),
             pending: None,
             withheld: None,
@@ -150,7 +154,7 @@ pub(crate) fn export_records(
             cursor.next_index += items.len() as u64;
             Message::Checkpoints(items)
         } else if let Some(position) = cursor.position.take() {
-            Message::Batch(position.encode_batch())
+            Message::Batch(position)
         } else {
             match take_entry_batch(storage, &mut cursor)? {
                 Some(batch) => Message::Batch(batch),

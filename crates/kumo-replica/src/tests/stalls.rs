@@ -202,5 +202,92 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
             node.take_messages()
                 .contains(&Message::HistoryRequest(0..1))
         );
+        let storage = get_running(&mut node.storage);
+        monitor.advance(storage, &mut node.peers, &node.view, &mut node.env);
+        assert_eq!(monitor.describe_fault(storage).is_some(), is_other_chain);
+    }
+}
+
+#[test]
+fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_hub() {
+    for (hub_entry_index, expected_indexes) in [(9, 9..10), (8, 8..10), (0, 6..10)] {
+        let mut node = Fixture::new(HUB);
+        confirmation::confirm_entry(&mut node);
+        let (link, key) = (LinkId(1), get_keypair(DEVICE).public_key());
+        let (storage, peers) = (get_running(&mut node.storage), &mut node.peers);
+        peers.insert(
+            Duration::ZERO,
+            link,
+            key,
+            LinkKind::Downstream,
+            Access::Member,
+            1,
+        );
+        peers.advance(
+            Duration::ZERO,
+            Status {
+                first_checkpoint_index: 20,
+                ..Status::default()
+            },
+        );
+        peers.handle_status(
+            link,
+            Status {
+                checkpoint_count: 10,
+                ..Status::default()
+            },
+        );
+        let mut monitor = crate::divergence::DivergenceMonitor::default();
+        for index in expected_indexes.clone().rev() {
+            monitor.advance(storage, peers, &node.view, &mut node.env);
+            assert!(peers.get(link).unwrap().is_comparison_pending(0));
+            let mut record = storage.history().read_record(0).unwrap();
+            record.checkpoint.logs.retain(|_| index == hub_entry_index);
+            let item = kumo_sync::replication::CheckpointItem {
+                checkpoint: record.checkpoint,
+                pack: record.pack,
+                is_partial: false,
+                certificate: None,
+            };
+            monitor.handle_history(storage, peers, link, &[item]);
+        }
+        assert!(peers.get(link).unwrap().is_compatible());
+        let mut requests = node.take_messages();
+        requests.retain(|message| matches!(message, Message::HistoryRequest(_)));
+        let expected = expected_indexes
+            .rev()
+            .map(|index| Message::HistoryRequest(index..index + 1));
+        assert_eq!(requests, Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn a_wiped_hub_subscribes_to_a_device_only_if_it_finds_no_hub_with_a_majority() {
+    for has_majority in [true, false] {
+        let mut node = Fixture::new(HUB);
+        let readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
+        let mut subscriptions = kumo_sync::replication::Subscriptions::default();
+        let [device, hub] = [DEVICE, RELAY].map(|seed| node.add_peer(seed, Access::Member));
+        let build_status = |checkpoint_count, quorum_distance| Status {
+            checkpoint_count,
+            quorum_distance,
+            ..Status::default()
+        };
+        node.peers.handle_status(device, build_status(20, None));
+        let mut sources = std::collections::BTreeSet::new();
+        for second in 0..20 {
+            if has_majority && second == 3 {
+                node.peers.handle_status(hub, build_status(10, Some(0)));
+            }
+            crate::links::exclude_sources(&mut node.peers, &readiness, &mut node.env);
+            subscriptions.advance(node.env.now(), &mut node.peers);
+            sources.extend(
+                [device, hub]
+                    .into_iter()
+                    .filter(|link| subscriptions.is_source(*link)),
+            );
+            node.advance_clock(Duration::from_secs(1));
+        }
+        assert_eq!(sources, [if has_majority { hub } else { device }].into());
     }
 }

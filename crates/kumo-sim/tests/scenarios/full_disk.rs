@@ -89,3 +89,60 @@ fn a_full_disk_does_not_make_a_bundle_invalid() -> TestResult {
     assert_eq!(cluster.import_batch(DEVICE, &batch)?, Ok(()));
     Ok(())
 }
+
+/// "A full disk" and "Writes have stopped" of `docs/operations.md`, on a hub and on a pruned device.
+#[test]
+fn the_recipes_for_a_failing_disk_keep_the_writes_of_a_pruned_device() -> TestResult {
+    use crate::snapshots::{count_fast_forwards, create_config, write_history};
+    const PRUNED_DEVICE: NodeId = 3;
+    let mut cluster = start_cluster_with(create_config(1))?;
+    cluster.stop_node(PRUNED_DEVICE, false);
+    write_history(&mut cluster, 40)?;
+    cluster.converge()?;
+    assert!(count_fast_forwards(&cluster, PRUNED_DEVICE) > 0);
+    for (node, is_full) in [
+        (HUB, true),
+        (HUB, false),
+        (PRUNED_DEVICE, true),
+        (PRUNED_DEVICE, false),
+    ] {
+        cluster.isolate_nodes(&[PRUNED_DEVICE]);
+        run_seconds(&mut cluster, 5)?;
+        let offline_write = save_operations(&mut cluster, PRUNED_DEVICE, &[PUT])?;
+        match is_full {
+            true => cluster.set_free_bytes(node, Some(0)),
+            false => cluster.fail_next_sync(node),
+        }
+        let puts = (0..1000_u32).map(|index| {
+            let value = Hash::compute("incompressible value", &[&index.to_le_bytes()]);
+            format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
+        });
+        save_operations(&mut cluster, 1, &Vec::from_iter(puts))?;
+        cluster.heal_network();
+        run_seconds(&mut cluster, 30)?;
+        if is_full {
+            assert!(
+                get_status(&cluster, node)
+                    .problems
+                    .concat()
+                    .contains("the disk is full")
+            );
+            assert!(cluster.get_view(node).is_some());
+            cluster.set_free_bytes(node, None);
+        } else {
+            // The simulator ends a process whose writes have stopped.
+            assert!(cluster.get_status(node).is_none());
+            cluster.start_node(node)?;
+        }
+        run_seconds(&mut cluster, 32)?;
+        assert!(
+            !get_status(&cluster, node)
+                .problems
+                .concat()
+                .contains("the disk is full")
+        );
+        confirm_write(&mut cluster, node)?;
+        wait_until_confirmed(&mut cluster, offline_write)?;
+    }
+    finish_scenario(&mut cluster)
+}

@@ -268,3 +268,68 @@ fn a_device_without_the_lost_checkpoints_does_not_relay_a_write_to_the_other_cha
     wait_for_problem(&carrier, "another confirmed chain");
     assert_eq!(hub.get(&path).status, 404);
 }
+
+#[test]
+fn a_pruned_device_imports_the_bundle_of_a_device_with_only_a_snapshot_of_its_own_chain() {
+    let mut hub = TestNode::start_founder();
+    let mut devices = ["abandoned", "chosen"].map(|name| hub.start_member(name, &["writer"]));
+    devices.iter_mut().for_each(TestNode::kill);
+    back_up_hub(&mut hub);
+    let export_write = |hub: &TestNode, device: &mut TestNode| {
+        hub.write_until_snapshot();
+        restart_node(device, "camp", &[&hub.listen_address]);
+        device.wait_for_same_view(hub);
+        device.disconnect();
+        device.write(build_receive("north", "rice", 1));
+        export_bundle(device)
+    };
+    let abandoned_path = export_write(&hub, &mut devices[0]);
+    start_second_chain(&mut hub);
+    let chosen_path = export_write(&hub, &mut devices[1]);
+    hub.write_until_snapshot();
+    wait_until("the second snapshot is certified", || {
+        get_status(&hub)["snapshot_length"].as_u64() > Some(135_000)
+    });
+    let importer = hub.start_member("importer", &["writer"]);
+    importer.assert_command_fails(
+        &["bundle", "import", &abandoned_path],
+        b"",
+        "another confirmed chain",
+    );
+    importer.run_json(&["bundle", "import", &chosen_path]);
+}
+
+#[test]
+fn hubs_that_each_ran_the_takeover_report_no_quorum() {
+    let mut founder = TestNode::start_founder();
+    let mut hubs = add_two_hubs(&founder);
+    founder.kill();
+    hubs.iter_mut().for_each(TestNode::kill);
+    let takeovers = hubs.each_ref().map(|hub| {
+        run_recovery(
+            hub,
+            &["takeover", "--confirmer", "hub-1", "--confirmer", "hub-2"],
+        )
+    });
+    for index in 0..2 {
+        run_recovery(
+            &hubs[index],
+            &["accept", takeovers[1 - index]["code"].as_str().unwrap()],
+        );
+        let peer = hubs[1 - index].listen_address.clone();
+        start_node(&mut hubs[index], &format!("hub-{index}"), &[&peer]);
+    }
+    hubs.iter()
+        .for_each(|hub| wait_for_problem(hub, "another confirmed chain"));
+    // The samples span an election.
+    for _ in 0..30 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        for hub in &hubs {
+            let status = get_status(hub);
+            assert!(
+                status["quorum"] == false && status["confirmation_wait"].is_string(),
+                "{status}"
+            );
+        }
+    }
+}

@@ -52,10 +52,29 @@ fn build_conflict_error(index: u64) -> RequestError {
     ))
 }
 
-/// Fails if the chain contradicts `position`, or could yet grow into another one of that length.
+/// The ends of the logs that changed last, each with the index of its checkpoint.
+pub(crate) fn list_log_ends(chain: &ChainState) -> Vec<(u64, LogUpdate)> {
+    const MAX_LOG_END_COUNT: usize = 64;
+    let logs = chain.logs().iter().filter(|(_, state)| !state.is_closed);
+    let mut ends = Vec::from_iter(logs.map(|(log, state)| {
+        let update = LogUpdate {
+            log: *log,
+            length: state.length,
+            hash: state.hash,
+            header: None,
+        };
+        (state.checkpoint_index, update)
+    }));
+    ends.sort_by_key(|(index, _)| std::cmp::Reverse(*index));
+    ends.truncate(MAX_LOG_END_COUNT);
+    ends
+}
+
+/// Fails if the chain contradicts `position`, or could yet grow into another one of that length. Without the
+/// hash at `position`, it compares `log_ends`, and fails if there is none.
 pub(crate) fn compare_position(
     storage: &ChainStorage,
-    position: ChainPosition,
+    (position, log_ends): (ChainPosition, Vec<(u64, LogUpdate)>),
 ) -> Result<(), RequestError> {
     let ChainPosition {
         checkpoint_count,
@@ -68,9 +87,22 @@ pub(crate) fn compare_position(
              import it on a node that has them, or merge it with `kumo recover choose-chain` if the hubs have another confirmed chain"
         )));
     }
-    match storage.history().find_last_hash(checkpoint_count) {
-        Some(hash) if hash != last_hash => Err(build_conflict_error(checkpoint_count - 1)),
-        _ => Ok(()),
+    let is_compatible = match storage.history().find_last_hash(checkpoint_count) {
+        _ if checkpoint_count == own_count => storage.chain().last_hash() == last_hash,
+        Some(hash) => hash == last_hash,
+        None if log_ends.is_empty() => {
+            return Err(to_invalid_record(format!(
+                "the bundle follows {checkpoint_count} checkpoints, and neither it nor this node has the last; \
+                 import it on a hub that has that checkpoint"
+            )));
+        }
+        None => (log_ends.iter()).all(|(index, update)| {
+            can_precede(*index, std::slice::from_ref(update), storage.chain())
+        }),
+    };
+    match is_compatible {
+        true => Ok(()),
+        false => Err(build_conflict_error(checkpoint_count.saturating_sub(1))),
     }
 }
 

@@ -1,0 +1,65 @@
+//! A node saves nothing that the merge of its former chain would overwrite.
+
+use super::*;
+
+/// Returns a hub that has moved to another chain, and its bundle outside its directory. The only unmerged
+/// entry is another node's.
+fn move_hub_and_bundle() -> (TestNode, String) {
+    let mut hub = TestNode::start_founder();
+    let [mut laptop, mut tablet] =
+        ["laptop", "tablet"].map(|name| hub.start_member(name, &["writer"]));
+    laptop.kill();
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.disconnect();
+    power_off(&mut hub);
+    restore_backup(&hub, "node");
+    start_trusted_hub(&mut hub);
+    restart_node(&mut laptop, "laptop", &[&hub.listen_address]);
+    confirm_write(&laptop, build_receive("south", "salt", 1));
+    laptop.kill();
+    hub.kill();
+    let summary = run_recovery(
+        &hub,
+        &["follow", "--peer", &tablet.listen_address, "--merge-later"],
+    );
+    let path = hub.get_path("moved.kumo").to_str().unwrap().to_owned();
+    fs::rename(summary["unmerged_bundle"].as_str().unwrap(), &path).unwrap();
+    start_trusted_hub(&mut hub);
+    (hub.post("/v1/operations", &build_receive("south", "salt", 1))).assert_error(
+        503,
+        "catching_up",
+        "choose-chain",
+    );
+    (hub, path)
+}
+
+#[test]
+fn a_node_saves_no_write_or_role_before_the_entries_that_it_had_shown() {
+    let (hub, path) = move_hub_and_bundle();
+    wait_for_problem(&hub, "choose-chain");
+    let phone = hub.initialize_peer();
+    let key = phone.identity["public_key"].as_str().unwrap();
+    let arguments = ["member", "add", key, "--name", "phone", "--role", "reader"];
+    hub.assert_command_fails(&arguments, b"", "choose-chain");
+    wait_until("the hub has a quorum", || {
+        get_status(&hub)["quorum"] == true
+    });
+    hub.run_json(&["member", "remove", "tablet"]);
+    run_recovery(&hub, &["choose-chain", &path]);
+    hub.run_json(&arguments);
+    assert_eq!(
+        confirm_write(&hub, build_issue("south", "salt", 1))["outcome"],
+        "applied"
+    );
+    assert_eq!(get_status(&hub)["problems"], json!([]));
+}
+
+#[test]
+fn a_node_writes_again_once_the_loss_of_its_bundle_is_acknowledged() {
+    let (mut hub, _) = move_hub_and_bundle();
+    hub.run_json(&["storage", "acknowledge-loss"]);
+    hub.write(build_receive("south", "salt", 1));
+    restart_node(&mut hub, "hub", &[]);
+    hub.write(build_receive("south", "salt", 1));
+}
