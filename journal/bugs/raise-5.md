@@ -4,3 +4,4 @@ A model tester found it on real processes, before [rules version 3](../ledger-ru
 
 - **Cause.** An entry that is written under an earlier version has no request.
 - **Not fixed.** Its bytes equal those of a second, real movement, and earlier versions reject a request as `malformed`. Only a flag on every legacy movement would cover it.
+- **Test.** `known_issue_a_retry_from_a_backup_that_precedes_the_rules_upgrade_counts_twice`.
