@@ -15,10 +15,6 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent / "known_issues"
 TIMEOUT_SECONDS = 600
 NAMESPACE_COMMAND = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-# The scripts that are run only by hand, each with the reason.
-SKIPPED_SCRIPTS = {
-    "write_waits_for_merge": "it measures latency, on a release build",
-}
 
 
 def check_script(path: Path, binary: Path) -> bool:
@@ -42,17 +38,11 @@ def check_script(path: Path, binary: Path) -> bool:
 
 def main() -> int:
     binary = Path(sys.argv[1]).resolve()
-    paths = [
-        path
-        for path in sorted(ROOT.glob("*/*.py"))
-        if not path.stem.endswith("_support") and path.stem not in SKIPPED_SCRIPTS
-    ]
-    for name, reason in SKIPPED_SCRIPTS.items():
-        print(f"{name}.py is skipped: {reason}")
+    paths = [path for path in sorted(ROOT.glob("*/*.py")) if not path.stem.endswith("_support")]
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 4)) as executor:
         passed_count = sum(executor.map(lambda path: check_script(path, binary), paths))
     failed_count = len(paths) - passed_count
-    print(f"{passed_count} passed, {failed_count} failed, {len(SKIPPED_SCRIPTS)} skipped")
+    print(f"{passed_count} passed, {failed_count} failed")
     return int(failed_count > 0)
 
 

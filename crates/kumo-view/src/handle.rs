@@ -332,6 +332,12 @@ impl ViewHandle {
         WriteGuard::begin(&self.shared, header, index)
     }
 
+    /// Whether [`begin_write`](Self::begin_write) would block now. It is for tests.
+    #[doc(hidden)]
+    pub fn is_write_locked(&self) -> bool {
+        self.shared.write_lock.is_locked()
+    }
+
     /// A number that changes whenever the published view's rows were replaced, rebuilt or pruned, which may
     /// lose outcomes. It is `None` until there is a published view.
     pub fn get_store_generation(&self) -> Option<u64> {

@@ -12,3 +12,4 @@ mod scheduling;
 mod staging;
 mod threads;
 mod world;
+mod write_lock;
