@@ -28,6 +28,27 @@ function compareKeys(first, second) {
 }
 
 /**
+ * Returns `openedRows` under unique keys, without the last one of each name that is in `openRows`.
+ *
+ * @template Row
+ * @param {Row[]} openedRows
+ * @param {Row[]} openRows
+ * @param {(row: Row) => Key} getKey
+ * @returns {Map<string, Row>}
+ */
+function indexClosedRows(openedRows, openRows, getKey) {
+  const [closedRows, useCounts] = [new Map(), new Map()];
+  const getName = (/** @type {Row} */ row) => JSON.stringify(getKey(row));
+  const getLastKey = (/** @type {Row} */ row) => `${getName(row)}${useCounts.get(getName(row))}`;
+  for (const row of openedRows) {
+    useCounts.set(getName(row), (useCounts.get(getName(row)) ?? 0) + 1);
+    closedRows.set(getLastKey(row), row);
+  }
+  for (const row of openRows) closedRows.delete(getLastKey(row));
+  return closedRows;
+}
+
+/**
  * Returns the rows of either view, from the cursor `query.after` to the last key that both responses cover.
  *
  * @template Row
@@ -55,8 +76,7 @@ export async function readBothViews(path, query, getKey, getContent = () => []) 
   const indexRows = (/** @type {Row[]} */ rows) =>
     new Map(rows.map((row) => [JSON.stringify([getKey(row), getContent(row)]), row]));
   const [latestRows, confirmedRows] = [latest.items, confirmed.items].map(indexRows);
-  const listedKeys = new Set([...latest.items, ...confirmed.items].map((row) => JSON.stringify(getKey(row))));
-  const closedRows = indexRows(opened.items.filter((row) => !listedKeys.has(JSON.stringify(getKey(row)))));
+  const closedRows = indexClosedRows(opened.items, latest.items, getKey);
   const rows = [...new Map([...closedRows, ...confirmedRows, ...latestRows])]
     .map(([key, value]) => ({ key, value, latest: latestRows.get(key), confirmed: confirmedRows.get(key) }))
     .filter(({ value }) => !boundary || compareKeys(getKey(value), boundary.key) <= 0)

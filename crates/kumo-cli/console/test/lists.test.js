@@ -126,20 +126,60 @@ test("a handoff, reservation or task that was opened and closed stays listed unt
   await findRow("Unload").waitFor({ state: "detached" });
 });
 
-test("known_issue_a_closed_handoff_vanishes_if_its_waybill_is_reused", async () => {
-  await openConsole([buildReceive("north", "rice", 100), buildReceive("north", "oil", 100)]);
+test("a closed handoff or task stays listed if its name is reused", async () => {
+  const buildOffer = (/** @type {string} */ handoff, /** @type {string} */ item) => ({
+    type: "handoff.offer",
+    handoff,
+    from: "north",
+    to: "south",
+    item,
+    quantity: 7,
+  });
+  const buildEnd = (/** @type {string} */ handoff, verb = "accept") => ({ type: `handoff.${verb}`, handoff });
+  await openConsole([
+    buildReceive("north", "rice", 100),
+    buildReceive("north", "oil", 100),
+    buildOffer("WB-3", "rice"),
+  ]);
   await hub.stop();
   device.writeTentative([
-    ...["WB-1", "WB-2"].flatMap((handoff) => [
-      { type: "handoff.offer", handoff, from: "north", to: "south", item: "rice", quantity: 10 },
-      { type: "handoff.accept", handoff },
-    ]),
-    { type: "handoff.offer", handoff: "WB-1", from: "north", to: "east", item: "oil", quantity: 7 },
+    ...[buildOffer("WB-1", "rice"), buildEnd("WB-1"), buildOffer("WB-1", "oil")],
+    ...[buildOffer("WB-2", "rice"), buildEnd("WB-2", "cancel"), buildOffer("WB-2", "rice")],
+    ...[buildEnd("WB-3"), buildOffer("WB-3", "oil"), buildEnd("WB-3")],
+    { type: "task.create", task: "t", site: "north", title: "Unload" },
+    { type: "task.claim", task: "t" },
+    { type: "task.complete", task: "t" },
+    { type: "task.create", task: "t", site: "north", title: "Refuel" },
   ]);
   await openTab("Handoffs");
-  await findRow("WB-1", "oil").waitFor();
-  await findRow("WB-2", "rice", "0 tentative").waitFor();
-  const rowCount = await findRow("WB-1", "rice").count();
-  // An expected failure: remove `assert.throws` with the fix.
-  assert.throws(() => assert.ok(rowCount > 0, "the closed handoff is not listed"), /the closed handoff is not listed/);
+  const expectedRows = [
+    ["WB-1", "rice", 0],
+    ["WB-1", "oil", 7],
+    ["WB-2", "rice", 0],
+    ["WB-2", "rice", 7],
+    ["WB-3", "rice", 0],
+    ["WB-3", "oil", 0],
+  ];
+  for (const [name, item, quantity] of expectedRows)
+    await findRow(`${name}`, `${item}`, `${quantity} tentative`).waitFor();
+  assert.equal(await findRow("WB-").count(), expectedRows.length);
+  await openTab("Tasks");
+  await findRow("Unload", "Completed").waitFor();
+  await findRow("Refuel", "Unclaimed").waitFor();
+  assert.equal(await findRow("Refuel").count(), 1);
+
+  for (const search of ["", "WB"]) {
+    const rowCount = await page.evaluate(async (search) => {
+      const { getJson } = await import(new URL("api.js", document.querySelector("script")?.src).href);
+      let [count, cursor] = [0, {}];
+      for (;;) {
+        const { items, next } = await getJson("/v1/handoffs", { opened: "true", limit: 1, search, ...cursor });
+        count += items.length;
+        if (next === null) return count;
+        cursor = { after: next };
+      }
+    }, search);
+    // The first offer of WB-3 is confirmed.
+    assert.equal(rowCount, expectedRows.length - 1);
+  }
 });

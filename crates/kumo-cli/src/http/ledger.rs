@@ -174,6 +174,7 @@ fn select_rows(
     visit_unconfirmed_operations(reader, |bytes, writer| {
         rows.add_operation(bytes, || get_writer_name(reader, writer))
     })?;
+    rows.add_corrected_handoffs(reader)?;
     Ok(Box::new(rows))
 }
 

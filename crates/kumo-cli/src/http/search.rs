@@ -118,15 +118,18 @@ pub fn search_list<T: Searchable>(
         let after = cursor.as_deref();
         let read_step = |limit| list(PageRequest { after, limit });
         let step = read_step(STEP_ROW_COUNT)?;
+        // Items with equal keys share a page, so it may end after the item that reaches `limit`.
+        let mut page_end_index = 0;
         let indexed_items = step.items.into_iter().enumerate();
         for (index, item) in indexed_items.filter(|(_, item)| is_match(item)) {
-            if items.len() == request.limit {
+            if items.len() >= request.limit && index >= page_end_index {
                 return Ok(Page { items, next });
             }
             items.push(item);
             if items.len() == request.limit {
                 // The cursor of a step that ends with this item. It is returned if another match follows.
-                next = read_step(index + 1)?.next;
+                let last_step = read_step(index + 1)?;
+                (page_end_index, next) = (last_step.items.len(), last_step.next);
             }
         }
         if step.next.is_none() {

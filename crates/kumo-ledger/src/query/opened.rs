@@ -8,9 +8,9 @@ use crate::identity::Identity;
 use crate::operation::{Malformed, Operation, visit_operations};
 use crate::rows::{Handoff, Reservation, Table, Task};
 
-/// The last row that was opened under each name, as it was opened.
+/// Each row as it was opened. A scan visits the key of a reused name once for each use, the open one last.
 #[derive(Default)]
-pub struct OpenedRows(BTreeMap<Vec<u8>, Vec<u8>>);
+pub struct OpenedRows(BTreeMap<Vec<u8>, Vec<Vec<u8>>>);
 
 impl OpenedRows {
     /// Adds the rows of the applied operation `bytes`.
@@ -61,15 +61,34 @@ impl OpenedRows {
                 }
                 _ => return Ok(()),
             };
-            self.0.insert(table.encode_key(&[name]), value.to_vec());
+            let values = self.0.entry(table.encode_key(&[name])).or_default();
+            values.push(value.to_vec());
             Ok(())
         });
+    }
+
+    /// Adds each handoff that is open in `view` under one of these names, and differs from that name's last offer.
+    /// A correction has opened it.
+    pub fn add_corrected_handoffs(&mut self, view: &dyn Rows) -> Result<(), ViewError> {
+        let keys = vec![Table::Handoff as u8]..vec![Table::Handoff as u8 + 1];
+        for (key, values) in self.0.range_mut(keys) {
+            let Some(value) = view.get(key)? else {
+                continue;
+            };
+            let mut row = Handoff::decode(&value)?;
+            (row.stamp, row.id) = (0, Identity::ZERO);
+            let value = row.encode().to_vec();
+            if values.last() != Some(&value) {
+                values.push(value);
+            }
+        }
+        Ok(())
     }
 }
 
 impl Rows for OpenedRows {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
-        Ok(self.0.get(key).cloned())
+        Ok(self.0.get(key).and_then(|values| values.last().cloned()))
     }
 
     fn scan(
@@ -80,7 +99,7 @@ impl Rows for OpenedRows {
     ) -> Result<(), ViewError> {
         let _ = (self.0.range(start.to_vec()..))
             .take_while(|(key, _)| end.is_none_or(|end| key.as_slice() < end))
-            .try_for_each(|(key, value)| visit(key, value));
+            .try_for_each(|(key, values)| values.iter().try_for_each(|value| visit(key, value)));
         Ok(())
     }
 }

@@ -101,6 +101,11 @@ impl<T> PageBuilder<T> {
         ControlFlow::Continue(())
     }
 
+    /// Whether a row with `key` has filled the page.
+    fn is_last_key(&self, key: &[u8]) -> bool {
+        (self.last_cursor.as_ref()).is_some_and(|cursor| *cursor == hex::encode(key))
+    }
+
     pub(super) fn scan_prefix(
         &mut self,
         rows: &dyn Rows,
@@ -117,6 +122,11 @@ impl<T> PageBuilder<T> {
                 Some(&end),
                 &mut |key, value| match decode(key, value) {
                     Ok(None) => ControlFlow::Continue(()),
+                    // A cursor cannot separate rows with equal keys, which only `OpenedRows` has.
+                    Ok(Some(item)) if self.is_last_key(key) => {
+                        self.page.items.push(item);
+                        ControlFlow::Continue(())
+                    }
                     Ok(Some(item)) => self.push(item, value.len(), || hex::encode(key)),
                     Err(error) => {
                         result = Err(error.into());

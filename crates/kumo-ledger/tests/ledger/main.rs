@@ -12,6 +12,7 @@ mod json;
 mod known_issues;
 mod large_entries;
 mod merges;
+mod opened;
 mod physical;
 mod properties;
 mod queries;
