@@ -12,3 +12,6 @@
 - **Not covered:** unconfirmed entries that the node had shown, and a second restart before it has caught up, unless the
   marker still shows the loss. A device that is offline, or cannot tell a restore from a reboot, must accept the write,
   so that case has no fix.
+- **Open:** `known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries` shows the first case. The wait
+  compares only checkpoint counts, and no fix was tried, for lack of time. The second restart did not reproduce in the
+  simulator, after a restore or a truncated history, with or without a power loss.

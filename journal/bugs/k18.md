@@ -11,6 +11,7 @@
   dependency from one in transit, and has never shown the entries.
 - **No fix exists** for a node that shows its own writes without a dependency that its disk lost. The bytes are gone, so it could only
   hide saved writes, and issue their stock again, or refuse to work offline.
+  `known_issue_a_damaged_device_shows_its_write_without_the_entry_that_it_followed` shows that.
 - **Checkers:** the simulator now derives the staged entries of a view from their heads, and permits one only for lost data or an open
   forked log. Convergence requires every saved staged write in its node's view. A forked node's write may stay unconfirmed only if its key
   was removed. A node that was once damaged may still fail a request at any later time, since the simulator does not track which damage

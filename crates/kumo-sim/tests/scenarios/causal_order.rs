@@ -42,6 +42,26 @@ fn save_change(cluster: &mut Cluster, admin: NodeId) -> Result<WriteId, Violatio
 }
 
 #[test]
+#[should_panic(expected = "the view has an own write without its dependency")]
+fn known_issue_a_damaged_device_shows_its_write_without_the_entry_that_it_followed() {
+    let mut config = create_config(2, 1);
+    config.storage.history_segment_checkpoints = 8;
+    let (mut cluster, device) = (start_cluster_with(config).unwrap(), 2);
+    confirm_writes(&mut cluster, 11).unwrap();
+    let dependency = confirm_write(&mut cluster, 0).unwrap();
+    cluster.converge().unwrap();
+    cluster.isolate_nodes(&[device]);
+    assert!(find_receipt(&cluster, device, dependency).is_some());
+    let own_write = save_operations(&mut cluster, device, &[PUT]).unwrap();
+    restart_without_history(&mut cluster, device).unwrap();
+    assert!(find_receipt(&cluster, device, own_write).is_some());
+    assert!(
+        find_receipt(&cluster, device, dependency).is_some(),
+        "the view has an own write without its dependency"
+    );
+}
+
+#[test]
 fn a_damaged_node_shows_no_staged_write_of_its_clone() -> TestResult {
     let mut config = create_config(2, 1);
     // The last segment also has the checkpoint that `own` follows.

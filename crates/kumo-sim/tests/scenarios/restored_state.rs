@@ -70,6 +70,30 @@ fn a_node_that_lost_data_and_reaches_no_peer_writes_after_its_search() -> TestRe
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "the device wrote without an entry that it had shown")]
+fn known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries() {
+    let mut cluster = start_cluster(3, 1).unwrap();
+    confirm_write(&mut cluster, 0).unwrap();
+    cluster.stop_node(1, false);
+    cluster.stop_node(2, false);
+    run_seconds(&mut cluster, 20).unwrap();
+    let backup = cluster.back_up_disk(DEVICE);
+    let shown_write = save_operations(&mut cluster, DEVICE, &[PUT]).unwrap();
+    let is_uploaded = |cluster: &Cluster| find_receipt(cluster, 0, shown_write).is_some();
+    cluster.run_until(TIMEOUT, is_uploaded).unwrap();
+    cluster.restore_disk(DEVICE, &backup);
+    cluster.start_node(DEVICE).unwrap();
+    save_first_write(&mut cluster, DEVICE).unwrap();
+    let is_regained = |cluster: &Cluster| find_receipt(cluster, DEVICE, shown_write).is_some();
+    let was_regained = is_regained(&cluster);
+    cluster.run_until(TIMEOUT, is_regained).unwrap();
+    assert!(
+        was_regained,
+        "the device wrote without an entry that it had shown"
+    );
+}
+
 fn approve_admin(cluster: &mut Cluster, hub: NodeId) -> TestResult {
     let request = OperatorRequest::ApproveAdmin(format!("node-{DEVICE}"));
     let reply = cluster.run_command(hub, Request::Recover(request))?;
