@@ -423,15 +423,15 @@ impl ChainState {
             }),
             _ => {
                 let mut changed = BTreeSet::from_iter(membership.iter_names_changed_after(checkpoint_count));
-// A removal that states its key is meant for that key, whatever its roles have become.
-for pair in changes.windows(2) {
-    if let [Change::Put(member), Change::Remove(name)] = pair
-        && member.name == *name
-        && membership.is_member_since(&member.key, checkpoint_count)
-    {
-        changed.remove(name.as_str());
-    }
-}
+                // A removal that states its key is meant for that key, whatever its roles have become.
+                for pair in changes.windows(2) {
+                    if let [Change::Put(member), Change::Remove(name)] = pair
+                        && member.name == *name
+                        && membership.is_member_since(&member.key, checkpoint_count)
+                    {
+                        changed.remove(name.as_str());
+                    }
+                }
                 (changes.iter().filter_map(Change::member_name)).any(|name| changed.contains(name))
                     || self.has_unseen_epoch(membership, changes, checkpoint_count)
             }
