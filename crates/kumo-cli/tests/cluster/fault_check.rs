@@ -27,6 +27,8 @@ fn running_nodes_are_driven_and_a_false_fault_declaration_fails() {
     });
     let report = sandbox.run_json("check --nodes c/cluster.json --seconds 4 --save record");
     assert_eq!(report["violation_count"], 0, "{report}");
+    let refused_count = report["counts"]["offline_hubs_refused"].as_u64();
+    assert!(refused_count > Some(0), "{report}");
     launcher.terminate();
     let fault = r#"{"kind":"no_majority","nodes":["hub-00"],"interval":{"start":0,"end":1e12}}"#;
     std::fs::write(sandbox.get_path("faults"), fault).unwrap();

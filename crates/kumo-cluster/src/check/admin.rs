@@ -147,14 +147,20 @@ impl Admins {
 
     /// Asks for confirmers that never run, which must be refused with no effect. Release 0.1.0 is known to
     /// enrol them as readers, so the requests start once the admin is upgraded.
+    ///
+    /// Each one would replace the admin as a confirmer, since an additional one is refused earlier, as
+    /// `plan_exceeded`.
     async fn add_offline_confirmers(self) {
+        let admin = self.recorder.hub_count - 1;
+        let mut demoted_member = self.members[admin].clone();
+        demoted_member["roles"] = json!(["admin", "writer"]);
         while !self.recorder.is_stopping() {
             sleep(CHANGE_INTERVAL).await;
-            if self.is_old_admin(self.recorder.hub_count - 1).await {
+            if self.is_old_admin(admin).await {
                 continue;
             }
             let (_, probe) = self.create_probe("confirmer");
-            self.put_members(self.recorder.hub_count - 1, vec![probe])
+            self.put_members(admin, vec![probe, demoted_member.clone()])
                 .await;
         }
     }

@@ -9,6 +9,9 @@ use super::{Index, Promise, Report, durability};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Entry, Event, Failure, ReceiptStatus, Request};
 
+/// Distinguishes the refusal of an offline hub from the other causes of `not_caught_up`.
+const NOT_CONNECTED_TEXT: &str = "is not connected";
+
 pub(super) fn check_responses(index: &Index<'_>, report: &mut Report) {
     for event in &index.record.events {
         let mut outages = index.list_faults(event.node, |kind| kind == FaultKind::NoMajority);
@@ -102,6 +105,9 @@ fn check_membership(index: &Index<'_>, report: &mut Report) {
         let is_refused = event.response.as_ref().is_err_and(Failure::is_refusal);
         *allowed_counts.entry(format_changes(changes)).or_default() += usize::from(!is_refused);
         report.add_count("membership_changes_refused", is_refused.into());
+        let is_offline = (event.response.as_ref())
+            .is_err_and(|failure| failure.message.contains(NOT_CONNECTED_TEXT));
+        report.add_count("offline_hubs_refused", is_offline.into());
         for receipt in event.get_entries() {
             report.add_count("membership_changes_accepted", 1);
             let start = event.interval.start;
