@@ -82,6 +82,8 @@ struct WrittenPart {
 pub struct StagedWrites {
     /// Their causal past has every entry that the node has saved or shown, and may not hold.
     ends: BTreeMap<LogId, u64>,
+    /// Further ends, each with the checkpoint count at which a fork withdrew it.
+    withdrawn_heads: BTreeMap<Head, u64>,
     logs: BTreeMap<LogId, WrittenPart>,
     /// The end of each log's entries that wait only for the losing branch of a fork.
     withdrawn_ends: Vec<Head>,
@@ -110,26 +112,38 @@ impl StagedWrites {
         *length = end.length.max(*length);
     }
 
-    /// Records new own operations up to `end`, which follow [`Self::iter_ends`].
-    pub fn record_operations(&mut self, end: Head) {
-        self.add_previous_log(end, CURRENT_LOG_RANK);
-        self.replace_ends(end);
+    /// Makes every later own entry follow `head`, if that entry has at least `checkpoint_count` checkpoints.
+    /// An older view either has `head` or has never shown it, and cannot stage a write that depends on it.
+    pub fn require_withdrawn_head(&mut self, head: Head, checkpoint_count: u64) {
+        self.withdrawn_heads.entry(head).or_insert(checkpoint_count);
     }
 
-    /// Records a new own entry that ends at `end`, and follows [`Self::iter_ends`].
-    pub fn replace_ends(&mut self, end: Head) {
+    /// Records new own operations up to `end`, which follow [`Self::iter_ends`] of `checkpoint_count`.
+    pub fn record_operations(&mut self, end: Head, checkpoint_count: u64) {
+        self.add_previous_log(end, CURRENT_LOG_RANK);
+        self.replace_ends(end, checkpoint_count);
+    }
+
+    /// Records a new own entry that ends at `end`, and follows [`Self::iter_ends`] of `checkpoint_count`.
+    pub fn replace_ends(&mut self, end: Head, checkpoint_count: u64) {
+        (self.withdrawn_heads).retain(|_, count| *count > checkpoint_count);
         self.ends.retain(|log, _| *log == end.log);
         self.require_end(end);
     }
 
-    /// The heads that a new own entry needs, except those that its view has.
-    pub fn iter_ends(&self) -> impl Iterator<Item = Head> {
-        (self.ends.iter()).map(|(&log, &length)| Head { log, length })
+    /// The heads that a new own entry with `checkpoint_count` needs, except those that its view has.
+    /// A log may occur more than once.
+    pub fn iter_ends(&self, checkpoint_count: u64) -> impl Iterator<Item = Head> {
+        let withdrawn = (self.withdrawn_heads.iter())
+            .filter_map(move |(head, count)| (*count <= checkpoint_count).then_some(*head));
+        (self.ends.iter())
+            .map(|(&log, &length)| Head { log, length })
+            .chain(withdrawn)
     }
 
     /// Whether `snapshot` would stage a new own entry.
     pub fn is_waiting(&self, snapshot: &TailSnapshot) -> bool {
-        self.iter_ends().any(|end| !snapshot.is_held(end))
+        self.iter_ends(u64::MAX).any(|end| !snapshot.is_held(end))
     }
 
     /// Returns `snapshot` with the node's staged operations and the withdrawn entries as loose entries.

@@ -203,7 +203,8 @@ impl LocalWriter {
             storage.record_log_start();
         }
         let length = head.length + entry_count;
-        self.own_ends.record_operations(Head { length, ..head });
+        self.own_ends
+            .record_operations(Head { length, ..head }, guard.checkpoint_count());
         self.require_sync_for_view(storage, group_commit);
         guard.commit(Slice {
             log: head.log,
@@ -367,7 +368,7 @@ impl LocalWriter {
             heads.push(Head { log, length });
             heads.sort();
         }
-        let ends = self.own_ends.iter_ends();
+        let ends = self.own_ends.iter_ends(guard.checkpoint_count());
         for end in ends.filter(|end| guard.get_log_length(&end.log) < end.length) {
             heads.retain(|head| head.log != end.log || head.length > end.length);
             if let Err(index) = heads.binary_search_by_key(&end.log, |head| head.log) {
@@ -432,7 +433,8 @@ impl LocalWriter {
     }
 
     pub fn handle_discarded_branches(&mut self, storage: &mut ChainStorage, ends: &[Head]) {
-        if let Err(error) = self.own_ends.record_losing_branches(storage, ends) {
+        let count = storage.checkpoint_count();
+        if let Err(error) = self.own_ends.record_losing_branches(storage, ends, count) {
             tracing::error!("cannot read the entries that follow a losing branch: {error}");
         }
     }

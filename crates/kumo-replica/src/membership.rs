@@ -783,7 +783,7 @@ fn write_membership_entry(
         .log;
     let graph = storage.graph();
     let mut heads = graph.snapshot().compute_heads(Some(own_log));
-    let ends = writer.own_ends().iter_ends();
+    let ends = writer.own_ends().iter_ends(u64::MAX);
     heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
     heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
     heads.dedup_by_key(|head| head.log);

@@ -40,19 +40,19 @@ pub(crate) struct OwnEnds {
 }
 
 impl OwnEnds {
-    pub fn record_operations(&mut self, end: Head) {
+    pub fn record_operations(&mut self, end: Head, checkpoint_count: u64) {
         self.last_log_end = Some(end);
-        self.staged_writes.record_operations(end);
+        self.staged_writes.record_operations(end, checkpoint_count);
     }
 
-    /// The ends that a new entry must follow.
-    pub fn iter_ends(&self) -> impl Iterator<Item = Head> {
-        self.staged_writes.iter_ends()
+    /// The ends that a new entry with `checkpoint_count` must follow.
+    pub fn iter_ends(&self, checkpoint_count: u64) -> impl Iterator<Item = Head> {
+        self.staged_writes.iter_ends(checkpoint_count)
     }
 
     /// Records a membership change that follows all ends, and is not held.
     pub fn record_staged_change(&mut self, end: Head) {
-        self.staged_writes.replace_ends(end);
+        self.staged_writes.replace_ends(end, u64::MAX);
     }
 
     /// Returns the view's target: the held entries of `snapshot`, and this node's staged writes.
@@ -125,14 +125,17 @@ impl OwnEnds {
         compare_recovered_runs(storage, env)?;
         let branches = storage.take_recovered_branches();
         let ends = report_losing_branches(env, branches);
-        self.record_losing_branches(storage, &ends)
+        // An earlier process may have shown the withdrawn entries, whatever the view now has.
+        self.record_losing_branches(storage, &ends, 0)
     }
 
-    /// Keeps the entries that depend on the losing `branches` in the view, and makes new entries follow them.
+    /// Keeps the entries that depend on the losing `branches` in the view, and makes new entries with at least
+    /// `checkpoint_count` checkpoints follow them.
     pub fn record_losing_branches(
         &mut self,
         storage: &mut ChainStorage,
         branches: &[Head],
+        checkpoint_count: u64,
     ) -> Result<(), StoreError> {
         let mut lengths = self.discarded_lengths.clone();
         for branch in branches {
@@ -149,8 +152,9 @@ impl OwnEnds {
         });
         let (heads, ends) = graph.list_withdrawn_heads(&lengths)?;
         self.staged_writes.set_withdrawn_ends(ends);
-        for end in heads {
-            self.staged_writes.require_end(end);
+        for head in heads {
+            self.staged_writes
+                .require_withdrawn_head(head, checkpoint_count);
         }
         let key = RecordKind::DiscardedLengths.build_key(&[]);
         if lengths != self.discarded_lengths

@@ -1,5 +1,7 @@
 //! What nodes show of the losing branch of a fork, and of the entries that follow it.
 
+use std::time::Duration;
+
 use kumo_sim::{Cluster, NodeId, WriteId, WriteState};
 use kumo_view::Displacement;
 
@@ -136,4 +138,45 @@ fn a_neighbour_that_returns_through_a_snapshot_reports_the_losing_branch() -> Te
         count_fast_forwards(cluster, neighbour) == 1
     })?;
     cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))
+}
+
+#[test]
+fn a_write_on_a_view_from_before_a_discard_names_no_entry_that_the_view_lacks() -> TestResult {
+    let (mut cluster, reader, honest) = (start_cluster(3, 3)?, 4, 5);
+    cluster.converge()?;
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[reader, honest, clone]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, DEVICE)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        [reader, honest].map(|node| find_receipt(cluster, node, losing).is_some()) == [true; 2]
+    })?;
+    run_seconds(&mut cluster, 30)?;
+    cluster.set_view_delay(reader, Duration::from_secs(40));
+    let dependent = save_operations(&mut cluster, honest, &[PUT])?;
+    run_seconds(&mut cluster, 2)?;
+    for node in [1, 2, DEVICE, clone] {
+        cluster.stop_node(node, false);
+    }
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        (get_status(cluster, reader).problems.concat()).contains("close a forked log")
+    })?;
+    assert_eq!(find_receipt(&cluster, reader, dependent), None);
+    save_operations(&mut cluster, reader, &[PUT])?;
+    let view = read_view(&cluster, reader);
+    assert!(!view.has_staged_writes());
+    let items = view.read_history(view.length() - 1, 1).unwrap();
+    let WriteState::Saved(dependent_id) = *cluster.get_write_state(dependent) else {
+        panic!("{dependent:?} is not saved");
+    };
+    assert!((items[0].entry().heads).all(|head| head.log != dependent_id.log));
+
+    cluster.set_view_delay(reader, Duration::ZERO);
+    run_seconds(&mut cluster, 45)?;
+    assert!(is_staged_in_view(&cluster, reader, dependent));
+    let later_write = save_operations(&mut cluster, reader, &[PUT])?;
+    assert!(is_staged_in_view(&cluster, reader, later_write));
+    finish_scenario(&mut cluster)
 }
