@@ -13,8 +13,8 @@ pub(crate) struct StagedAllowance {
     pub key: PublicKey,
     /// Whether its process started on a damaged or copied disk that lacked a dependency of its writes.
     pub has_lost_data: bool,
-    /// Whether its disk has been damaged.
-    pub is_damaged: bool,
+    /// Whether its disk has damage that is not known to be repaired.
+    pub needs_repair: bool,
     /// Its stored entries, for the writers of their logs.
     pub tail: Option<TailSnapshot>,
 }
@@ -32,7 +32,7 @@ impl StagedAllowance {
             match chain.logs().get(log) {
                 Some(state) => !state.is_closed && ledger.may_have_forked(&state.header.writer),
                 // Damage may have taken the checkpoint that discarded the branch.
-                None => self.is_damaged && ledger.is_log_of_forked_key(log),
+                None => self.needs_repair && ledger.is_log_of_forked_key(log),
             }
         };
         // A view omits the node's staged membership changes, which may wait for a forked log.

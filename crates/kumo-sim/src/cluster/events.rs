@@ -232,7 +232,7 @@ impl Cluster {
         let state = &self.nodes[node];
         let allowance = crate::checker::StagedAllowance {
             key: state.key,
-            is_damaged: state.is_damaged,
+            needs_repair: state.needs_repair,
             has_lost_data: has_staged_writes && (state.is_damaged || state.is_copy),
             tail: (self.get_storage(node).and_then(|storage| storage.graph()))
                 .map(|graph| graph.snapshot()),

@@ -1,6 +1,6 @@
 //! Intact entries that follow a destroyed entry of their log.
 
-use kumo_log::{LogId, LogWriter, batch::Batch};
+use kumo_log::{EntryId, LogId, LogWriter, Payload, batch::Batch};
 use kumo_replica::RequestError;
 use kumo_sim::{Cluster, NodeId, Violation};
 
@@ -50,6 +50,20 @@ fn damage_log(
     Ok((cluster, log.head().log, batches.into()))
 }
 
+/// Checks that the member `node` shows exactly [`OPERATIONS`] as confirmed, in order and with their ids in `log`.
+fn assert_confirmed(cluster: &Cluster, node: NodeId, log: LogId) {
+    let view = read_view(cluster, node);
+    assert_eq!(view.length(), cluster.chain().confirmed_length());
+    let history = view.read_history(0, 1000).unwrap();
+    let actual = (history.iter()).filter_map(|item| match item.entry().payload {
+        Payload::Operation { bytes, .. } => Some((item.id, str::from_utf8(bytes).unwrap())),
+        _ => None,
+    });
+    let expected = (0..).map(|index| EntryId { log, index }).zip(OPERATIONS);
+    assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected));
+    assert!(cluster.is_member(node));
+}
+
 #[test]
 fn no_waiver_ends_a_log_with_a_gap_and_a_late_copy_confirms_all_of_it() -> TestResult {
     for (node, damaged_indexes) in [(DEVICE, &[0][..]), (DEVICE, &[1, 3]), (1, &[2])] {
@@ -68,7 +82,42 @@ fn no_waiver_ends_a_log_with_a_gap_and_a_late_copy_confirms_all_of_it() -> TestR
             cluster.chain().get_log_length(&log),
             OPERATIONS.len() as u64
         );
+        assert_confirmed(&cluster, node, log);
+        for batch in &batches {
+            drop(cluster.import_batch(0, batch)?);
+        }
+        restart_node(&mut cluster, node, true)?;
+        finish_scenario(&mut cluster)?;
+        assert_confirmed(&cluster, node, log);
+        assert_eq!(get_status(&cluster, 0).problems, [""; 0]);
     }
+    Ok(())
+}
+
+#[test]
+fn a_fork_proof_with_only_a_header_closes_no_log() -> TestResult {
+    let (mut cluster, log, batches) = damage_log(DEVICE, &[0])?;
+    let mut builder = kumo_log::EntriesBuilder::default();
+    builder.push(&kumo_log::EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: cluster.chain().checkpoint_count(),
+        heads: &[],
+        payload: Payload::ForkProof(&kumo_log::codec::encode(&batches[0].runs()[0].header)),
+    });
+    let mut hub_log = LogWriter::new(
+        cluster.get_keypair(0).clone(),
+        *cluster.chain().database(),
+        [0; 16],
+    );
+    for batch in [
+        &Batch::encode(hub_log.append(&builder.finish())),
+        &batches[0],
+    ] {
+        assert_eq!(cluster.import_batch(0, batch)?, Ok(()));
+        run_seconds(&mut cluster, 5)?;
+        assert_eq!(cluster.chain().get_log_length(&hub_log.head().log), 1);
+    }
+    assert_confirmed(&cluster, DEVICE, log);
     Ok(())
 }
 
