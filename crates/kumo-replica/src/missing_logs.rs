@@ -75,7 +75,8 @@ impl BlockedWriter {
                  If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
             ),
             Remedy::Upload(name) => format!(
-                "The upload of member {name:?} was interrupted; connect that member or its site again"
+                "The upload of member {name:?} was interrupted; connect that member or the other devices of its site, which may have a copy. \
+                 If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
             ),
             Remedy::Download => "Connect this node to a node that has them, or to a hub, whose status names any further remedy".to_owned(),
         };
@@ -134,6 +135,7 @@ struct RemedyContext<'a> {
     storage: &'a ChainStorage,
     peers: &'a Peers,
     env: &'a Environment,
+    fleet: &'a FleetMonitor,
     announced: BTreeMap<LogId, (u64, &'a str)>,
     dependents: DependentWriters,
 }
@@ -142,13 +144,14 @@ impl<'a> RemedyContext<'a> {
     fn new(
         storage: &'a ChainStorage,
         peers: &'a Peers,
-        fleet: &FleetMonitor,
+        fleet: &'a FleetMonitor,
         env: &'a Environment,
     ) -> Self {
         Self {
             storage,
             peers,
             env,
+            fleet,
             announced: fleet.collect_announced_logs(storage),
             dependents: DependentWriters::new(storage),
         }
@@ -357,7 +360,30 @@ impl MissingLogs {
                 },
             )
         });
-        upload.into_iter().chain(remedies).collect()
+        let announcers = upload
+            .is_some()
+            .then(|| self.list_announcer_remedies(context, id));
+        let announcers = announcers.into_iter().flatten();
+        upload
+            .into_iter()
+            .chain(remedies)
+            .chain(announcers)
+            .collect()
+    }
+
+    /// An announcement names only the writer of `id`, and devices move between sites, so any member may have sent it.
+    /// A connected one would offer the entry.
+    fn list_announcer_remedies(&self, context: &RemedyContext<'_>, id: EntryId) -> Vec<Remedy> {
+        let lacks_entry =
+            |key| (self.answers.get(&(id, key))).is_some_and(|answer| answer.holder.is_none());
+        (context.storage.chain().membership().members())
+            .filter(|member| {
+                member.key != context.env.key()
+                    && context.fleet.has_lost_contact(&member.key)
+                    && !lacks_entry(member.key)
+            })
+            .map(|member| Remedy::Contact(member.name.clone()))
+            .collect()
     }
 
     /// The dependencies of an own entry were stored here, so their absence is reported at once.

@@ -1034,6 +1034,9 @@ impl Replica {
                         known_count,
                         first_checkpoint,
                     )?;
+                    if first_checkpoint.is_none() {
+                        self.snapshots.legacy().check_backup(storage, env)?;
+                    }
                 }
                 return export_records(
                     storage,

@@ -29,7 +29,9 @@ impl From<NodeError> for ApiError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         let (status, code) = match &error {
-            RequestError::CatchingUp => return Self::catching_up(error),
+            RequestError::CatchingUp | RequestError::LegacyChoicePending => {
+                return Self::catching_up(error);
+            }
             RequestError::NotWriter => (StatusCode::FORBIDDEN, "not_writer"),
             RequestError::NotAdmin => (StatusCode::FORBIDDEN, "not_admin"),
             RequestError::Rejected { reason, .. } => {

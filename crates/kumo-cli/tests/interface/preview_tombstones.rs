@@ -273,6 +273,28 @@ fn a_hub_that_is_restored_from_its_own_or_a_devices_bundle_keeps_its_outcomes() 
 }
 
 #[test]
+fn a_hub_exports_no_backup_before_the_choice() {
+    let mut hub = start_preview_node("counted", &[]);
+    let path = hub.get_path("backup.kumo").to_str().unwrap().to_owned();
+    let arguments = ["bundle", "export", &path];
+    hub.assert_command_fails(&arguments, b"", "a backup needs the hubs' choice");
+    hub.run_json(&[
+        "bundle",
+        "export",
+        &format!("{path}.0"),
+        "--from-checkpoint",
+        "0",
+    ]);
+    trust_disk(&mut hub);
+    wait_until("the export succeeds", || {
+        hub.run_command(&arguments, b"").status.success()
+    });
+    restore_hub(&mut hub, &path);
+    wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
+    assert_eq!(get_history(&hub), read_counted_history());
+}
+
+#[test]
 fn a_device_that_only_imports_bundles_gets_the_chosen_outcomes() {
     let (hub, _) = start_nodes_with_choice();
     let tablet = start_with_first_rules("tablet", &[]);

@@ -131,6 +131,12 @@ impl FleetMonitor {
         upgraded_count == confirmers.keys.len() || connected_count >= confirmers.majority()
     }
 
+    /// Whether the member `key` has been in contact, and is not now.
+    pub fn has_lost_contact(&self, key: &PublicKey) -> bool {
+        (self.table.records().get(key))
+            .is_some_and(|record| !record.is_connected && record.get_age_ms(0).is_some())
+    }
+
     /// The length and the writer's name of each log of a current member that a site has announced for upload.
     pub fn collect_announced_logs<'a>(
         &self,

@@ -105,6 +105,10 @@ impl MissingLogs {
         for id @ EntryId { log, .. } in ids.into_iter().filter(|id| logs.contains(&id.log)) {
             for remedy in self.list_copy_remedies(context, id) {
                 return Err(match remedy {
+                    // The fleet table may not show the announcer's lost link yet.
+                    Remedy::Upload(name) if !self.is_reportable(context.env.now(), &id) => {
+                        RequestError::UploadInterrupted { log, name }
+                    }
                     Remedy::Upload(name) | Remedy::Contact(name)
                         if destroyed_members.contains(&name) =>
                     {

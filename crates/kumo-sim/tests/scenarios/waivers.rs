@@ -160,6 +160,64 @@ fn an_interrupted_upload_can_be_waived_only_after_its_writer_is_removed_or_wiped
     Ok(())
 }
 
+#[test]
+fn a_destroyed_writer_does_not_override_the_announcement_of_a_relay() -> TestResult {
+    for is_relay_destroyed in [false, true] {
+        let (mut cluster, relay) = (start_cluster(HUBS.len(), 2)?, DEVICE + 1);
+        let mut announced = open_log(&cluster, 0);
+        cluster.stop_node(DEVICE, false);
+        cluster.isolate_nodes(&[relay]);
+        run_seconds(&mut cluster, 30)?;
+        for _ in 0..300 {
+            let batch = sign_operation(&mut announced, &[], b"announced");
+            assert_eq!(cluster.import_batch(relay, &batch)?, Ok(()));
+        }
+        cluster.heal_network();
+        cluster.stall_bulk_lane(relay);
+        run_seconds(&mut cluster, 15)?;
+        cluster.stop_node(relay, false);
+        let mut blocked = open_log(&cluster, 1);
+        let batch = sign_operation(&mut blocked, &[announced.head()], b"blocked");
+        assert_eq!(cluster.import_batch(0, &batch)?, Ok(()));
+        run_seconds(&mut cluster, 40)?;
+
+        let log = announced.head().log;
+        let build_request = |nodes: &[NodeId]| {
+            Request::WaiveLogs(Waiver {
+                logs: [log].into(),
+                destroyed_members: nodes.iter().map(|node| format!("node-{node}")).collect(),
+            })
+        };
+        for hub in HUBS {
+            let message = cluster.waive_logs(hub, &[log])?.unwrap_err().to_string();
+            assert!(
+                message.contains("interrupted")
+                    && message.contains("--destroyed")
+                    && message.contains("only afterwards"),
+                "{message}"
+            );
+            let name = format!("node-{relay}");
+            assert_eq!(
+                cluster.run_command(hub, build_request(&[DEVICE]))?.err(),
+                Some(RequestError::CopyPossible { log, name })
+            );
+        }
+        if is_relay_destroyed {
+            let reply = cluster.run_command(0, build_request(&[DEVICE, relay]))?;
+            assert_eq!(reply.err(), None);
+        } else {
+            cluster.heal_network();
+            restart_node(&mut cluster, relay, false)?;
+        }
+        cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked.head()))?;
+        assert_eq!(
+            is_confirmed(&cluster, announced.head()),
+            !is_relay_destroyed
+        );
+    }
+    Ok(())
+}
+
 /// Checks that `hub` neither advises nor accepts a waiver of `log`, because `holder` may store it.
 fn check_refusal(
     cluster: &mut Cluster,

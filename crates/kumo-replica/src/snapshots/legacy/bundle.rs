@@ -6,8 +6,8 @@ use kumo_view::find_legacy_end;
 
 use super::{LegacyAgreement, Record, reports::SignedPage};
 use crate::{
-    RequestError, environment::Environment, replication::bundle::to_invalid_record,
-    storage::ChainStorage,
+    RequestError, environment::Environment, records::RecordKind,
+    replication::bundle::to_invalid_record, storage::ChainStorage,
 };
 
 /// The directory of a batch without runs, after which earlier releases import nothing; then a tag and its version.
@@ -19,6 +19,25 @@ pub fn is_legacy_page(bytes: &[u8]) -> bool {
 }
 
 impl LegacyAgreement {
+    /// Refuses a confirmer's backup without the choice, since its restore could change confirmed outcomes.
+    pub fn check_backup(
+        &self,
+        storage: &ChainStorage,
+        env: &Environment,
+    ) -> Result<(), RequestError> {
+        let needs_choice = self.view.application().get_legacy_table().is_some()
+            && find_legacy_end(storage.chain()).is_some()
+            && !matches!(self.record, Record::Chosen(_));
+        // A halted confirmer cannot choose, and `recover choose-chain` needs its bundle.
+        match needs_choice
+            && storage.is_confirmer(&env.key())
+            && !RecordKind::Conflict.is_present(storage)
+        {
+            true => Err(RequestError::LegacyChoicePending),
+            false => Ok(()),
+        }
+    }
+
     /// Encodes the choice as batch records. There are none if it has no key, or no confirmer's signature.
     pub fn export_pages(&self, storage: &ChainStorage, env: &Environment) -> Vec<Bytes> {
         let (Record::Chosen(choice), Some(end_index)) =
