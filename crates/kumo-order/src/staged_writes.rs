@@ -152,7 +152,13 @@ impl StagedWrites {
             return snapshot;
         }
         snapshot.staged_hash = 1;
-        let written = (self.logs.iter()).map(|(log, part)| (log, part.rank, part.length));
+        let withdrawn_lengths =
+            BTreeMap::from_iter(self.withdrawn_ends.iter().map(|end| (end.log, end.length)));
+        // An own log is longer than its written part if the node has fetched entries that its disk had lost.
+        let written = self.logs.iter().map(|(log, part)| {
+            let withdrawn_length = withdrawn_lengths.get(log).copied().unwrap_or(0);
+            (log, part.rank, part.length.max(withdrawn_length))
+        });
         let withdrawn =
             (self.withdrawn_ends.iter()).filter(|end| !self.logs.contains_key(&end.log));
         for (log, rank, length) in

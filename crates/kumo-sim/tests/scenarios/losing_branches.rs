@@ -180,3 +180,37 @@ fn a_write_on_a_view_from_before_a_discard_names_no_entry_that_the_view_lacks() 
     assert!(is_staged_in_view(&cluster, reader, later_write));
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_refetched_own_write_that_follows_a_losing_branch_stays_in_the_view() -> TestResult {
+    let (mut cluster, restored, honest) = (start_cluster(3, 3)?, 4, 5);
+    cluster.converge()?;
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[restored, honest, clone]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, DEVICE)?;
+    let wait_until_shown = |cluster: &mut Cluster, node, write| {
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, node, write).is_some()
+        })
+    };
+    wait_until_shown(&mut cluster, restored, losing)?;
+    save_operations(&mut cluster, restored, &[PUT])?;
+    let backup = cluster.back_up_disk(restored);
+    let refetched = save_operations(&mut cluster, restored, &[PUT])?;
+    wait_until_shown(&mut cluster, honest, refetched)?;
+    let dependent = save_operations(&mut cluster, honest, &[PUT])?;
+    cluster.restore_disk(restored, &backup);
+    cluster.start_node(restored)?;
+    wait_until_readable(&mut cluster, restored)?;
+    wait_until_shown(&mut cluster, restored, dependent)?;
+    for node in [1, 2, DEVICE, clone] {
+        cluster.stop_node(node, false);
+    }
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30)?;
+    assert!(is_staged_in_view(&cluster, restored, refetched));
+    assert!(is_staged_in_view(&cluster, restored, dependent));
+    finish_scenario(&mut cluster)
+}
