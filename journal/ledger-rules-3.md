@@ -47,6 +47,9 @@ route, a **waybill**, has one with the sum of its steps.
 - With two offers of one waybill, any concurrent step or guess flags both sites. Sequential reuse flags nothing.
 - An acceptance with a cancellation flags the source. The cancellation wins if none was accepted.
 - An early receipt that differs from a handoff only in its source, or only in its item or lot, flags the destination.
+- Doubt about a waybill is permanent, and each later step flags both sites. It used to end with the next acceptance, and three model testers in a row then
+  found a leftover handoff or receipt that moved goods silently after a recount. Counting the leftovers would need every cause to be counted rightly. The cost:
+  a name that is reused after one irregularity flags on every trip of that item and route.
 
 **Retries.** A write with an idempotency key carries a hash of the writer, the key and the body, and each entry's index. A permanent row records the parts
 in the order. A repeat is saved, and rejected as `duplicate` with no conflict. The identity derives from the request, so an acceptance of the retry's offer ends the original's.

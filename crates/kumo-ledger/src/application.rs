@@ -6,6 +6,7 @@ use kumo_view::{
 };
 
 use crate::entry_keys::{LazyTransaction, declare_entry_keys, may_exceed_value_limit};
+use crate::identity::Identity;
 use crate::names::{NameError, clean_operation, has_unclean_name};
 use crate::observed::Fact;
 use crate::operation::{
@@ -141,13 +142,16 @@ impl Application for Ledger {
     fn attach_request(
         &self,
         bytes: &[u8],
-        request: RequestPart,
+        mut request: RequestPart,
         writer: &Writer,
     ) -> Option<Vec<u8>> {
         let (prefix, operation) = Prefix::split_entry(bytes).ok()?;
-        // A decision closes its conflict once anyway, and the retry of a group's action may name other conflicts.
-        let has_other_operation = contains_operation(bytes, |operation| !operation.is_decision());
-        (writer.rules_version >= 3 && has_other_operation).then(|| {
+        // The retry of a group's action may name other conflicts, and is then another request.
+        if !contains_operation(bytes, |operation| !operation.is_decision()) {
+            request.request_hash =
+                Identity::from_value(&(request.request_hash, operation)).to_bytes();
+        }
+        (writer.rules_version >= 3).then(|| {
             Prefix {
                 request: Some(request),
                 ..prefix

@@ -262,6 +262,7 @@ impl<'a> StockCard<'a> {
                 executor.next_slot = keys.len();
                 self.push_movements(
                     operation,
+                    observed,
                     operation_index,
                     other_site,
                     writes.take(),
@@ -396,16 +397,20 @@ impl<'a> StockCard<'a> {
     fn push_movements(
         &mut self,
         operation: &Operation<'_>,
+        observed: &Observed<'_>,
         operation_index: usize,
         other_site: Option<String>,
         writes: Vec<(String, Balance)>,
         movements: &mut Vec<Movement>,
     ) {
         let mut needs_movement = match operation {
-            // At its source, an acceptance by content may only set a flag.
+            // In any other row than its destination, an acceptance may only set a flag.
             Operation::AcceptHandoff(_, acceptance) => acceptance
                 .route
-                .is_none_or(|route| route.to == self.site.as_bytes()),
+                .or_else(|| observed.handoff?.get_route())
+                .is_none_or(|route| {
+                    route.to == self.site.as_bytes() && route.source.item == self.item.as_bytes()
+                }),
             _ => matches!(operation, Operation::Count(_)),
         };
         let steps = self.split_shortfalls(operation.type_name(), writes);

@@ -295,7 +295,7 @@ fn acceptance_that_is_entered_again_after_a_count_requests_a_recount() {
     ));
     hub.write(build_resolution(id));
     hub.write(build_acceptance("h", 40));
-    assert_eq!(hub.format_stock(), ["north rice 60", "south rice 80?"]);
+    assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 80?"]);
 }
 
 #[test]
@@ -672,4 +672,116 @@ fn removed_writer_that_resolves_an_applied_entry_flags_its_rows() {
     hub.confirm_change(3, Some("tablet"));
     hub.pull_entries(&tablet);
     assert_eq!(hub.format_stock(), ["north rice 60?"]);
+}
+
+const UNCHECKED_KEYED: WriteOptions = WriteOptions {
+    skips_precheck: true,
+    ..KEYED
+};
+
+fn count_both_sites(hub: &mut Device, source_quantity: u64, destination_quantity: u64) {
+    hub.write(build_count(source_quantity));
+    hub.write(build_stock(
+        "count",
+        json!({"site": "south", "counted": destination_quantity}),
+    ));
+    assert!(hub.list_stock().iter().all(|row| !row.needs_recount));
+}
+
+#[test]
+fn retry_of_a_rejected_write_requests_a_recount() {
+    let (mut hub, _) = create_devices(3, &[]);
+    hub.write_with_options(build_issue(150), UNCHECKED_KEYED)
+        .unwrap();
+    hub.write(build_count(170));
+    hub.write_with_options(build_issue(150), KEYED).unwrap();
+    assert_eq!(hub.format_stock(), ["north rice 20?"]);
+}
+
+#[test]
+fn end_that_repeats_a_dropped_end_requests_recounts() {
+    let (mut with_refusal, _) = create_devices(3, &[build_offer(40)]);
+    let batch = build_batch([build_cancellation(), build_issue(500)]);
+    with_refusal
+        .write_with_options(batch, UNCHECKED_KEYED)
+        .unwrap();
+    let (mut with_decision, [id]) = create_conflicts(&[build_offer(40)], [build_issue(1)]);
+    let mut clerk = with_decision.create_peer("clerk", 2);
+    clerk.write(build_batch([build_resolution(id), build_cancellation()]));
+    with_decision.write(build_resolution(id));
+    with_decision.pull_entries(&clerk);
+    for mut hub in [with_refusal, with_decision] {
+        count_both_sites(&mut hub, 100, 0);
+        hub.write(build_cancellation());
+        assert_eq!(hub.format_stock()[0], "north rice 140?");
+    }
+}
+
+#[test]
+fn receipt_of_a_refused_offer_requests_recounts_at_the_next_offer() {
+    let (mut hub, _) = create_devices(3, &[]);
+    hub.write_with_options(build_offer(140), UNCHECKED_KEYED)
+        .unwrap();
+    hub.write(build_content_acceptance(140));
+    count_both_sites(&mut hub, 200, 140);
+    hub.write(build_offer(140));
+    assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 140?"]);
+}
+
+#[test]
+fn cancellation_and_near_match_flag_the_source_in_either_order() {
+    let mistyped = build_transfer(
+        "handoff.accept",
+        json!({"handoff": "h", "lot": "L7", "quantity": 40}),
+    );
+    let mut operations = [build_offer(40), build_cancellation(), mistyped];
+    for _ in 0..2 {
+        let (hub, _) = create_devices(3, &operations);
+        assert_eq!(hub.format_stock()[0], "north rice 100?");
+        operations.swap(1, 2);
+    }
+}
+
+#[test]
+fn waybill_stays_in_doubt_after_recounts_and_deliveries() {
+    let (mut hub, _) = create_devices(3, &[58, 28].map(build_content_acceptance));
+    for quantity in [60, 30] {
+        count_both_sites(&mut hub, 100, 86);
+        hub.write(build_offer(quantity));
+        count_both_sites(&mut hub, 100, 86);
+        hub.write(build_acceptance("h", quantity - 2));
+        assert!(hub.list_stock().iter().all(|row| row.needs_recount));
+    }
+}
+
+#[test]
+fn retry_of_a_resolution_is_a_duplicate() {
+    let (mut hub, [id]) = create_conflicts(&[], [build_issue(1)]);
+    hub.write_with_options(build_resolution(id), KEYED).unwrap();
+    let retry_id = hub
+        .write_with_options(build_resolution(id), UNCHECKED_KEYED)
+        .unwrap();
+    assert_eq!(hub.get_outcome(retry_id), "duplicate");
+}
+
+#[test]
+fn near_match_leaves_a_delivered_waybill_out_of_doubt() {
+    let other_lot = json!({"handoff": "h", "lot": "L7", "quantity": 5});
+    let (hub, _) = create_devices(
+        3,
+        &[
+            build_stock("receive", json!({"lot": "L7", "quantity": 5})),
+            build_offer(10),
+            build_acceptance("h", 10),
+            build_transfer("handoff.accept", other_lot.clone()),
+            build_transfer("handoff.offer", other_lot),
+            build_offer(10),
+            build_acceptance("h", 10),
+        ],
+    );
+    assert!(
+        hub.list_stock()
+            .iter()
+            .all(|row| row.lot == "L7" || !row.needs_recount)
+    );
 }

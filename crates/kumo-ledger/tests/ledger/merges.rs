@@ -528,7 +528,7 @@ fn early_receipt_with_another_lot_than_its_offer_requests_recounts() {
         assert_books(
             &hub,
             "north rice 70, south rice 30, south rice 30",
-            "north rice 70, south rice 30?, south rice 30?",
+            "north rice 70?, south rice 30?, south rice 30?",
         );
     }
 }

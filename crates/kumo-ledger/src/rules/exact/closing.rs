@@ -68,7 +68,7 @@ impl ExactExecutor<'_, '_> {
         let offer = buffer.decode_offer()?;
         // The waybill is reused, and no row shows whether this writer saw that.
         if report.is_legacy() && self.has_legacy_delivery(offer.get_waybill())? {
-            self.request_route_recounts(offer.handoff.route)?;
+            self.request_waybill_recounts(offer.get_waybill())?;
         }
         if report.mode == Mode::Normal {
             // An acceptance by content may belong to a later offer, which then needs this cancellation.
@@ -187,9 +187,7 @@ impl ExactExecutor<'_, '_> {
         }
         let was_in_doubt = self.update_waybill(waybill, |row| {
             row.last_delivery = Some(delivery);
-            let was_in_doubt = row.may_hide_delivery;
-            row.may_hide_delivery &= report.mode != Mode::Normal || !row.open_offers.is_empty();
-            was_in_doubt
+            row.may_hide_delivery
         })?;
         // A count since the earlier flag may include these goods.
         if was_in_doubt && report.mode != Mode::Correction {
@@ -218,7 +216,6 @@ impl ExactExecutor<'_, '_> {
             return self.skip_credit(&route.source, quantity, report);
         }
         self.check_other_open_offers(offer, &route.source, report)?;
-        self.record_route_step(offer.get_waybill(), false, report)?;
         self.index_offer_name(offer);
         self.check_refused_name(offer.get_waybill(), report)?;
         if self.read_waybill(offer.get_waybill())?.may_hide_delivery && !is_corrected {
@@ -230,6 +227,7 @@ impl ExactExecutor<'_, '_> {
         self.update_waybill(offer.get_waybill(), |row| {
             (row.cancelled_offer, row.last_cancelled_quantity) = (Some(id), Some(quantity))
         })?;
+        self.record_route_step(offer.get_waybill(), false, report)?;
         match self.read_offer(id)?.is_returned() {
             true => self.credit_stock(&route.source, quantity, report),
             false => self.skip_credit(&route.source, quantity, report),
@@ -252,10 +250,11 @@ impl ExactExecutor<'_, '_> {
             .state
             .is_some_and(|state| state.instance.is_some() && !state.is_settled);
         if was_in_doubt {
+            self.mark_in_doubt(offer.get_waybill())?;
             self.request_recount(credited)?;
         }
         if report.may_match_receipts() && (has_receipt || self.has_other_open_offer(offer)?) {
-            self.request_route_recounts(offer.handoff.route)?;
+            self.request_waybill_recounts(offer.get_waybill())?;
         } else if has_receipt || report.observed.state.is_some_and(|state| !state.is_settled) {
             self.request_recounts_if_reused(offer.get_waybill())?;
         }
@@ -337,7 +336,7 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
-            self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
+            self.mark_in_doubt(waybill)?;
             if let ContentMatch::Offer(id) = self.take_content_match(waybill, report)? {
                 self.check_cancellation(id, waybill.route)?;
             }
@@ -348,7 +347,7 @@ impl ExactExecutor<'_, '_> {
         } else if let Some(buffer) = self.find_offer(name, report)? {
             let offer = buffer.decode_offer()?;
             if !self.read_offer(offer.compute_identity())?.has_ended() {
-                self.update_waybill(offer.get_waybill(), |row| row.may_hide_delivery = true)?;
+                self.mark_in_doubt(offer.get_waybill())?;
             }
             match (
                 acceptance,

@@ -142,6 +142,7 @@ impl ExactExecutor<'_, '_> {
             }
             ContentMatch::Duplicate => {
                 // It may be the next shipment, whose offer is not in the order yet.
+                self.mark_in_doubt(waybill)?;
                 self.request_recount(destination)?;
                 self.skip_credit(destination, quantity, report)
             }
@@ -168,7 +169,7 @@ impl ExactExecutor<'_, '_> {
                     self.compare_deliveries(waybill, Some(first), delivery)?;
                     let delivery = self.merge_deliveries(destination, first, delivery, report)?;
                     self.write_record(slot, &delivery);
-                    return Ok(());
+                    return self.set_unmatched(waybill, true);
                 }
             }
         }
@@ -228,7 +229,7 @@ impl ExactExecutor<'_, '_> {
             delivery.counts != counts && delivery.quantity != offer.handoff.quantity
         });
         match row.has_doubtful_receipt || is_stale {
-            true => self.request_route_recounts(waybill.route),
+            true => self.request_waybill_recounts(waybill),
             false => self.request_recounts_if_reused(waybill),
         }
     }
@@ -295,7 +296,7 @@ impl ExactExecutor<'_, '_> {
                 {
                     break;
                 }
-                self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
+                self.mark_in_doubt(waybill)?;
             }
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The second entry of a request that was written twice.
 
+use super::offer::Waybill;
 use super::rejection::list_changes;
 use super::{ExactExecutor, Report};
 use crate::operation::Operation;
@@ -26,7 +27,7 @@ impl ExactExecutor<'_, '_> {
         }
     }
 
-    fn compare_requested_ends(&mut self, report: Report<'_>) -> Verdict {
+    fn compare_requested_ends(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
         let slot = self.resolve_record(Table::RequestedEnd, report.id);
         let row = self.base.transaction.get(slot).map(<[u8]>::to_vec);
         let handoffs = [
@@ -39,6 +40,11 @@ impl ExactExecutor<'_, '_> {
             .flatten()
             .filter(|_| first_id != second_id)
         {
+            let alias = self.read_offer(handoff.id)?.alias;
+            self.mark_in_doubt(Waybill {
+                name: alias.as_ref().map_or(name, |(name, _)| name),
+                route: handoff.route,
+            })?;
             self.record_unlisted_goods(handoff.route, report)?;
         }
         Ok(())
@@ -53,8 +59,8 @@ impl ExactExecutor<'_, '_> {
         if let Operation::Count(count) = operation {
             self.request_recount(&count.stock)?;
         }
-        if operation.is_handoff_end() {
-            self.compare_requested_ends(report)?;
+        if let Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) = operation {
+            self.compare_requested_ends(name, report)?;
         }
         for (stock, direction, _) in list_changes(operation, report) {
             if self.get_observed_counts(&stock, direction, report)?

@@ -37,7 +37,7 @@ use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, visit_operations};
 use crate::prefix::{ObservedState, Prefix};
 use crate::reason::{NOT_FOUND, OVERFLOW};
-use crate::rows::{Table, Task};
+use crate::rows::{StockRow, Table, Task};
 
 /// Executes operations under rules version 3.
 pub(crate) struct ExactExecutor<'a, 'b> {
@@ -101,6 +101,7 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         let (prefix, _) = Prefix::split_entry(bytes)?;
         ensure(self.check_request(prefix.request, true)?, Reason::DUPLICATE)?;
         self.check_value_bytes(bytes)?;
+        let is_first_attempt = self.check_attempt(prefix.request, false)?;
         let conflict_rows = self.read_resolved_conflicts(bytes)?;
         let repetitions = Repetitions::match_operations(bytes, &conflict_rows)?;
         let (mut index, mut keys, mut imports) = (0, KeyList::default(), ImportTracker::default());
@@ -121,7 +122,12 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
                 if let Some(stock) = &imported_row {
                     executor.begin_import(stock, report)?;
                 }
-                executor.execute_in_entry(operation, report, index, &repetitions)
+                executor.execute_in_entry(operation, report, index, &repetitions)?;
+                // A count since the rejected attempt may include these goods.
+                if !is_first_attempt {
+                    executor.update_reported_rows(operation, report, StockRow::request_recount)?;
+                }
+                Ok(())
             })?;
             declare_keys(operation, &mut keys);
             index += 1;
@@ -226,6 +232,16 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
             self.write_record(slot, &(mask | bit));
         }
         Ok(mask & bit == 0)
+    }
+
+    /// Like [`check_request`](Self::check_request), for the entries that were rejected and are no conflict.
+    /// Their rows use the bitwise complement of the request hash.
+    fn check_attempt(&mut self, request: Option<RequestPart>, is_recorded: bool) -> Verdict<bool> {
+        let attempt = request.map(|request| RequestPart {
+            request_hash: request.request_hash.map(|byte| !byte),
+            ..request
+        });
+        self.check_request(attempt, is_recorded)
     }
 
     fn resolve_record(&mut self, table: Table, id: Identity) -> Slot {

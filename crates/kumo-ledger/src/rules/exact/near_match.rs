@@ -71,6 +71,7 @@ impl ExactExecutor<'_, '_> {
         if let Some(buffer) = self.read_open_offer(waybill.name)?
             && is_near_match(buffer.decode_offer()?.handoff.route, waybill.route)
         {
+            self.mark_in_doubt(buffer.decode_offer()?.get_waybill())?;
             self.request_recount(&waybill.route.destination())?;
         }
         Ok(())
@@ -154,13 +155,17 @@ impl ExactExecutor<'_, '_> {
             },
             |row| row.has_doubtful_receipt = true,
         )?;
-        self.update_waybill(
-            Waybill {
-                name,
-                route: offered,
-            },
-            |row| row.may_hide_delivery = true,
-        )?;
+        let waybill = Waybill {
+            name,
+            route: offered,
+        };
+        let row = self.read_waybill(waybill)?;
+        if !row.open_offers.is_empty() || self.find_rejected_offer(&row)?.is_some() {
+            self.mark_in_doubt(waybill)?;
+        }
+        if row.cancelled_offer.is_some() {
+            self.request_recount(&offered.source)?;
+        }
         self.request_recount(&received.destination())?;
         if is_accepted {
             self.request_recount(&offered.destination())?;

@@ -288,6 +288,7 @@ impl ExactExecutor<'_, '_> {
             }
         }
         if new.is_contradictory() {
+            self.mark_in_doubt(offer.get_waybill())?;
             self.request_recount(&route.source)?;
         }
         // The offer may have been entered again, and accepted too.
@@ -347,16 +348,20 @@ impl ExactExecutor<'_, '_> {
     }
 
     /// Adds a step to the history of `waybill`. Concurrent steps of a reused waybill may mean any of its offers.
+    /// Every step of a waybill in doubt requests recounts, because any earlier count may include its goods.
     pub(super) fn record_waybill_step(
         &mut self,
         waybill: Waybill<'_>,
         report: Report<'_>,
     ) -> Verdict {
-        let is_concurrent = self.update_waybill(waybill, |row| {
+        let (is_concurrent, is_in_doubt) = self.update_waybill(waybill, |row| {
             let is_concurrent = row.history != report.get_state().history;
             row.history += report.id;
-            is_concurrent
+            (is_concurrent, row.may_hide_delivery)
         })?;
+        if is_in_doubt {
+            self.request_route_recounts(waybill.route)?;
+        }
         match is_concurrent {
             true => self.request_recounts_if_reused(waybill),
             false => Ok(()),
@@ -366,14 +371,21 @@ impl ExactExecutor<'_, '_> {
     pub(super) fn request_recounts_if_reused(&mut self, waybill: Waybill<'_>) -> Verdict {
         match self.read_waybill(waybill)?.offer_count {
             ..2 => Ok(()),
-            _ => {
-                self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
-                self.request_route_recounts(waybill.route)
-            }
+            _ => self.request_waybill_recounts(waybill),
         }
     }
 
-    pub(super) fn request_route_recounts(&mut self, route: Route<'_>) -> Verdict {
+    /// Records permanently that the steps of `waybill` may not correspond to its shipments.
+    pub(super) fn mark_in_doubt(&mut self, waybill: Waybill<'_>) -> Verdict {
+        self.update_waybill(waybill, |row| row.may_hide_delivery = true)
+    }
+
+    pub(super) fn request_waybill_recounts(&mut self, waybill: Waybill<'_>) -> Verdict {
+        self.mark_in_doubt(waybill)?;
+        self.request_route_recounts(waybill.route)
+    }
+
+    fn request_route_recounts(&mut self, route: Route<'_>) -> Verdict {
         self.request_recount(&route.source)?;
         self.request_recount(&route.destination())
     }

@@ -5,13 +5,16 @@ use super::rejection::list_changes;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
 use crate::operation::Operation;
+use crate::prefix::Prefix;
 use crate::rows::{Handoff, Route, StockKey, Table};
 use crate::rules::{Mode, Verdict, decode_row};
 
 impl ExactExecutor<'_, '_> {
     /// Records the entry `bytes`, whose goods may have moved. It is no conflict, so no flag can be deferred.
     pub fn record_refused_entry(&mut self, bytes: &[u8]) -> Verdict {
+        self.check_attempt(Prefix::split_entry(bytes)?.0.request, true)?;
         self.visit_reports(bytes, Mode::Normal, |executor, operation, report| {
+            executor.record_dropped_step(operation, report)?;
             for (stock, direction, _) in list_changes(operation, report) {
                 executor.record_refusal(&stock, direction, report)?;
             }
@@ -40,6 +43,30 @@ impl ExactExecutor<'_, '_> {
                 _ => Ok(()),
             }
         })
+    }
+
+    /// Marks the waybill of `operation`, which is rejected and which no correction will apply.
+    pub(super) fn record_dropped_step(
+        &mut self,
+        operation: &Operation<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        let (name, route) = match *operation {
+            Operation::OfferHandoff(name, transfer) => (name, Some(transfer.route())),
+            Operation::AcceptHandoff(name, acceptance) => {
+                (report.get_offer_name(name), acceptance.route)
+            }
+            Operation::CancelHandoff(name) => (report.get_offer_name(name), None),
+            _ => return Ok(()),
+        };
+        let observed_route = report
+            .observed
+            .handoff
+            .and_then(|handoff| handoff.get_route());
+        for route in [route, observed_route].into_iter().flatten() {
+            self.mark_in_doubt(Waybill { name, route })?;
+        }
+        Ok(())
     }
 
     fn record_refused_acceptance(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
@@ -125,7 +152,7 @@ impl ExactExecutor<'_, '_> {
         if report.mode == Mode::Normal {
             self.base.transaction.delete(slot);
         }
-        self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
+        self.mark_in_doubt(waybill)?;
         self.record_unlisted_goods(waybill.route, report)
     }
 }

@@ -68,6 +68,7 @@ impl ExactExecutor<'_, '_> {
             self.visit_reports(bytes, Mode::Normal, Self::record_duplicate)?;
             return Ok(false);
         }
+        let is_first_attempt = self.check_attempt(request, !is_conflict)?;
         let offer_state = if has_decision {
             OfferState::Discarded
         } else {
@@ -84,6 +85,9 @@ impl ExactExecutor<'_, '_> {
             }
             if request.is_some() {
                 executor.record_requested_end(report);
+            }
+            if has_decision {
+                executor.record_dropped_step(operation, report)?;
             }
             match *operation {
                 Operation::Count(ref count) => executor.record_rejected_count(count, report)?,
@@ -120,9 +124,11 @@ impl ExactExecutor<'_, '_> {
             }
             Ok(())
         })?;
-        if !is_conflict {
+        if !is_conflict || !is_first_attempt {
             let keys = self.list_stock_keys(bytes)?;
             self.request_recounts(&keys)?;
+        }
+        if !is_conflict {
             self.visit_reports(bytes, Mode::Normal, Self::record_rejected_resolution)?;
         }
         Ok(is_conflict || self.resolves_unknown_entry(bytes)?)

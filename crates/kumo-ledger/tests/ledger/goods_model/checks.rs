@@ -65,6 +65,39 @@ impl World {
         }
         self.check_books(&self.devices[0], &mut Coverage::default())?;
         self.check_correction_orders(coverage)?;
+        self.settle_books()?;
+        self.check_cards()?;
+        self.check_late_ends()
+    }
+
+    /// Ends the remaining trips and the handoffs that have no truck, each after all flagged rows were recounted.
+    fn check_late_ends(&mut self) -> Result<(), Violation> {
+        while self.close_leftover_handoff() {
+            self.check_and_recount()?;
+        }
+        for index in 0..self.trucks.len() {
+            if self.trucks[index].state == TruckState::InTransit {
+                self.accept_truck(index);
+                self.check_and_recount()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_and_recount(&mut self) -> Result<(), Violation> {
+        self.check_books(&self.devices[0], &mut Coverage::default())?;
+        for row in self.devices[0].list_stock() {
+            if row.needs_recount
+                && let Some(key) = self.find_shelf(&row.site, &row.item)
+            {
+                self.count_shelf(key, self.shelves[&key].quantity);
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides and recounts until no conflict or flag is left, and selects the hub.
+    fn settle_books(&mut self) -> Result<(), Violation> {
         // Recounts would hide a wrong correction, so most seeds check the decisions alone first.
         let mut has_recounts = self.random.random_bool(0.3);
         for _ in 0..100 {
@@ -72,7 +105,8 @@ impl World {
                 let mut result = Coverage::default();
                 self.check_books(&self.devices[0], &mut result)?;
                 if result.flagged_row_count == 0 {
-                    return self.check_cards();
+                    self.device_index = 0;
+                    return Ok(());
                 }
                 has_recounts = true;
             }

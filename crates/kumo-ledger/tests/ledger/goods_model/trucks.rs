@@ -3,6 +3,7 @@
 use kumo_ledger::query::HandoffItem;
 use kumo_log::EntryId;
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
 use super::Feature::*;
@@ -161,6 +162,30 @@ impl World {
                 false => self.cancel_truck(index),
             }
         }
+    }
+
+    /// Accepts or cancels a listed handoff that has no truck, which moves no goods. Returns whether one ended.
+    pub fn close_leftover_handoff(&mut self) -> bool {
+        let mut handoffs = self.device().list_handoffs();
+        for truck in self
+            .trucks
+            .iter()
+            .filter(|truck| truck.state == TruckState::InTransit)
+        {
+            let is_match = |handoff: &HandoffItem| {
+                truck.matches(handoff) && handoff.quantity == truck.quantity
+            };
+            if let Some(index) = handoffs.iter().position(is_match) {
+                handoffs.remove(index);
+            }
+        }
+        let Some(handoff) = handoffs.choose(&mut self.random) else {
+            return false;
+        };
+        let operation_type = ["handoff.accept", "handoff.cancel"].choose(&mut self.random);
+        let operation = json!({"type": operation_type, "handoff": handoff.handoff});
+        self.write_entry(&operation, WriteOptions::default())
+            .is_some()
     }
 
     fn cancel_truck(&mut self, index: usize) {
