@@ -89,19 +89,22 @@ impl View {
     /// Signs and applies an operation. A rejection is no conflict, and must change no row.
     /// Under version 3, it may set flags, but changes no quantity.
     pub fn write(&mut self, writer: &str, operation: impl ToString) -> &'static str {
-        let signed = self.sign(writer, operation);
-        let rows = self.read_invariant_rows();
+        let operation = operation.to_string();
+        let signed = self.sign(writer, &operation);
+        let rows = self.read_invariant_rows(&operation);
         let outcome = self.apply(&signed, false);
-        assert!(outcome == APPLIED || self.read_invariant_rows() == rows);
+        assert!(outcome == APPLIED || self.read_invariant_rows(&operation) == rows);
         outcome
     }
 
-    /// Returns every row. Under version 3, a stock row is reduced to `quantity` and `reserved`, and the tables
-    /// that record refused acceptances are left out.
-    fn read_invariant_rows(&self) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    /// Returns every row. Under version 3, a stock row is reduced to `quantity` and `reserved` if `operation`
+    /// reports goods, and the tables that record refused steps are left out if it names a handoff.
+    fn read_invariant_rows(&self, operation: &str) -> BTreeMap<Vec<u8>, Vec<u8>> {
+        let has_handoff = operation.contains("\"handoff.");
+        let has_goods = has_handoff || operation.contains("\"stock.");
         let mut rows = self.replay.rows().clone();
         rows.retain(|key, value| match key[0] {
-            _ if self.rules_version < 3 => true,
+            _ if self.rules_version < 3 || !has_goods => true,
             b's' => {
                 let mut fields = &value[..];
                 let quantities =
@@ -109,7 +112,7 @@ impl View {
                 *value = quantities.map(u64::to_le_bytes).concat();
                 quantities != [0, 0]
             }
-            table => !b"gy".contains(&table),
+            table => !has_handoff || !b"gy".contains(&table),
         });
         rows
     }
