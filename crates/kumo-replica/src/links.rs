@@ -30,7 +30,6 @@ const QUORUM_EVIDENCE_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct LinkMonitor {
-    pub has_hub_site: bool,
     observed_keys: ObservedKeys,
     watchdog: UpstreamWatchdog,
     /// When the time of the current contact with a hub was last stored.
@@ -78,9 +77,6 @@ impl LinkMonitor {
         };
         let deadline = peers.advance(env.now(), local);
         env.wake_at(deadline);
-        if self.has_hub_site {
-            exclude_sources(peers, readiness, env);
-        }
         peers.supply_genesis(storage.chain().genesis());
         self.record_hub_contact(storage, peers, env);
         self.watchdog.check_upstream(storage, peers, readiness, env);
@@ -151,20 +147,6 @@ fn has_quorum_evidence(role: ConfirmerRole, peers: &Peers, env: &mut Environment
         })
     };
     is_recent && (role.is_leader || is_reported())
-}
-
-/// Makes a hub that lost its data copy the chain that a majority confirms, since any other peer may have an
-/// abandoned one. Without a link to such a hub, the longest chain is the best that is known.
-pub(crate) fn exclude_sources(peers: &mut Peers, readiness: &Readiness, env: &mut Environment) {
-    const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-    let has_quorum_peer = peers.iter().any(|(_, peer)| peer.reports_quorum());
-    let requires_quorum = !readiness.is_writable()
-        && (!env.is_due(readiness.search_deadline())
-            || (has_quorum_peer && readiness.accepts_unproven_reports(env.now())));
-    if requires_quorum {
-        env.wake_at(env.now() + RECHECK_INTERVAL);
-    }
-    peers.require_quorum_source(requires_quorum);
 }
 
 /// Whether too many confirmers have another chain. They answer heartbeats, but vote for no checkpoint of this one.

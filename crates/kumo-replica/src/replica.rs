@@ -170,11 +170,6 @@ impl Replica {
         self.replicator.set_min_stream_entries(entry_count.into());
     }
 
-    /// Says that the node is configured as a hub, which an empty disk does not show.
-    pub fn set_hub_site(&mut self, has_hub_site: bool) {
-        self.links.has_hub_site = has_hub_site;
-    }
-
     /// Replaces the default settings. Call it before the view's worker runs.
     pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
         self.snapshots.set_config(config);

@@ -95,7 +95,6 @@ pub(crate) fn start_runtime(
     if directory.run_mode != RunMode::Member {
         replica.become_observer();
     }
-    replica.set_hub_site(settings.site.as_deref().is_some_and(crate::is_hub_site));
     replica.set_profile(MemberProfile::new(
         settings.site.clone(),
         env!("CARGO_PKG_VERSION"),

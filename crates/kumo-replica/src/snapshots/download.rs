@@ -166,7 +166,6 @@ impl Downloader {
     ) {
         let min_count = get_required_snapshot_count(storage, view, catalog, candidates, env);
         let checkpoint_count = storage.checkpoint_count();
-        self.downloads.postpone_excluded_offers(env.now(), peers);
         if self.downloads.report_passed_offers(peers, checkpoint_count) {
             env.wake_now();
         }

@@ -260,34 +260,3 @@ fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_
         assert_eq!(requests, Vec::from_iter(expected));
     }
 }
-
-#[test]
-fn a_wiped_hub_subscribes_to_a_device_only_if_it_finds_no_hub_with_a_majority() {
-    for has_majority in [true, false] {
-        let mut node = Fixture::new(HUB);
-        let readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
-        let mut subscriptions = kumo_sync::replication::Subscriptions::default();
-        let [device, hub] = [DEVICE, RELAY].map(|seed| node.add_peer(seed, Access::Member));
-        let build_status = |checkpoint_count, quorum_distance| Status {
-            checkpoint_count,
-            quorum_distance,
-            ..Status::default()
-        };
-        node.peers.handle_status(device, build_status(20, None));
-        let mut sources = std::collections::BTreeSet::new();
-        for second in 0..20 {
-            if has_majority && second == 3 {
-                node.peers.handle_status(hub, build_status(10, Some(0)));
-            }
-            crate::links::exclude_sources(&mut node.peers, &readiness, &mut node.env);
-            subscriptions.advance(node.env.now(), &mut node.peers);
-            sources.extend(
-                [device, hub]
-                    .into_iter()
-                    .filter(|link| subscriptions.is_source(*link)),
-            );
-            node.advance_clock(Duration::from_secs(1));
-        }
-        assert_eq!(sources, [if has_majority { hub } else { device }].into());
-    }
-}

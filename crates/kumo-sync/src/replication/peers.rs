@@ -114,11 +114,6 @@ impl Peer {
         self.chain_relation == ChainRelation::Compatible
     }
 
-    /// Whether it reports to be a confirmer with a majority.
-    pub fn reports_quorum(&self) -> bool {
-        (self.status).is_some_and(|status| status.quorum_distance == Some(0))
-    }
-
     /// Whether it is ahead of `checkpoint_count`, and has yet to say whether it extends that chain. A peer of
     /// version 1 has yet to supply its last checkpoints instead.
     pub fn is_comparison_pending(&self, checkpoint_count: u64) -> bool {
@@ -212,7 +207,6 @@ pub struct Transmit {
 #[derive(Debug, Default)]
 pub struct Peers {
     is_download_paused: bool,
-    requires_quorum_source: bool,
     peers: BTreeMap<LinkId, Peer>,
     local: Status,
     route: Option<LinkId>,
@@ -230,16 +224,6 @@ impl Peers {
     /// See [`set_download_paused`](Self::set_download_paused).
     pub fn is_download_paused(&self) -> bool {
         self.is_download_paused
-    }
-
-    /// Says whether only a confirmer with a majority may supply checkpoints and snapshots.
-    pub fn require_quorum_source(&mut self, is_required: bool) {
-        self.requires_quorum_source = is_required;
-    }
-
-    /// Whether [`require_quorum_source`](Self::require_quorum_source) excludes `peer`.
-    pub fn is_excluded_source(&self, peer: &Peer) -> bool {
-        self.requires_quorum_source && !peer.reports_quorum()
     }
 
     /// Adds a link, or changes its kind.

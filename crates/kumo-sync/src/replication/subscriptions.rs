@@ -231,14 +231,12 @@ impl Subscriptions {
             self.end_auxiliary(peers);
             return Duration::MAX;
         }
-        let can_supply = |peers: &Peers, peer: &Peer| {
-            !peers.is_excluded_source(peer)
-                && peer
-                    .status
-                    .is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)
+        let can_supply = |peer: &Peer| {
+            peer.status
+                .is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)
         };
         let upward = peers.iter().filter(|(link, peer)| {
-            peers.is_upward(*link) && peer.kind != LinkKind::Mesh && can_supply(peers, peer)
+            peers.is_upward(*link) && peer.kind != LinkKind::Mesh && can_supply(peer)
         });
         let standing = upward.map(|(link, _)| link).max_by_key(|link| {
             (
@@ -259,7 +257,7 @@ impl Subscriptions {
         let ahead = peers.iter().filter(|(link, peer)| {
             Some(*link) != standing
                 && peer.checkpoint_count() > local.checkpoint_count
-                && can_supply(peers, peer)
+                && can_supply(peer)
         });
         let ahead = SourceSelector::new(peers, ahead.map(|(link, _)| link));
         let has_progressed = local.checkpoint_count != self.checkpoint_count;

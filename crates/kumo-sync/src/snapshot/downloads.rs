@@ -113,15 +113,6 @@ impl Downloads {
         self.postpone_source(now, link);
     }
 
-    /// Postpones the offers of the peers that [`Peers::is_excluded_source`] names.
-    pub fn postpone_excluded_offers(&mut self, now: Duration, peers: &Peers) {
-        for (link, offer) in &mut self.offers {
-            if (peers.get(*link)).is_some_and(|peer| peers.is_excluded_source(peer)) {
-                offer.retry_at = offer.retry_at.max(now + Duration::from_secs(1));
-            }
-        }
-    }
-
     fn postpone_source(&mut self, now: Duration, link: LinkId) {
         if self.drop_source(link)
             && let Some(offer) = self.offers.get_mut(&link)

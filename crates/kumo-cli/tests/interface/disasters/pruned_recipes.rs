@@ -354,6 +354,8 @@ fn choose_chain_of_hubs(fleet: &mut PrunedFleet) {
     (fleet.devices.iter()).for_each(|device| wait_for_problem(device, "another confirmed chain"));
     let [first, second] = fleet.devices.each_ref().map(export_bundle);
     run_recovery(&fleet.hubs[0], &["choose-chain", &first, &second]);
+    // A hub with an empty disk copies any peer's chain, so the devices stay stopped until it is current.
+    fleet.devices.iter_mut().for_each(TestNode::kill);
     fleet.hubs[2].kill();
     fs::remove_dir_all(fleet.hubs[2].data_directory().join("data")).unwrap();
     fleet.confirm_on_hub(0);

@@ -1,0 +1,9 @@
+# wipes-1: restored hubs confirmed over the checkpoints of a linked device
+
+- **Found by:** A model tester, on real processes.
+- **Symptom:** After `trust-disk` on all hubs at once, another entry took a confirmed position.
+- **Cause:** The source exclusion of [manual-10](manual-10.md).
+  The linked hub ignored the device for 5 s, and the others formed a quorum at its old count.
+- **Fix:** The exclusion is reverted.
+- **Test:** The tester's script only; the project has no test of this case.
+- **Cost:** manual-10 is fully open again.
