@@ -11,6 +11,7 @@
   `a_device_that_is_cut_off_at_any_step_of_a_fast_forward_keeps_its_receipt`.
 - **Cost:** in a camp without a hub, a returning device replays more. A device that is cut off at that moment shows its
   old view until its next contact.
+- **Regression:** that wait caused [uplinks-1](uplinks-1.md), whose fix keeps it.
 
 ## Still open
 

@@ -76,6 +76,8 @@ pub(crate) struct MemberUpdates {
     receipt_times: BTreeMap<LinkId, Duration>,
     /// The last recorded chain's `last_effect_count`.
     effect_count: Option<u64>,
+    /// The checkpoint count of the stored snapshot that awaits installation, and the other keys that it removes.
+    snapshot_removals: Option<(u64, BTreeSet<PublicKey>)>,
 }
 
 impl MemberUpdates {
@@ -110,9 +112,42 @@ impl MemberUpdates {
         receipt_time.map_or(Duration::ZERO, |time| *time + RELAY_SELECTION_DELAY)
     }
 
+    /// Records the removals in `chain`, the state of a stored snapshot. Its installation may wait indefinitely.
+    fn record_next_chain(&mut self, chain: Option<&ChainState>, env: &mut Environment) {
+        let recorded_count = self.snapshot_removals.as_ref().map(|(count, _)| *count);
+        if recorded_count == chain.map(ChainState::checkpoint_count) {
+            return;
+        }
+        let removals = chain.map(|chain| {
+            let removed = (chain.membership().all_members())
+                .filter(|member| member.roles.is_empty() && member.key != env.key());
+            (
+                chain.checkpoint_count(),
+                removed.map(|member| member.key).collect(),
+            )
+        });
+        let previous = std::mem::replace(&mut self.snapshot_removals, removals);
+        if (previous.iter().chain(&self.snapshot_removals)).any(|(_, keys)| !keys.is_empty()) {
+            env.emit_event(Event::MembersChanged);
+        }
+    }
+
+    /// Whether the snapshot that awaits installation removes `key`, and no later update readmits it.
+    fn is_removed_by_snapshot(&self, key: &PublicKey) -> bool {
+        self.snapshot_removals
+            .as_ref()
+            .is_some_and(|(count, keys)| {
+                keys.contains(key)
+                    && !self.received.as_ref().is_some_and(|(update, _)| {
+                        update.checkpoint_count > *count && !update.removed.contains(key)
+                    })
+            })
+    }
+
     /// What the peer with `key` may do.
     pub fn get_access(&self, chain: Option<&ChainState>, key: &PublicKey) -> Access {
         match &self.received {
+            _ if self.is_removed_by_snapshot(key) => Access::Removed,
             Some((update, _)) if update.removed.contains(key) => Access::Removed,
             Some((update, _)) if update.added.contains(key) => Access::Member,
             _ => match Access::of(chain.map(ChainState::membership), key) {
@@ -151,6 +186,9 @@ impl MemberUpdates {
             set.members.retain(|key| !update.removed.contains(key));
             set.confirmers = confirmers.keys.iter().copied().collect();
         }
+        set.members.retain(|key| !self.is_removed_by_snapshot(key));
+        set.confirmers
+            .retain(|key| !self.is_removed_by_snapshot(key));
         set.is_disk_full = storage.is_disk_full();
         set.is_bootstrapping |= !readiness.has_view()
             && set.members.contains(&env.key())
@@ -166,6 +204,7 @@ impl MemberUpdates {
         snapshots: &SnapshotManager,
         env: &mut Environment,
     ) {
+        self.record_next_chain(snapshots.next_chain(), env);
         self.proofs.request_proofs(storage, peers);
         self.proofs.send_proofs(storage, peers, env);
         if !storage.is_confirmer(&env.key()) {

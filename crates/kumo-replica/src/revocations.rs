@@ -137,11 +137,13 @@ impl Revocations {
         for (link, key) in Vec::from_iter(reporters.map(|(link, peer)| (link, peer.key))) {
             let query_at = self.query_times.entry(link).or_default();
             if env.is_due(*query_at) {
+                let is_first_query = query_at.is_zero();
                 *query_at = env.now() + QUERY_INTERVAL;
                 env.wake_at(*query_at);
                 let keys = &storage.chain().confirmers().keys;
                 let index = (env.now().as_secs() / QUERY_INTERVAL.as_secs()) as usize % keys.len();
-                let confirmer = if storage.is_confirmer(&key) {
+                // The peer may have lost the confirmer role since, so later queries name each confirmer in turn.
+                let confirmer = if is_first_query && storage.is_confirmer(&key) {
                     key
                 } else {
                     keys[index]

@@ -346,7 +346,9 @@ impl StatusSources<'_> {
             )
         };
         let mut problems: Vec<_> = storage.list_losses().iter().map(describe_loss).collect();
-        problems.extend(storage.recovery_report().describe_lost_checkpoints());
+        if storage.lacks_lost_checkpoints() {
+            problems.extend(storage.recovery_report().describe_lost_checkpoints());
+        }
         problems.extend(storage.download_backoff().describe_problem());
         problems.extend(
             storage

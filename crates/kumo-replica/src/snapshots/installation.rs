@@ -80,6 +80,10 @@ impl Installation {
         self.running.as_ref().map(|(snapshot, _)| snapshot)
     }
 
+    pub fn next_chain(&self) -> Option<&ChainState> {
+        self.next_chain.as_ref()
+    }
+
     pub fn is_view_behind(&self) -> bool {
         self.next_chain.is_some()
     }

@@ -202,6 +202,11 @@ impl SnapshotManager {
         target.as_ref().map(get_count)
     }
 
+    /// The chain state of the stored snapshot that awaits installation.
+    pub fn next_chain(&self) -> Option<&kumo_chain::ChainState> {
+        self.installation.next_chain()
+    }
+
     /// See [`Uploader::poll_sent_snapshot`].
     pub fn poll_sent_snapshot(&mut self) -> Option<(LinkId, u64)> {
         self.uploader.poll_sent_snapshot()

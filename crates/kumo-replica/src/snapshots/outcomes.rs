@@ -64,6 +64,8 @@ pub(crate) enum OutcomeJobOutput {
 struct SkippedOutcomes {
     /// The checkpoint count of its snapshot.
     checkpoint_count: u64,
+    /// The confirmers at that snapshot, which the stored chain may not list.
+    confirmers: Vec<PublicKey>,
     ranges: Vec<LogRange>,
     /// For how much of the wait the node has had a responsive link.
     linked_duration: Duration,
@@ -149,6 +151,7 @@ impl OutcomeRepair {
         }
         self.skipped = Some(SkippedOutcomes {
             checkpoint_count: chain.checkpoint_count(),
+            confirmers: chain.confirmers().keys.to_vec(),
             ranges,
             linked_duration: Duration::ZERO,
             linked_at: None,
@@ -402,7 +405,9 @@ impl OutcomeRepair {
         };
         // `return_path` is not signed, so its length bounds how often a replayed reply is forwarded.
         if return_path.len() < MAX_FORWARDING_HOPS
-            && storage.is_confirmer(signer)
+            && (storage.is_confirmer(signer)
+                || (self.skipped.as_ref())
+                    .is_some_and(|skipped| skipped.confirmers.contains(signer)))
             && signer.verify(Domain::Outcomes, &env.database(), outcomes, signature)
         {
             match return_path.pop().map(LinkId) {

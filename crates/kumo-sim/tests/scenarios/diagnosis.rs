@@ -137,3 +137,33 @@ fn a_write_that_stalls_behind_a_working_majority_is_reported_after_20_seconds() 
     assert_eq!(get_status(&cluster, DEVICE).confirmation_wait, None);
     Ok(())
 }
+
+#[test]
+fn lost_checkpoints_are_listed_only_until_they_are_refetched() -> TestResult {
+    let mut checked_count = 0;
+    for seed in 0..10 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        for _ in 0..4 {
+            confirm_write(&mut cluster, DEVICE)?;
+        }
+        run_seconds(&mut cluster, 5)?;
+        cluster.isolate_nodes(&[DEVICE]);
+        cluster.stop_node(DEVICE, false);
+        cluster.truncate_file(DEVICE, "history/");
+        cluster.start_node(DEVICE)?;
+        let report = cluster.get_storage(DEVICE).unwrap().recovery_report();
+        let Some(problem) = report.describe_lost_checkpoints() else {
+            continue;
+        };
+        checked_count += 1;
+        assert!(get_status(&cluster, DEVICE).problems.contains(&problem));
+        cluster.converge()?;
+        let problems = get_status(&cluster, DEVICE).problems;
+        assert!(!problems.contains(&problem), "seed {seed}: {problems:?}");
+    }
+    assert_ne!(checked_count, 0, "no seed lost a checkpoint");
+    Ok(())
+}

@@ -1,5 +1,8 @@
 //! A node that has not learned of a removal passes nothing newer on to the removed member.
 
+use std::time::Duration;
+
+use kumo_chain::Role;
 use kumo_log::{EntriesBuilder, EntryFields, LogWriter, Payload, batch::Batch};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId};
 use kumo_view::{Outcome, Reason};
@@ -8,6 +11,7 @@ use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
 const TABLET: NodeId = 4;
+const LINK_DELAY: Duration = Duration::from_millis(50);
 
 /// Removes the tablet while it and `lagging` are isolated, and confirms `checkpoint_count` checkpoints.
 fn remove_tablet_behind(lagging: NodeId, checkpoint_count: u64) -> Result<Cluster, Violation> {
@@ -286,7 +290,7 @@ fn a_removed_device_shows_exactly_its_later_writes_as_revoked_until_it_is_readmi
         );
         let offline = save_operations(&mut cluster, TABLET, &[PUT])?;
         assert_eq!(get_outcome(&cluster, TABLET, offline), REVOKED);
-        confirm_roles(&mut cluster, 0, &[(TABLET, &[kumo_chain::Role::Writer])])?;
+        confirm_roles(&mut cluster, 0, &[(TABLET, &[Role::Writer])])?;
         finish_scenario(&mut cluster)?;
         cluster.isolate_nodes(&[TABLET]);
         let write = save_operations(&mut cluster, TABLET, &[PUT])?;
@@ -308,4 +312,83 @@ fn known_issue_a_removed_device_misses_a_rejection_that_precedes_its_removal() {
         !get_outcome(&cluster, TABLET, write).is_applied(),
         "the rejected write is shown as applied"
     );
+}
+
+/// Stops node 3 before it learns that its write is confirmed. A snapshot then passes that write and `roles`.
+fn change_roles_behind_snapshot(roles: &[Role]) -> Result<Cluster, Violation> {
+    let mut config = create_config(2);
+    (config.network.min_delay, config.network.max_delay) =
+        (LINK_DELAY, LINK_DELAY + LINK_DELAY / 100);
+    let mut cluster = start_cluster_with(config)?;
+    for node in [0, 1, 2, TABLET] {
+        cluster.stall_bulk_lane(node);
+    }
+    let write = save_operations(&mut cluster, 3, &[PUT])?;
+    run_seconds(&mut cluster, 1)?;
+    cluster.stop_node(3, false);
+    cluster.heal_network();
+    wait_until_confirmed(&mut cluster, write)?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, roles)])?;
+    write_history(&mut cluster, 40)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_hub_that_a_snapshot_adds_supplies_the_skipped_outcomes_at_once() -> TestResult {
+    let mut cluster = change_roles_behind_snapshot(CONFIRMER_ROLES)?;
+    for hub in 0..3 {
+        cluster.block_direction(hub, 3);
+        cluster.block_direction(3, hub);
+    }
+    cluster.start_node(3)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, 3).snapshot_download.is_some()
+    })?;
+    run_seconds(&mut cluster, 4)?;
+    assert_eq!(count_fast_forwards(&cluster, 3), 1);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_removal_in_a_snapshot_that_awaits_installation_applies_after_a_restart() -> TestResult {
+    let mut cluster = change_roles_behind_snapshot(&[])?;
+    cluster.stop_node(TABLET, false);
+    cluster.start_node(3)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        (get_status(cluster, 3).problems.concat()).contains("skipped by a snapshot")
+    })?;
+    cluster.isolate_nodes(&[3, TABLET]);
+    restart_node(&mut cluster, 3, false)?;
+    let write = save_operations(&mut cluster, 3, &[PUT])?;
+    run_seconds(&mut cluster, 5)?;
+    assert_eq!(count_fast_forwards(&cluster, 3), 0);
+    cluster.start_node(TABLET)?;
+    run_seconds(&mut cluster, 30)?;
+    assert_eq!(find_receipt(&cluster, TABLET, write), None);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_removed_device_gets_its_revocation_through_a_former_hub() -> TestResult {
+    let (former_hub, device) = (2, 3);
+    let mut cluster = start_cluster(3, 1)?;
+    cluster.isolate_nodes(&[device]);
+    run_seconds(&mut cluster, 10)?;
+    let write = save_operations(&mut cluster, device, &[PUT])?;
+    cluster.stop_node(device, false);
+    confirm_roles(&mut cluster, 0, &[(former_hub, &[Role::Writer])])?;
+    confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.heal_network();
+    for hub in 0..former_hub {
+        cluster.block_direction(hub, device);
+        cluster.block_direction(device, hub);
+    }
+    cluster.start_node(device)?;
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(
+        find_receipt(&cluster, device, write).unwrap().outcome,
+        Outcome::Rejected(Reason::WRITER_REVOKED)
+    );
+    finish_scenario(&mut cluster)
 }
