@@ -331,12 +331,13 @@ impl<'a> StockCard<'a> {
         }
     }
 
+    /// Also returns whether the card's site is the destination.
     fn find_other_site(
         &self,
         executor: &mut Executor<'_>,
         operation: &Operation<'_>,
         observed: &Observed<'_>,
-    ) -> Option<String> {
+    ) -> Option<(String, bool)> {
         let row;
         let route = match operation {
             Operation::Move(transfer) | Operation::OfferHandoff(_, transfer) => transfer.route(),
@@ -358,8 +359,12 @@ impl<'a> StockCard<'a> {
             true => route.source.site,
             false => route.to,
         };
-        (route.source.item == self.item.as_bytes())
-            .then(|| String::from_utf8_lossy(site).into_owned())
+        (route.source.item == self.item.as_bytes()).then(|| {
+            (
+                String::from_utf8_lossy(site).into_owned(),
+                route.to == self.site.as_bytes(),
+            )
+        })
     }
 
     /// Returns the type, lot and resulting quantity of each step of `writes`. A new or repaid shortfall
@@ -399,12 +404,14 @@ impl<'a> StockCard<'a> {
         operation: &Operation<'_>,
         observed: &Observed<'_>,
         operation_index: usize,
-        other_site: Option<String>,
+        other_site: Option<(String, bool)>,
         writes: Vec<(String, Balance)>,
         movements: &mut Vec<Movement>,
     ) {
+        let (other_site, is_destination) = other_site.unzip();
         let mut needs_movement = match operation {
             // In any other row than its destination, an acceptance may only set a flag.
+            Operation::AcceptHandoff(..) if is_destination == Some(false) => false,
             Operation::AcceptHandoff(_, acceptance) => acceptance
                 .route
                 .or_else(|| observed.handoff?.get_route())

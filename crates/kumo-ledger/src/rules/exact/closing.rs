@@ -60,6 +60,7 @@ impl ExactExecutor<'_, '_> {
         }
         let buffer = self.find_offer(name, report)?;
         if report.is_legacy() {
+            self.mark_legacy_candidates(name, report)?;
             self.request_legacy_recounts(name, report)?;
         }
         let Some(buffer) = buffer else {
@@ -310,6 +311,7 @@ impl ExactExecutor<'_, '_> {
             self.record_waybill_step(waybill, report)?;
         } else if let Some(buffer) = self.find_offer(name, report)? {
             if report.is_legacy() {
+                self.mark_legacy_candidates(name, report)?;
                 self.store_legacy_match(&buffer, report);
                 // Its conflict may not name both rows, so not even a revoked writer's request is deferred.
                 ExactExecutor::new(self.base)

@@ -255,6 +255,17 @@ impl ExactExecutor<'_, '_> {
         Ok(own.or(open))
     }
 
+    /// If `report` may mean several offers, the one that stays open may be the one whose goods it moved.
+    pub(super) fn mark_legacy_candidates(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
+        let candidates = self.list_legacy_candidates(name, report.observed)?;
+        if candidates.len() > 1 {
+            for (buffer, _) in candidates {
+                self.mark_in_doubt(buffer.decode_offer()?.get_waybill())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Requests recounts for every offer that `report` may mean, unless it recorded a stamp that only one has.
     pub(super) fn request_legacy_recounts(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
         let candidates = self.list_legacy_candidates(name, report.observed)?;

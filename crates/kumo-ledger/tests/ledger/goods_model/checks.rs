@@ -77,9 +77,19 @@ impl World {
         }
         for index in 0..self.trucks.len() {
             if self.trucks[index].state == TruckState::InTransit {
-                self.accept_truck(index);
+                if self.is_enabled(SkippedPrechecks)
+                    && self.device().rules_version >= 3
+                    && self.random.random_bool(0.5)
+                {
+                    self.return_truck_in_rejected_batch(index);
+                } else {
+                    self.accept_truck(index);
+                }
                 self.check_and_recount()?;
             }
+        }
+        while self.close_leftover_handoff() {
+            self.check_and_recount()?;
         }
         Ok(())
     }

@@ -135,3 +135,14 @@ fn a_history_without_concurrency_or_discrepancy_has_no_flag() {
         None
     );
 }
+
+#[test]
+fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
+    for seed in [13_041_260, 13_047_984] {
+        let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
+        assert!(
+            RULES_VERSION == 2 || result.is_ok(),
+            "seed {seed}: {result:?}"
+        );
+    }
+}

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use super::Feature::*;
 use super::RULES_VERSION;
 use super::device::WriteOptions;
+use super::fixture::build_batch;
 use super::world::{ShelfKey, World};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -186,6 +187,26 @@ impl World {
         let operation = json!({"type": operation_type, "handoff": handoff.handoff});
         self.write_entry(&operation, WriteOptions::default())
             .is_some()
+    }
+
+    /// The truck returns, and its cancellation is saved in a batch that another operation fails.
+    pub fn return_truck_in_rejected_batch(&mut self, index: usize) {
+        let (truck, handoffs) = (self.trucks[index].clone(), self.device().list_handoffs());
+        let Some(handoff) = handoffs.iter().find(|handoff| truck.matches(handoff)) else {
+            return;
+        };
+        let batch = build_batch([
+            json!({"type": "handoff.cancel", "handoff": handoff.handoff}),
+            json!({"type": "stock.release", "reservation": "missing"}),
+        ]);
+        let options = WriteOptions {
+            skips_precheck: true,
+            ..WriteOptions::default()
+        };
+        if self.write_entry(&batch, options).is_some() {
+            self.shelves.get_mut(&truck.source).unwrap().quantity += truck.quantity;
+            self.trucks[index].state = TruckState::Returned;
+        }
     }
 
     fn cancel_truck(&mut self, index: usize) {
