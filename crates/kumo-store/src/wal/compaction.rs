@@ -44,7 +44,10 @@ impl Wal {
         self.copy_records(&mut compaction)?;
         self.copy_batches(&mut compaction)?;
         if compaction.batch_ids.is_empty() && compaction.keys.is_empty() {
-            self.watermark.first_segment = compaction.segment + 1;
+            // Recovery reports consecutive missing segments as one defect, so one step passes all of them.
+            let next_present = self.segments.range(compaction.segment..).next();
+            let gap_end = next_present.map_or(0, |(&number, _)| number);
+            self.watermark.first_segment = gap_end.max(compaction.segment + 1);
             self.is_watermark_written = false;
             if let Err(error) = self.write_watermark() {
                 self.watermark.first_segment = compaction.segment;

@@ -348,3 +348,32 @@ fn checkpoints_that_were_recovered_from_a_genesis_record_in_a_torn_tail_stay_dur
         storage.sync_now().unwrap();
     }
 }
+
+#[test]
+fn an_acknowledged_gap_of_several_wal_segments_is_not_reported_again() {
+    let (original, mut storage) = create_storage();
+    save_entries(&mut storage, 0..24);
+    let segments = list_paths(&original, "wal/");
+    assert!(segments.len() > 3);
+    let (last_path, last_length) = segments.last().unwrap();
+    // An empty last segment has no watermark, so every earlier segment number counts as missing.
+    for (first_missing_index, length) in [(0, 0), (0, *last_length), (1, *last_length)] {
+        let disk = original.copy_disk();
+        for (path, _) in &segments[first_missing_index..segments.len() - 1] {
+            disk.truncate_file(path, None);
+        }
+        disk.truncate_file(last_path, Some(length));
+        let mut storage = open_storage(&disk);
+        assert!(storage.recovery_report().has_lost_state());
+        let record_count = storage.iter_records(b"k").count();
+        finish_maintenance(&mut storage);
+        storage.acknowledge_losses().unwrap();
+        storage.close().unwrap();
+
+        let storage = open_storage(&disk);
+        let report = storage.recovery_report();
+        assert!(!report.has_lost_state(), "{report:?}");
+        assert!(storage.list_losses().is_empty());
+        assert_eq!(storage.iter_records(b"k").count(), record_count);
+    }
+}
