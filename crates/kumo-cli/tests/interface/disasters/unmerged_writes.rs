@@ -63,3 +63,30 @@ fn a_node_writes_again_once_the_loss_of_its_bundle_is_acknowledged() {
     restart_node(&mut hub, "hub", &[]);
     hub.write(build_receive("south", "salt", 1));
 }
+
+#[test]
+#[should_panic(expected = "the device saved a write before the merge of its bundle")]
+fn known_issue_a_wiped_device_writes_before_the_merge_of_its_bundle() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.kill();
+    power_off(&mut hub);
+    restore_backup(&hub, "node");
+    start_trusted_hub(&mut hub);
+    confirm_write(&hub, build_receive("south", "salt", 1));
+    let summary = run_recovery(
+        &tablet,
+        &["follow", "--peer", &hub.listen_address, "--merge-later"],
+    );
+    fs::remove_dir_all(tablet.data_directory().join("data")).unwrap();
+    assert!(fs::exists(summary["unmerged_bundle"].as_str().unwrap()).unwrap());
+    start_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_until_ready();
+    let response = tablet.post("/v1/operations", &build_receive("north", "rice", 1));
+    assert_ne!(
+        response.status, 200,
+        "the device saved a write before the merge of its bundle"
+    );
+}
