@@ -8,8 +8,7 @@ bugs, most of which confirm wrong stock with no conflict and no flag (`needs_rec
 
 ## State
 
-The rules are in `crates/kumo-ledger/src/rules/exact/`, and are the default. `tests/ledger/frozen.rs` pins them. Until a release has them,
-`KUMO_LEDGER_UPDATE_CHECKSUMS=1 cargo test --workspace --test ledger frozen::version_3` replaces the checksums.
+The rules are in `crates/kumo-ledger/src/rules/exact/`, and are the default. `tests/ledger/frozen.rs` pins them. They are frozen, so any further change needs version 4.
 
 ## Design
 

@@ -310,8 +310,6 @@ fn raise_from_version_1_to_2_matches_release_0_2_0() {
     assert_eq!(run_histories(1, 2).checksum.digest(), 15295807142408711203);
 }
 
-/// Until a release has version 3, this command replaces its checksums:
-/// `KUMO_LEDGER_UPDATE_CHECKSUMS=1 cargo test --workspace --test ledger frozen::version_3`
 #[test]
 fn version_3_and_the_raises_to_it_match_their_checksums() {
     let format_line = |rules_version| {
@@ -323,13 +321,6 @@ fn version_3_and_the_raises_to_it_match_their_checksums() {
         )
     };
     let actual = [1, 2, 3].map(format_line).concat();
-    if std::env::var_os("KUMO_LEDGER_UPDATE_CHECKSUMS").is_some() {
-        let path = concat!(
-            env!("CARGO_MANIFEST_DIR"),
-            "/tests/ledger/frozen_version_3.txt"
-        );
-        return std::fs::write(path, actual).unwrap();
-    }
     let expected = include_str!("frozen_version_3.txt");
     assert_eq!(
         Vec::from_iter(actual.lines()),

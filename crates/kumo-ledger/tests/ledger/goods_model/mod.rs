@@ -146,3 +146,20 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
         );
     }
 }
+
+/// An expected failure: each seed must still have its violation under version 3.
+#[test]
+fn known_issue_three_seeds_have_a_violation() {
+    for (seed, expected) in [
+        (13_002_701, "UnflaggedQuantity"),
+        (14_053_636, "OrderDependence"),
+        (14_060_020, "a handoff has no truck"),
+    ] {
+        let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
+        let actual = format!("{result:?}");
+        assert!(
+            RULES_VERSION == 2 || actual.contains(expected),
+            "seed {seed}: {actual}"
+        );
+    }
+}
