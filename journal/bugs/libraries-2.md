@@ -10,3 +10,6 @@
   page unreadable for the CLI of every release and for any other client that uses `serde_json`.
 - **Test:** `a_value_with_a_reserved_member_name_is_listed_as_bytes`.
 - **Cost:** a reader must decode such a value from hexadecimal.
+- **Script:** it assumes a chunk header of one byte. From rules version 3 a `kv.put` records the row that it saw, so that header
+  has two, and the script fails in its setup. With the offset read from the header, it shows the bug on 0dcaae3, and passes
+  with its control on 3d3d45c.
