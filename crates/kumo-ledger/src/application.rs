@@ -18,9 +18,8 @@ use crate::reason;
 use crate::rows::{Table, encode_integer};
 use crate::rules::{ExactExecutor, Executor, check_reserved_withdrawal, declare_keys};
 
-/// The highest version that a node applies, creates a database with, or upgrades one to. Version 3 is
-/// implemented but not frozen yet; `journal/ledger-rules-3.md` says what it gains and when to raise this.
-const NEWEST_RULES_VERSION: u32 = 3;
+/// The highest version that a node applies, creates a database with, or upgrades one to. Earlier versions are frozen.
+const NEWEST_RULES_VERSION: u32 = 4;
 
 /// The rules of stock, reservations, tasks, handoffs and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]

@@ -99,7 +99,7 @@ pub struct FleetItem {
     site: Option<String>,
     /// The version of its program.
     version: Option<String>,
-    /// The newest rules version that its program implements. A program that lacks version 3 reports none.
+    /// The newest rules version that its program implements. An earlier release reports none.
     newest_rules_version: Option<u32>,
     /// Whether it is in contact now.
     connected: Option<bool>,

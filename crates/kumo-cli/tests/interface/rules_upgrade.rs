@@ -45,7 +45,7 @@ fn correct_merged_backlog(hub: &TestNode, tablet: &TestNode) {
 #[test]
 fn a_new_database_has_the_newest_rules() {
     let node = TestNode::start_founder();
-    assert_eq!(node.run_json(&["status"])["rules_version"], 3);
+    assert_eq!(node.run_json(&["status"])["rules_version"], 4);
     assert!(!node.run_text(&["status"], b"").contains(COMMAND));
     assert!(
         node.run_text(&["rules", "upgrade"], b"")
@@ -88,7 +88,7 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
     tablet.assert_command_fails(&["rules", "upgrade"], b"", "not_admin");
     hub.post("/v1/rules/upgrade", &json!({})).expect_ok();
     wait_until("the tablet has the new rules", || {
-        tablet.get("/v1/status").body["rules_version"] == 3
+        tablet.get("/v1/status").body["rules_version"] == 4
     });
     correct_merged_backlog(&hub, &tablet);
 }

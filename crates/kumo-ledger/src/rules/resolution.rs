@@ -42,12 +42,12 @@ pub(crate) const LEGACY_TABLE: LegacyTable = LegacyTable {
     reset_value: reset_tombstone,
 };
 
-/// Returns the tombstone key of each conflict that the entry `bytes` resolves.
+/// Returns the tombstone key of each conflict that the entry `bytes` resolves or corrects.
 fn list_tombstone_keys(bytes: &[u8]) -> Vec<Vec<u8>> {
     let mut keys = Vec::new();
     // A malformed entry is not applied.
     let _ = visit_operations::<false, Reason>(bytes, |operation, _| {
-        if let Operation::ResolveConflict(id) = operation {
+        if let Operation::ResolveConflict(id) | Operation::CorrectConflict(id) = operation {
             keys.push(Table::ConflictTombstone.encode_key(&[id.to_string().as_bytes()]));
         }
         Ok(())

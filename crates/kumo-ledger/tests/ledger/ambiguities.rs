@@ -1,4 +1,4 @@
-//! Records that leave a quantity in doubt under rules version 3.
+//! Records that leave a quantity in doubt under the newest rules.
 
 use kumo_log::EntryId;
 use serde_json::{Value, json};
@@ -7,6 +7,7 @@ use crate::device::{Device, WriteOptions};
 use crate::fixture::{build_batch, build_stock, build_transfer};
 use crate::instances::build_acceptance;
 use crate::stock::{build_count, build_issue, build_offer, build_receipt, build_reserved_issue};
+use crate::version_4::RULES_VERSION;
 
 /// Returns a hub and a tablet that have confirmed a receipt of 100 and `operations`. The hub's entries merge first.
 fn create_devices(rules_version: u32, operations: &[Value]) -> (Device, Device) {
@@ -59,7 +60,7 @@ fn assert_corrected_stock(hub: &Device, expected: &[&str]) {
 
 #[test]
 fn saved_acceptance_of_an_equal_second_shipment_requests_recounts() {
-    let (mut hub, _) = create_devices(3, &[build_offer(10), build_acceptance("h", 10)]);
+    let (mut hub, _) = create_devices(RULES_VERSION, &[build_offer(10), build_acceptance("h", 10)]);
     let options = WriteOptions {
         skips_precheck: true,
         ..WriteOptions::default()
@@ -84,14 +85,14 @@ fn short_acceptance_that_equals_the_cancelled_offer_requests_recounts() {
         build_acceptance("h", 10),
     ];
     assert_eq!(
-        create_devices(3, &operations).0.format_stock(),
+        create_devices(RULES_VERSION, &operations).0.format_stock(),
         ["north rice 60?", "south rice 10?"]
     );
 }
 
 #[test]
 fn early_receipt_with_another_lot_than_a_concurrent_acceptance_requests_recounts() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
     tablet.write(build_transfer(
         "handoff.accept",
@@ -106,9 +107,9 @@ fn early_receipt_with_another_lot_than_a_concurrent_acceptance_requests_recounts
 
 #[test]
 fn movement_that_is_entered_again_after_a_count_requests_a_recount() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     let id = tablet.write(build_issue(10));
-    hub.confirm_change(3, Some("tablet"));
+    hub.confirm_change(RULES_VERSION, Some("tablet"));
     hub.pull_entries(&tablet);
     hub.write(build_count(90));
     hub.write(json!({"type": "conflict.resolve", "id": id.to_string()}));
@@ -118,8 +119,8 @@ fn movement_that_is_entered_again_after_a_count_requests_a_recount() {
 
 #[test]
 fn differing_reports_give_one_quantity_in_either_order() {
-    let (mut hub, tablet) = create_devices(3, &[build_offer(10)]);
-    hub.confirm_change(3, Some("tablet"));
+    let (mut hub, tablet) = create_devices(RULES_VERSION, &[build_offer(10)]);
+    hub.confirm_change(RULES_VERSION, Some("tablet"));
     for quantity in [8, 9] {
         let mut device = tablet.clone();
         device.incarnation = quantity as u8;
@@ -134,7 +135,7 @@ fn differing_reports_give_one_quantity_in_either_order() {
 fn restored_holder_takes_no_goods_of_another_reservation() {
     for (other_quantity, expected) in [(84, "applied"), (90, "insufficient_stock")] {
         let (mut hub, tablet) = create_devices(
-            3,
+            RULES_VERSION,
             &[
                 build_reservation("r", "tablet", 10),
                 build_reservation("other", "hub", other_quantity),
@@ -154,10 +155,11 @@ fn restored_holder_takes_no_goods_of_another_reservation() {
 
 #[test]
 fn guaranteed_issue_of_a_removed_writer_is_a_conflict_with_its_goods() {
-    let (mut hub, mut tablet) = create_devices(3, &[build_reservation("r", "tablet", 10)]);
+    let (mut hub, mut tablet) =
+        create_devices(RULES_VERSION, &[build_reservation("r", "tablet", 10)]);
     tablet.write(build_reserved_issue(8));
     assert!(tablet.is_last_issue_guaranteed());
-    hub.confirm_change(3, Some("tablet"));
+    hub.confirm_change(RULES_VERSION, Some("tablet"));
     hub.pull_entries(&tablet);
     assert_eq!(hub.list_conflicts()[0].goods[0].quantity, 8);
     assert_corrected_stock(&hub, &["north rice 92"]);
@@ -169,7 +171,7 @@ fn legacy_guaranteed_issue_applies_after_a_raise_and_a_release() {
         let (mut hub, mut tablet) =
             create_devices(rules_version, &[build_reservation("r", "tablet", 10)]);
         tablet.write(build_reserved_issue(8));
-        hub.confirm_change(3, None);
+        hub.confirm_change(RULES_VERSION, None);
         hub.write(json!({"type": "stock.release", "reservation": "r"}));
         hub.pull_entries(&tablet);
         assert_eq!(hub.format_stock(), ["north rice 92"]);
@@ -181,7 +183,7 @@ fn legacy_movement_that_may_precede_a_count_of_version_1_requests_a_recount() {
     let (mut hub, mut tablet) = create_devices(1, &[]);
     tablet.write(build_issue(10));
     hub.write(build_count(90));
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.pull_entries(&tablet);
     assert_eq!(hub.format_stock(), ["north rice 80?"]);
 }
@@ -189,7 +191,7 @@ fn legacy_movement_that_may_precede_a_count_of_version_1_requests_a_recount() {
 #[test]
 fn early_receipt_flags_a_legacy_source_until_its_offer_arrives() {
     let (mut hub, _) = create_devices(1, &[build_offer(10), build_cancellation()]);
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.write(build_content_acceptance(10));
     assert_eq!(hub.format_stock(), ["north rice 100?", "south rice 10?"]);
     hub.write(build_offer(10));
@@ -206,7 +208,7 @@ fn legacy_resolution_of_an_applied_entry_is_a_conflict() {
     hub.pull_entries(&tablet);
     tablet.pull_entries(&other);
     let resolution_id = tablet.write(json!({"type": "conflict.resolve", "id": id.to_string()}));
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.pull_entries(&tablet);
     assert!(
         hub.list_conflicts()
@@ -222,7 +224,7 @@ fn replacement_of_a_legacy_conflict_requests_a_recount() {
     hub.confirm_change(1, Some("tablet"));
     hub.pull_entries(&tablet);
     hub.write(build_count(91));
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.write(build_batch([
         json!({"type": "conflict.resolve", "id": id.to_string()}),
         build_issue(9),
@@ -244,7 +246,7 @@ fn correction_leaves_an_acceptance_of_version_1_open_if_history_has_two_routes()
         build_cancellation(),
     ]));
     hub.pull_entries(&tablet);
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.correct_group(id);
     assert_eq!(hub.format_stock(), ["north rice 100"]);
     assert_eq!(hub.list_conflicts().len(), 1);
@@ -264,9 +266,9 @@ fn create_conflicts<const N: usize>(
     operations: &[Value],
     reports: [Value; N],
 ) -> (Device, [EntryId; N]) {
-    let (mut hub, mut tablet) = create_devices(3, operations);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, operations);
     let ids = reports.map(|report| tablet.write(report));
-    hub.confirm_change(3, Some("tablet"));
+    hub.confirm_change(RULES_VERSION, Some("tablet"));
     hub.pull_entries(&tablet);
     (hub, ids)
 }
@@ -300,7 +302,7 @@ fn acceptance_that_is_entered_again_after_a_count_requests_a_recount() {
 
 #[test]
 fn retry_that_ends_another_offer_requests_recounts_of_both_routes() {
-    let (mut hub, mut restored) = create_devices(3, &[build_offer(10)]);
+    let (mut hub, mut restored) = create_devices(RULES_VERSION, &[build_offer(10)]);
     let other_offer = build_transfer(
         "handoff.offer",
         json!({"handoff": "h", "to": "east", "quantity": 5}),
@@ -339,7 +341,7 @@ fn alias_is_accepted_once() {
 
 #[test]
 fn issue_that_preceded_its_reservation_is_not_guaranteed() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     let id = tablet
         .write_with_options(build_reserved_issue(8), UNCHECKED)
         .unwrap();
@@ -352,7 +354,7 @@ fn issue_that_preceded_its_reservation_is_not_guaranteed() {
 
 #[test]
 fn saved_outflow_that_stays_rejected_flags_the_row_from_its_first_movement() {
-    let mut hub = Device::new("hub", 3);
+    let mut hub = Device::new("hub", RULES_VERSION);
     hub.write_with_options(build_issue(30), UNCHECKED).unwrap();
     assert!(hub.format_stock().is_empty());
     hub.write(build_receipt(100));
@@ -361,7 +363,7 @@ fn saved_outflow_that_stays_rejected_flags_the_row_from_its_first_movement() {
 
 #[test]
 fn saved_acceptance_by_name_flags_the_destination_of_the_next_offer() {
-    let (mut hub, _) = create_devices(3, &[]);
+    let (mut hub, _) = create_devices(RULES_VERSION, &[]);
     hub.write_with_options(build_acceptance("h", 10), UNCHECKED)
         .unwrap();
     hub.write(build_offer(10));
@@ -376,7 +378,7 @@ fn second_acceptance_with_a_misspelt_source_requests_a_recount() {
     );
     let other_receipt = build_stock("receive", json!({"site": "east", "quantity": 1}));
     let (hub, _) = create_devices(
-        3,
+        RULES_VERSION,
         &[
             other_receipt,
             build_offer(10),
@@ -426,7 +428,7 @@ fn corrected_acceptance_of_a_resolved_offer_requests_recounts() {
 fn early_receipt_flags_a_row_that_version_1_emptied() {
     let issue = build_stock("issue", json!({"site": "south", "quantity": 100}));
     let (mut hub, _) = create_devices(1, &[build_offer(100), build_acceptance("h", 100), issue]);
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.write(build_content_acceptance(100));
     assert_eq!(hub.format_stock(), ["south rice 100?"]);
 }
@@ -434,7 +436,7 @@ fn early_receipt_flags_a_row_that_version_1_emptied() {
 #[test]
 fn import_that_is_concurrent_with_a_receipt_requests_a_recount() {
     for clock in [-1, 1] {
-        let mut hub = Device::new("hub", 3);
+        let mut hub = Device::new("hub", RULES_VERSION);
         let mut tablet = hub.create_peer("tablet", clock);
         hub.write(build_receipt(100));
         tablet.write(build_import(100));
@@ -446,7 +448,7 @@ fn import_that_is_concurrent_with_a_receipt_requests_a_recount() {
 #[test]
 fn count_that_missed_an_acceptance_of_version_1_keeps_the_flag() {
     let (mut hub, mut tablet) = create_devices(1, &[]);
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     let mut clerk = hub.create_peer("clerk", 2);
     clerk.write(build_stock(
         "count",
@@ -463,7 +465,7 @@ fn count_that_missed_an_acceptance_of_version_1_keeps_the_flag() {
 
 #[test]
 fn resolved_acceptance_of_a_cancelled_offer_flags_its_source() {
-    let (mut hub, mut tablet) = create_devices(3, &[build_offer(40)]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[build_offer(40)]);
     let id = tablet.write(build_acceptance("h", 40));
     hub.write(build_cancellation());
     hub.pull_entries(&tablet);
@@ -489,7 +491,7 @@ fn conflict_of_a_version_2_acceptance_names_the_cancelled_source() {
 
 #[test]
 fn acceptance_of_a_handoff_that_a_guess_left_open_requests_another_recount() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
     let mut depot = hub.create_peer("depot", 2);
     depot.write(build_offer(10));
@@ -507,7 +509,7 @@ fn acceptance_of_a_handoff_that_a_guess_left_open_requests_another_recount() {
 
 #[test]
 fn saved_acceptance_by_name_flags_a_delivery_that_followed_a_count() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     tablet
         .write_with_options(build_acceptance("h", 10), UNCHECKED)
         .unwrap();
@@ -529,12 +531,18 @@ fn doubtful_early_receipt_ends_no_offer_after_a_recount() {
         build_stock("count", json!({"site": "south", "counted": 10})),
         build_offer(50),
     ];
-    assert_eq!(create_devices(3, &operations).0.list_handoffs().len(), 1);
+    assert_eq!(
+        create_devices(RULES_VERSION, &operations)
+            .0
+            .list_handoffs()
+            .len(),
+        1
+    );
 }
 
 #[test]
 fn saved_cancellation_flags_the_source_of_the_next_offer() {
-    let (mut hub, _) = create_devices(3, &[]);
+    let (mut hub, _) = create_devices(RULES_VERSION, &[]);
     hub.write_with_options(build_cancellation(), UNCHECKED)
         .unwrap();
     hub.write(build_offer(10));
@@ -549,7 +557,7 @@ fn resolution_before_an_own_count_of_version_1_requests_a_recount() {
     tablet.pull_entries(&hub);
     tablet.write(build_count(50));
     hub.pull_entries(&tablet);
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     hub.write(build_resolution(id));
     assert_eq!(hub.format_stock(), ["north rice 50?"]);
 }
@@ -557,7 +565,7 @@ fn resolution_before_an_own_count_of_version_1_requests_a_recount() {
 #[test]
 fn delivery_of_version_2_is_not_accepted_again_after_the_raise() {
     let (mut hub, _) = create_devices(2, &[build_offer(10), build_acceptance("h", 10)]);
-    hub.confirm_change(3, None);
+    hub.confirm_change(RULES_VERSION, None);
     assert_eq!(
         hub.try_write(build_content_acceptance(10)),
         Err("not_found")
@@ -600,7 +608,7 @@ fn retry_of_a_rejected_resolving_batch_is_no_duplicate() {
 
 #[test]
 fn corrected_duplicate_by_content_requests_a_recount() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
     tablet.write(build_content_acceptance(10));
     hub.pull_entries(&tablet);
@@ -615,7 +623,7 @@ fn offer_takes_the_early_receipt_with_its_quantity() {
         build_offer(20),
         build_offer(50),
     ];
-    let (hub, _) = create_devices(3, &operations);
+    let (hub, _) = create_devices(RULES_VERSION, &operations);
     let losses = kumo_ledger::query::list_losses(&hub.replay, None, None, crate::fixture::ALL);
     assert!(losses.unwrap().items.is_empty());
 }
@@ -626,7 +634,7 @@ fn end_of_a_leftover_handoff_requests_recounts() {
         "handoff.accept",
         json!({"handoff": "h", "lot": "L7", "quantity": 40}),
     );
-    let (with_near_match, _) = create_devices(3, &[mistyped, build_offer(40)]);
+    let (with_near_match, _) = create_devices(RULES_VERSION, &[mistyped, build_offer(40)]);
     let (mut with_second_offer, [id]) = create_conflicts(&[], [build_offer(40)]);
     with_second_offer.write(build_batch([build_offer(40), build_acceptance("h", 40)]));
     with_second_offer.correct_conflict(id);
@@ -644,12 +652,12 @@ fn end_of_a_leftover_handoff_requests_recounts() {
 fn offer_that_takes_a_counted_early_receipt_requests_recounts() {
     let count = build_stock("count", json!({"site": "south", "counted": 30}));
     let (hub, _) = create_devices(
-        3,
+        RULES_VERSION,
         &[build_content_acceptance(30), count.clone(), build_offer(50)],
     );
     assert_eq!(hub.format_stock(), ["north rice 50?", "south rice 30?"]);
     let (hub, _) = create_devices(
-        3,
+        RULES_VERSION,
         &[
             build_offer(10),
             build_acceptance("h", 10),
@@ -663,13 +671,13 @@ fn offer_that_takes_a_counted_early_receipt_requests_recounts() {
 
 #[test]
 fn removed_writer_that_resolves_an_applied_entry_flags_its_rows() {
-    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let (mut hub, mut tablet) = create_devices(RULES_VERSION, &[]);
     tablet.clock = -1;
     tablet.write(build_reservation("r", "tablet", 100));
     let id = hub.write(build_issue(40));
     tablet.pull_entries(&hub);
     tablet.write(build_resolution(id));
-    hub.confirm_change(3, Some("tablet"));
+    hub.confirm_change(RULES_VERSION, Some("tablet"));
     hub.pull_entries(&tablet);
     assert_eq!(hub.format_stock(), ["north rice 60?"]);
 }
@@ -690,7 +698,7 @@ fn count_both_sites(hub: &mut Device, source_quantity: u64, destination_quantity
 
 #[test]
 fn retry_of_a_rejected_write_requests_a_recount() {
-    let (mut hub, _) = create_devices(3, &[]);
+    let (mut hub, _) = create_devices(RULES_VERSION, &[]);
     hub.write_with_options(build_issue(150), UNCHECKED_KEYED)
         .unwrap();
     hub.write(build_count(170));
@@ -700,7 +708,7 @@ fn retry_of_a_rejected_write_requests_a_recount() {
 
 #[test]
 fn end_that_repeats_a_dropped_end_requests_recounts() {
-    let (mut with_refusal, _) = create_devices(3, &[build_offer(40)]);
+    let (mut with_refusal, _) = create_devices(RULES_VERSION, &[build_offer(40)]);
     let batch = build_batch([build_cancellation(), build_issue(500)]);
     with_refusal
         .write_with_options(batch, UNCHECKED_KEYED)
@@ -719,7 +727,7 @@ fn end_that_repeats_a_dropped_end_requests_recounts() {
 
 #[test]
 fn receipt_of_a_refused_offer_requests_recounts_at_the_next_offer() {
-    let (mut hub, _) = create_devices(3, &[]);
+    let (mut hub, _) = create_devices(RULES_VERSION, &[]);
     hub.write_with_options(build_offer(140), UNCHECKED_KEYED)
         .unwrap();
     hub.write(build_content_acceptance(140));
@@ -736,7 +744,7 @@ fn cancellation_and_near_match_flag_the_source_in_either_order() {
     );
     let mut operations = [build_offer(40), build_cancellation(), mistyped];
     for _ in 0..2 {
-        let (hub, _) = create_devices(3, &operations);
+        let (hub, _) = create_devices(RULES_VERSION, &operations);
         assert_eq!(hub.format_stock()[0], "north rice 100?");
         operations.swap(1, 2);
     }
@@ -744,7 +752,7 @@ fn cancellation_and_near_match_flag_the_source_in_either_order() {
 
 #[test]
 fn waybill_stays_in_doubt_after_recounts_and_deliveries() {
-    let (mut hub, _) = create_devices(3, &[58, 28].map(build_content_acceptance));
+    let (mut hub, _) = create_devices(RULES_VERSION, &[58, 28].map(build_content_acceptance));
     for quantity in [60, 30] {
         count_both_sites(&mut hub, 100, 86);
         hub.write(build_offer(quantity));
@@ -768,7 +776,7 @@ fn retry_of_a_resolution_is_a_duplicate() {
 fn near_match_leaves_a_delivered_waybill_out_of_doubt() {
     let other_lot = json!({"handoff": "h", "lot": "L7", "quantity": 5});
     let (hub, _) = create_devices(
-        3,
+        RULES_VERSION,
         &[
             build_stock("receive", json!({"lot": "L7", "quantity": 5})),
             build_offer(10),

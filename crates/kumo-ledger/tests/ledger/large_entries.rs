@@ -58,7 +58,7 @@ fn entry_that_names_too_many_bytes_is_rejected_before_they_are_read() {
         name: "ana".to_owned(),
         is_admin: false,
         is_revoked: false,
-        rules_version: 3,
+        rules_version: 4,
     };
     let id = EntryId {
         log: LogId::default(),
@@ -78,7 +78,7 @@ fn entry_that_names_too_many_bytes_is_rejected_before_they_are_read() {
 
 #[test]
 fn entry_with_many_small_values_applies_under_every_version() {
-    for rules_version in 1..=3 {
+    for rules_version in 1..=4 {
         let mut device = Device::new("hub", rules_version);
         for _ in 0..2 {
             device.write(build_large_batch("add", json!(21)));

@@ -31,8 +31,8 @@ const RULES_VERSION: u32 = 2;
     clippy::duplicate_mod,
     reason = "the same tests run under each rules version"
 )]
-mod version_3 {
-    const RULES_VERSION: u32 = 3;
+mod version_4 {
+    pub const RULES_VERSION: u32 = 4;
 
     mod corrections;
     mod counts;

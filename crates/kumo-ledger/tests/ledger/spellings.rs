@@ -28,7 +28,7 @@ fn a_spelling_stays_for_an_open_handoff_and_not_for_an_emptied_row() {
 
 #[test]
 fn a_repeated_acceptance_with_an_old_spelling_is_rejected() {
-    for rules_version in [2, 3] {
+    for rules_version in [2, 3, 4] {
         for field in ["handoff", "from", "to", "item", "lot"] {
             for is_cancelled in [false, true] {
                 let mut device = Device::new("hub", rules_version);

@@ -212,6 +212,8 @@ fn a_promotion_applies_only_if_its_admin_checked_it_under_the_present_rules() {
         (3, false, false, false),
         (3, true, false, true),
         (3, true, true, false),
+        (4, false, false, false),
+        (4, true, false, true),
     ] {
         let chain = ChainState::new(Genesis {
             nonce: [0; 16],

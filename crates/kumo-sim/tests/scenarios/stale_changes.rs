@@ -273,6 +273,8 @@ fn restart_during_promotion(
 #[test]
 fn a_withdrawn_promotion_does_not_complete_after_a_restart() -> TestResult {
     for (rules_version, admin) in [
+        (4, HUB),
+        (4, LAPTOP),
         (3, HUB),
         (3, LAPTOP),
         (2, HUB),
@@ -291,7 +293,7 @@ fn a_withdrawn_promotion_does_not_complete_after_a_restart() -> TestResult {
 
 #[test]
 fn a_pending_promotion_completes_after_a_restart() -> TestResult {
-    for rules_version in 1..=3 {
+    for rules_version in 1..=4 {
         assert!(
             restart_during_promotion(rules_version, None)?.contains(Role::Confirmer),
             "a restart dropped a pending promotion under rules_version {rules_version}"
@@ -303,9 +305,14 @@ fn a_pending_promotion_completes_after_a_restart() -> TestResult {
 /// An admin of an earlier release omits the withdrawn member from its entry, whatever the rules' version.
 #[test]
 fn a_stored_promotion_ends_after_an_entry_that_may_hide_its_withdrawal() -> TestResult {
-    for (rules_version, change_count, is_promotion_expected) in
-        [(2, 0, false), (2, 1, false), (3, 0, false), (3, 1, true)]
-    {
+    for (rules_version, change_count, is_promotion_expected) in [
+        (2, 0, false),
+        (2, 1, false),
+        (3, 0, false),
+        (3, 1, true),
+        (4, 0, false),
+        (4, 1, true),
+    ] {
         let mut cluster = start_pending_promotion(rules_version)?;
         cluster.stop_node(LAPTOP, true);
         let changes = vec![cluster.build_change(TABLET, &[Role::Writer]); change_count];

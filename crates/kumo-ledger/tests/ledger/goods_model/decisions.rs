@@ -6,8 +6,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
+use super::FULL_FEATURE_VERSION;
 use super::Feature::*;
-use super::RULES_VERSION;
 use super::device::WriteOptions;
 use super::fixture::{ALL, build_batch};
 use super::world::{Movement, World, build_stock};
@@ -25,7 +25,8 @@ impl World {
         else {
             return;
         };
-        let may_resolve = self.is_enabled(Resolves) && self.device().rules_version == RULES_VERSION;
+        let may_resolve =
+            self.is_enabled(Resolves) && self.device().rules_version >= FULL_FEATURE_VERSION;
         let entries = match self.movements.get(&id).filter(|_| may_resolve).cloned() {
             Some(movement) if self.random.random_bool(0.7) => self.build_resolution(id, &movement),
             None if may_resolve && self.random.random_bool(0.3) => self.build_new_report(id),

@@ -16,6 +16,8 @@ use self::world::World;
 use super::{RULES_VERSION, device, fixture};
 
 const SEED_COUNT: u64 = 400;
+/// The oldest version under which crews use every feature.
+const FULL_FEATURE_VERSION: u32 = if RULES_VERSION < 3 { RULES_VERSION } else { 3 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Feature {
@@ -28,7 +30,10 @@ enum Feature {
     UnrecordedGoods,
     Imports,
     Removal,
+    /// The database starts below [`FULL_FEATURE_VERSION`].
     Upgrade,
+    /// The database has [`FULL_FEATURE_VERSION`] before it is raised to [`RULES_VERSION`].
+    IntermediateVersion,
     SkippedPrechecks,
     /// A site has over 256 rows.
     ManyRows,
@@ -103,6 +108,13 @@ fn random_features_give_a_violation_only_under_version_2() {
 }
 
 #[test]
+fn random_features_give_no_violation_across_a_raise_from_version_3() {
+    let select = |seed| [select_features(seed), vec![IntermediateVersion]].concat();
+    let violation = find_violation(select, &mut Coverage::default());
+    assert_eq!(violation.is_some(), RULES_VERSION == 2, "{violation:?}");
+}
+
+#[test]
 fn each_feature_gives_a_violation_only_under_version_2() {
     for features in [
         &[DisputedHandoffs][..],
@@ -147,7 +159,7 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
     }
 }
 
-/// An expected failure: each seed must still have its violation under version 3.
+/// An expected failure: each seed must still have its violation under the newest rules.
 #[test]
 fn known_issue_three_seeds_have_a_violation() {
     for (seed, expected) in [

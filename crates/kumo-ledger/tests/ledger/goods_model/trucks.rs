@@ -6,8 +6,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
+use super::FULL_FEATURE_VERSION;
 use super::Feature::*;
-use super::RULES_VERSION;
 use super::device::WriteOptions;
 use super::fixture::build_batch;
 use super::world::{ShelfKey, World};
@@ -145,7 +145,7 @@ impl World {
         let is_acceptance = match truck.state {
             TruckState::Returned
                 if !self.is_enabled(DisputedHandoffs)
-                    || self.devices[0].rules_version < RULES_VERSION =>
+                    || self.devices[0].rules_version < FULL_FEATURE_VERSION =>
             {
                 false
             }

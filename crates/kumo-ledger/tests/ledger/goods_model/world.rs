@@ -10,10 +10,10 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::Feature::{self, *};
-use super::RULES_VERSION;
 use super::device::{Device, WriteOptions};
 use super::fixture::{ALL, build_batch, merge_objects};
 use super::trucks::Truck;
+use super::{FULL_FEATURE_VERSION, RULES_VERSION};
 
 const DEVICE_NAMES: [&str; 4] = ["hub", "ana", "bo", "cy"];
 const SITES: [&str; 3] = ["depot", "north", "south"];
@@ -67,7 +67,8 @@ impl World {
     pub fn new(seed: u64, features: Vec<Feature>) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let rules_version = match features.contains(&Upgrade) {
-            true => random.random_range(1..RULES_VERSION),
+            true => random.random_range(1..FULL_FEATURE_VERSION),
+            false if features.contains(&IntermediateVersion) => FULL_FEATURE_VERSION,
             false => RULES_VERSION,
         };
         let keys = SITES
@@ -102,7 +103,7 @@ impl World {
     /// Before an upgrade, crews do only what the earlier version records rightly.
     pub fn is_enabled(&self, feature: Feature) -> bool {
         self.features.contains(&feature)
-            && (self.devices[0].rules_version == RULES_VERSION
+            && (self.devices[0].rules_version >= FULL_FEATURE_VERSION
                 || [Counts, DisputedHandoffs, Reservations].contains(&feature))
     }
 
@@ -144,8 +145,16 @@ impl World {
             for (device, offset) in self.devices.iter_mut().zip(clock_offsets) {
                 device.clock = step as i64 + offset;
             }
+            let has_intermediate_version = self.features.contains(&IntermediateVersion);
             if step == upgrade_step && self.features.contains(&Upgrade) {
-                self.confirm_change(None);
+                let rules_version = match has_intermediate_version {
+                    true => FULL_FEATURE_VERSION,
+                    false => RULES_VERSION,
+                };
+                self.confirm_change(rules_version, None);
+            }
+            if has_intermediate_version && step == (upgrade_step + step_count) / 2 {
+                self.confirm_change(RULES_VERSION, self.devices[0].revoked_name);
             }
             let previous_index = self.device_index;
             self.choose_device();
@@ -201,7 +210,8 @@ impl World {
             }
             33 | 34 if self.is_enabled(Imports) => self.import_stock((site, "rice"), quantity),
             35 if self.is_enabled(Removal) => {
-                self.confirm_change(self.devices[0].revoked_name.xor(Some("cy")))
+                let hub = &self.devices[0];
+                self.confirm_change(hub.rules_version, hub.revoked_name.xor(Some("cy")))
             }
             36 if self.random.random_bool(merge_probability) => self.merge_all(),
             37.. => self.pull_from_random_device(),
@@ -209,11 +219,11 @@ impl World {
         }
     }
 
-    fn confirm_change(&mut self, revoked_name: Option<&'static str>) {
+    fn confirm_change(&mut self, rules_version: u32, revoked_name: Option<&'static str>) {
         self.trace.push(format!(
-            "hub confirms version {RULES_VERSION}, revoked {revoked_name:?}"
+            "hub confirms version {rules_version}, revoked {revoked_name:?}"
         ));
-        self.devices[0].confirm_change(RULES_VERSION, revoked_name);
+        self.devices[0].confirm_change(rules_version, revoked_name);
     }
 
     pub fn write_entry(&mut self, operation: &Value, options: WriteOptions) -> Option<EntryId> {
@@ -239,7 +249,7 @@ impl World {
             shelf.quantity = shelf.quantity.checked_add_signed(*change)?;
         }
         let id = match self.is_enabled(Retries)
-            && self.device().rules_version == RULES_VERSION
+            && self.device().rules_version >= FULL_FEATURE_VERSION
             && self.random.random_bool(0.08)
         {
             true => self.write_twice(&operation)?,
@@ -394,8 +404,8 @@ impl World {
         }
         let incarnation = self.device().incarnation;
         if let Some(id) = self.record_changes(issue, &[(key, -quantity)])
-            && (self.device().incarnation, self.device().rules_version)
-                == (incarnation, RULES_VERSION)
+            && self.device().incarnation == incarnation
+            && self.device().rules_version >= FULL_FEATURE_VERSION
             && self.device().is_last_issue_guaranteed()
         {
             self.guaranteed_ids.push(id);
