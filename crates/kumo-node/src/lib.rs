@@ -54,6 +54,7 @@ mod origin;
 mod recovery;
 mod runtime;
 mod settings;
+mod view_load;
 mod waivers;
 
 #[cfg(feature = "fuzzing")]

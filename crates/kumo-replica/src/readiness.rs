@@ -124,6 +124,10 @@ impl Readiness {
         matches!(self.state, State::Writable | State::Ready)
     }
 
+    pub fn needs_catch_up(&self) -> bool {
+        !self.is_writable() && self.state != State::CatchingUp(Target::Fixed(0))
+    }
+
     /// When a node that lost data stops waiting for a peer that reports more checkpoints than it supplies.
     pub fn get_restoration_deadline(&self) -> Option<Duration> {
         let progress_at = self.chain_changed_at.max(self.download_progress_at);

@@ -289,6 +289,11 @@ impl Replica {
         &self.storage
     }
 
+    /// Whether this node refuses writes until it has heard from a peer, a bundle or the operator, or has given up on that.
+    pub fn needs_catch_up(&self) -> bool {
+        self.readiness.needs_catch_up()
+    }
+
     /// Whether this node's new writes wait for data that its disk lost, or for a forked log to be closed.
     pub fn has_staged_writes(&self) -> bool {
         matches!(self.storage.phase(), Running(storage) if self.writer.own_ends().has_staged_writes(storage))

@@ -17,6 +17,7 @@ pub mod invitations;
 mod ledger;
 mod lengths;
 pub mod limits;
+mod load_wait;
 mod members;
 mod metrics;
 mod names;
@@ -123,6 +124,10 @@ pub fn build_router(node: Node, token: String) -> Router {
         .layer(middleware::from_fn_with_state(
             state.clone(),
             repair_wait::retry_damaged_read,
+        ))
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            load_wait::wait_for_loaded_view,
         ))
         .layer(middleware::from_fn_with_state(
             state.clone(),

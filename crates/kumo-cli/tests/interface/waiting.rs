@@ -75,3 +75,26 @@ fn waiting_for_status_ends_once_the_view_has_the_missed_entries() {
         expected_length
     );
 }
+
+#[test]
+fn requests_directly_after_a_start_wait_for_the_view_of_a_long_tail() {
+    const LINE_COUNT: u64 = 100_000;
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("tablet", &["writer"]);
+    hub.kill();
+    for site in ["east", "west", "south"] {
+        let build_line = |index| build_receive(site, &format!("item{index}"), 1);
+        let lines = crate::support::format_lines(&Vec::from_iter((0..LINE_COUNT).map(build_line)));
+        assert_eq!(device.post_lines("?bulk=true", lines).status, 200);
+    }
+    device.write(build_receive("north", "rice", 5));
+
+    device.kill();
+    device.start(&[]);
+    let receipt = device.write(build_issue("north", "rice", 2));
+    assert_eq!(receipt["outcome"], "applied");
+
+    device.kill();
+    device.start(&[]);
+    assert_eq!(device.get_items("/v1/stock?site=north")[0]["quantity"], 3);
+}

@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     pub history: HistoryReader,
     /// Whether the replica allows reads of the published view.
     pub is_readable: AtomicBool,
+    /// See [`Node::is_loading`](crate::Node::is_loading), which also ends with `is_readable`.
+    pub is_loading: AtomicBool,
     /// Whether damage has stopped the storage.
     pub needs_restart: watch::Sender<bool>,
     /// Signals each published view, and each change of `is_readable` or `run_state`.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use kumo_replica::{Input, Job, MemberProfile, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
@@ -92,6 +93,7 @@ pub(crate) fn start_runtime(
         runtime.shared.view.clone(),
         runtime.shared.clock.read_time(),
     )?;
+    (runtime.shared.is_loading).store(!replica.needs_catch_up(), Ordering::SeqCst);
     if directory.run_mode != RunMode::Member {
         replica.become_observer();
     }
@@ -179,6 +181,7 @@ fn open_shared_state(
         view,
         history: storage.history().clone(),
         is_readable: false.into(),
+        is_loading: false.into(),
         needs_restart: watch::Sender::new(false),
         changes: watch::Sender::new(()),
         run_state: watch::Sender::new(RunState::Running),
