@@ -1,9 +1,11 @@
-# goods-model-seeds: three violations of the goods model under version 3 (open)
+# goods-model-seeds: violations of the goods model under version 3
 
-- **Found by** about 100,000 new seeds.
-- **Seed 13,002,701:** a handoff is cancelled in error under version 2, and its waybill is reused after the raise. A rejected
-  `precheck=false` acceptance leaves the source too high and unflagged. By reading, `insert_offer` sets no
-  `last_cancelled_quantity` for a converted cancellation.
-- **Seed 14,053,636:** after a removal, a flag depends on the order of corrections.
-- **Seed 14,060,020:** with a retry after a restore and a removal, a delivered handoff stays listed.
-- **No fix was tried** before version 3 was frozen. **Test:** `known_issue_three_seeds_have_a_violation`.
+New seeds found them. They are fixed in [rules version 4](../ledger-rules-4.md).
+
+- **Seed 13,002,701:** a rejected `precheck=false` acceptance left the source too high and unflagged. The waybill's row lacked a cancellation of version 2.
+  It now has it, and a source that was not counted since the raise is flagged too, which covers version 1.
+- **Seed 14,053,636:** a flag depended on the order of corrections. Only the first corrected end of a handoff used the doubt that its writer had seen. Now each does.
+- **Seeds 14,060,020 and 11,034,404:** a retry after a restore ended another handoff of its name, which booked a loss and left the delivered one open.
+  The duplicate now moves the acceptance to the handoff with exactly its quantity. If that has another destination row, it only removes the loss.
+- **Tests.** `seeds_that_fail_under_version_3_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
+  `retry_that_ends_another_handoff_books_no_loss`.

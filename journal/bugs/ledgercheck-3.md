@@ -1,6 +1,7 @@
 # ledgercheck-3: a backlog's unchecked claim or acceptance is `not_found`
 
-A model tester found it on real processes.
+A model tester found it on real processes. Version 3 is frozen, and keeps it.
 
-- **Cause.** Not traced for tasks. By reading, a legacy acceptance by name is compared only with legacy offers. Both sites are flagged.
-- **State.** Open. No fix was tried before [rules version 3](../ledger-rules-3.md) was frozen.
+- **Cause.** A legacy operation matched only legacy instances, because one that saw no instance has the bytes of any operation of version 1.
+- **Fix, in [rules version 4](../ledger-rules-4.md).** The entry's `writer_applied` tells them apart, and `Transaction::is_rejected_by_writer` gives it to the rules. Reservations had the same bug.
+- **Tests.** `unchecked_legacy_operation_acts_on_an_instance_that_follows_the_raise`, and `version_1_acceptance_that_saw_a_handoff_ends_none_that_follows_the_raise`.

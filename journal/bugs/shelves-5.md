@@ -1,7 +1,7 @@
-# shelves-5: a row that a refused outflow flagged refuses a count below its reservations (open)
+# shelves-5: a row that a refused outflow flagged refuses a count below its reservations
 
-A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+A model tester found it on real processes. Version 3 is frozen, and keeps it.
 
-- **Cause.** That flag does not permit such a count.
-- **Not fixed.** Permitting it failed `no_other_writer_reduces_a_reservation`. The count applies after one that was saved with `precheck=false`.
-- **Test.** `known_issue_a_row_that_a_refused_issue_flagged_refuses_a_count_below_its_reservations`.
+- **Cause.** That flag did not permit such a count.
+- **Fix, in [rules version 4](../ledger-rules-4.md).** Every flag does. [shelves-8](shelves-8.md) protects the holder.
+- **Test.** `row_that_a_refused_issue_flagged_takes_a_count_below_its_reservations`.

@@ -1,8 +1,8 @@
-# waybills-1: one doubtful trip flags every later trip of its waybill (open)
+# waybills-1: one doubtful trip flags every later trip of its waybill
 
-- **Found by** a model tester, on real processes. The fix of [pallets-2](pallets-2.md) and its siblings caused it.
-- **Symptom:** after one acceptance by content of a reused name, each later trip flags both sites. Quantities stay right.
-  The script of [shelves-1](shelves-1.md) fails again for the same reason.
-- **Cause:** doubt about a waybill is permanent.
-- **No fix was tried** before version 3 was frozen. The earlier behaviour was worse: unflagged wrong stock. An acceptance that
-  ends the only open offer with an equal quantity could flag without the mark. There is no expected-failure test.
+A model tester found it on real processes. Version 3 is frozen, and keeps it.
+
+- **Cause.** The fix of [pallets-2](pallets-2.md) made doubt about a waybill permanent. That also broke the script of [shelves-1](shelves-1.md).
+- **Fix, in [rules version 4](../ledger-rules-4.md).** Counts of both sites end the doubt once no handoff or early receipt is left.
+- **Cost.** One row for each waybill in doubt, and 16 bytes in the offer that ends it.
+- **Tests.** `counts_of_both_sites_end_the_doubt_about_a_waybill`, and `offer_that_missed_a_refused_acceptance_stays_in_doubt`.

@@ -1,3 +1,6 @@
-# waybills-2: an acceptance by a device that missed the raise flags every later trip (open)
+# waybills-2: an acceptance by a device that missed the raise flags every later trip
 
-- **Found by** a model tester, on real processes. The rest is as in [waybills-1](waybills-1.md).
+A model tester found it on real processes. Version 3 is frozen, and keeps it.
+
+- **Cause and fix.** Those of [waybills-1](waybills-1.md).
+- **Test.** `counts_end_the_doubt_that_a_legacy_acceptance_caused`.

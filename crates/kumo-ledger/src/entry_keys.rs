@@ -125,4 +125,8 @@ impl Transaction for LazyTransaction<'_> {
     fn mark_escrowed(&mut self) {
         self.inner.mark_escrowed();
     }
+
+    fn is_rejected_by_writer(&self) -> bool {
+        self.inner.is_rejected_by_writer()
+    }
 }

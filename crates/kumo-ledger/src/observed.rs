@@ -71,6 +71,8 @@ pub(crate) struct Observed<'a> {
     pub handoff: Option<ObservedHandoff<'a>>,
     /// Present if the operation was written under version 3.
     pub state: Option<ObservedState<'a>>,
+    /// Set by version 4 if a legacy operation's writer saw no instance, so that it may mean a newer one.
+    pub matches_any_instance: bool,
 }
 
 impl<'a> Observed<'a> {
@@ -79,6 +81,7 @@ impl<'a> Observed<'a> {
         facts: [0; _],
         handoff: None,
         state: None,
+        matches_any_instance: false,
     };
 
     /// Whether the writer saw no instance, or the task or reservation with the field `row_id`. The functions
@@ -92,6 +95,7 @@ impl<'a> Observed<'a> {
     ) -> bool {
         match self.state {
             Some(state) => state.instance.is_none_or(|id| id == compute_identity()),
+            None if self.matches_any_instance => true,
             None => {
                 row_id == Identity::ZERO
                     && self

@@ -225,6 +225,12 @@ pub trait Transaction {
     /// Records that the operation draws only on what was set aside for its writer. Its receipt is then
     /// `guaranteed` once it is confirmed, or while [`Application::is_guaranteed`] says so.
     fn mark_escrowed(&mut self);
+
+    /// In [`Application::apply`], whether the entry's writer saw it rejected. This is true while the writer
+    /// evaluates a new entry, so use it only for entries that were written under an earlier rules version.
+    fn is_rejected_by_writer(&self) -> bool {
+        false
+    }
 }
 
 /// The keys that operations declare.

@@ -60,6 +60,7 @@ impl<'a> Replay<'a> {
         writer_applied: bool,
     ) -> Outcome {
         let mut transaction = self.begin_transaction(operation);
+        transaction.is_rejected_by_writer = !writer_applied;
         let outcome = if context.writer.is_revoked {
             Outcome::Rejected(Reason::WRITER_REVOKED)
         } else {
@@ -138,6 +139,7 @@ impl<'a> Replay<'a> {
             keys: keys.iter().map(<[u8]>::to_vec).collect(),
             writes: BTreeMap::new(),
             is_malformed: false,
+            is_rejected_by_writer: false,
         }
     }
 }
@@ -165,6 +167,7 @@ struct BufferedTransaction<'a> {
     keys: Vec<Vec<u8>>,
     writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     is_malformed: bool,
+    is_rejected_by_writer: bool,
 }
 
 impl Transaction for BufferedTransaction<'_> {
@@ -198,6 +201,10 @@ impl Transaction for BufferedTransaction<'_> {
             }
             _ => self.is_malformed = true,
         }
+    }
+
+    fn is_rejected_by_writer(&self) -> bool {
+        self.is_rejected_by_writer
     }
 
     fn mark_escrowed(&mut self) {}

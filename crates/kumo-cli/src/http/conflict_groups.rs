@@ -236,6 +236,37 @@ async fn has_view_changed(node: &Node, digest: kumo_view::Digest) -> ApiResult<b
     ))
 }
 
+/// Adds to each `conflict.correct` in `operations` the offers that only history has.
+pub async fn attach_ended_offers(node: &Node, operations: Vec<Vec<u8>>) -> ApiResult<Vec<Vec<u8>>> {
+    let has_correction = operations.iter().any(|bytes| query::has_correction(bytes));
+    let reader = has_correction.then(|| node.read_stored_view(ViewKind::Latest));
+    let Some(reader) = reader
+        .flatten()
+        .filter(|reader| reader.rules_version() >= 4)
+    else {
+        return Ok(operations);
+    };
+    let check = move || {
+        Ok((
+            EndedOffers::is_required(&reader, &operations)?,
+            reader,
+            operations,
+        ))
+    };
+    let (is_required, reader, operations) = Cost::Write.run(check).await?;
+    if !is_required {
+        return Ok(operations);
+    }
+    let search = move || {
+        let offers = EndedOffers::search_history(&reader)?;
+        Ok(operations
+            .into_iter()
+            .map(|bytes| offers.attach_offers(bytes))
+            .collect())
+    };
+    Cost::Scan.run(search).await
+}
+
 /// Returns the operations that close the group of `id`, or `None` if it is not the expected instance.
 fn build_operations(
     node: &Node,

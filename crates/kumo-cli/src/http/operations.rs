@@ -325,6 +325,7 @@ pub async fn post_operations(
         return Lengths::from(&state.node.read_view(ViewKind::Latest)?)
             .respond(Receipts { items: Vec::new() });
     }
+    let operations = super::conflict_groups::attach_ended_offers(&state.node, operations).await?;
     let options = WriteOptions {
         precheck: route.precheck.unwrap_or(true),
         idempotency,

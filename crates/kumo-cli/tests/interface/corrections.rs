@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::formats::start_with_first_rules;
 use crate::support::{TestNode, build_issue, build_receive, copy_directory, format_lines};
 
 /// Corrects every group of conflicts with the CLI, and returns their number.
@@ -345,4 +346,31 @@ fn a_retry_after_a_restore_succeeds_and_counts_once() {
         assert_eq!(hub.get_quantities("?needs_recount=true"), json!({}));
         assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
     }
+}
+
+#[test]
+fn a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.write_confirmed(&[
+        build_receive("port", "soap", 70),
+        build_offer("port", "camp", "soap", 30),
+    ]);
+    let mut device = hub.start_member("device", &["writer"]);
+    device.disconnect();
+    let id = device.write(json!({"type": "handoff.accept", "handoff": "WB-2"}))["id"].take();
+    hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-2"})]);
+    assert_eq!(hub.get("/v1/status").body["rules_version"], 1);
+    device.reconnect(&hub);
+    hub.run_json(&["rules", "upgrade"]);
+    let operations = [
+        json!({"type": "conflict.correct", "id": id}),
+        build_issue("camp", "soap", 1),
+    ];
+    hub.write_confirmed(&[json!({"type": "batch", "operations": operations})]);
+    assert_eq!(
+        hub.get_quantities("?item=soap&needs_recount=true"),
+        json!({"camp/soap/": 29, "port/soap/": 40})
+    );
 }

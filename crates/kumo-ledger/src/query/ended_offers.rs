@@ -3,17 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use kumo_log::{EntryId, Payload};
+use kumo_log::{EntryId, Payload, codec};
 use kumo_view::{Conflict, Rows, ViewError, ViewReader};
 
+use crate::MAX_LIST_LENGTH;
+use crate::application::contains_operation;
 use crate::operation::{Malformed, Operation, visit_encoded_operations, visit_operations};
 use crate::overlay::RowOverlay;
-use crate::prefix::{EndedOffer, Prefix};
+use crate::prefix::{EndedOffer, ObservedState, Prefix};
 use crate::rules::ExactExecutor;
 
 /// The entries before the first conflict that are searched.
 const MAX_SEARCH_DISTANCE: u64 = 200_000;
 const STEP_ENTRY_COUNT: u64 = 8192;
+/// The latest routes of one name that a correction lists as candidates.
+const MAX_ROUTE_COUNT: usize = 32;
 
 /// An applied operation on a handoff.
 enum Step {
@@ -24,6 +28,26 @@ enum Step {
     },
 }
 
+/// Whether the entry `bytes` has a `conflict.correct`.
+pub fn has_correction(bytes: &[u8]) -> bool {
+    contains_operation(bytes, |operation| {
+        matches!(operation, Operation::CorrectConflict(_))
+    })
+}
+
+/// Returns for each operation in `bytes` the conflict that it corrects.
+fn list_corrected_ids(bytes: &[u8]) -> Vec<Option<EntryId>> {
+    let mut ids = Vec::new();
+    let _ = visit_operations::<false, Malformed>(bytes, |operation, _| {
+        ids.push(match *operation {
+            Operation::CorrectConflict(id) => Some(id),
+            _ => None,
+        });
+        Ok(())
+    });
+    ids
+}
+
 /// The history of the handoffs of which a conflict has only the name. Without it, such a conflict stays open
 /// when it is corrected.
 #[derive(Default)]
@@ -32,12 +56,15 @@ pub struct EndedOffers {
     conflicts: BTreeMap<EntryId, (BTreeSet<Vec<u8>>, u64)>,
     /// By name, then by the entry's position and the operation's offset.
     steps: BTreeMap<Vec<u8>, BTreeMap<(u64, usize), Step>>,
+    /// Whether the rules take several offers of one name as candidates.
+    lists_candidates: bool,
 }
 
 impl EndedOffers {
     /// Lists the conflicts in `rows` that need history. [`record_entry`](Self::record_entry) adds that.
-    pub fn new(rows: &dyn Rows) -> Result<Self, ViewError> {
+    pub fn new(rows: &dyn Rows, rules_version: u32) -> Result<Self, ViewError> {
         let (mut search, mut overlay) = (Self::default(), RowOverlay::new(rows));
+        search.lists_candidates = rules_version >= 4;
         let mut rejected_offers = BTreeSet::new();
         Conflict::scan(rows, None, |conflict| {
             if Prefix::is_next(conflict.operation) {
@@ -74,7 +101,8 @@ impl EndedOffers {
         if reader.rules_version() < 3 {
             return Ok(Self::default());
         }
-        let (mut search, mut positions) = (Self::new(reader)?, BTreeSet::new());
+        let (mut search, mut positions) =
+            (Self::new(reader, reader.rules_version())?, BTreeSet::new());
         for &id in search.conflicts.keys().filter(|_| !search.steps.is_empty()) {
             match reader.get_receipt(id) {
                 Err(ViewError::Pruned(_)) => {}
@@ -156,8 +184,69 @@ impl EndedOffers {
         };
         names
             .iter()
-            .filter_map(|name| self.find_offer(name, *position))
+            .flat_map(|name| match self.find_offer(name, *position) {
+                Some(offer) => vec![offer],
+                None => self.list_candidates(name, *position, MAX_LIST_LENGTH / names.len()),
+            })
             .collect()
+    }
+
+    /// Returns one offer for each of the last `max_count` routes of `name` before `position`, if it had several.
+    fn list_candidates(&self, name: &[u8], position: u64, max_count: usize) -> Vec<EndedOffer<'_>> {
+        let (mut routes, steps) = (
+            BTreeSet::new(),
+            self.steps.get(name).filter(|_| self.lists_candidates),
+        );
+        let offers = (steps.into_iter())
+            .flat_map(|steps| steps.range(..(position, 0)).rev())
+            .filter_map(|(_, step)| match step {
+                Step::Offer(route, operation) if routes.insert(route) => Some(EndedOffer {
+                    operation,
+                    is_cancelled: false,
+                }),
+                _ => None,
+            });
+        let offers = Vec::from_iter(offers.take(max_count.min(MAX_ROUTE_COUNT)));
+        if offers.len() > 1 { offers } else { Vec::new() }
+    }
+
+    /// Whether one of `entries` corrects a conflict in `rows` whose goods only history has.
+    pub fn is_required(rows: &dyn Rows, entries: &[Vec<u8>]) -> Result<bool, ViewError> {
+        let mut overlay = RowOverlay::new(rows);
+        for id in entries
+            .iter()
+            .flat_map(|bytes| list_corrected_ids(bytes))
+            .flatten()
+        {
+            let key = Conflict::encode_key(id);
+            if let Some(row) = rows.get(&key)?
+                && ExactExecutor::needs_history(&Conflict::decode(&key, &row)?, &mut overlay)
+            {
+                return Ok(true);
+            }
+        }
+        overlay.failure.map_or(Ok(false), Err)
+    }
+
+    /// Returns a client's entry `bytes` with the ended offers of each conflict that it corrects.
+    pub fn attach_offers(&self, bytes: Vec<u8>) -> Vec<u8> {
+        let ids = list_corrected_ids(&bytes).into_iter();
+        let offers = Vec::from_iter(ids.map(|id| id.map_or(Vec::new(), |id| self.list_offers(id))));
+        if offers.iter().all(Vec::is_empty) {
+            return bytes;
+        }
+        let encode_state = |offers| {
+            codec::encode(&ObservedState {
+                names: &codec::encode(offers),
+                ..ObservedState::default()
+            })
+        };
+        let states = Vec::from_iter(offers.iter().flat_map(encode_state));
+        Prefix {
+            request: None,
+            states: Some(&states),
+        }
+        .encode_entry(&bytes)
     }
 
     /// Returns the last offer of `name` before `position`, if it had ended and no earlier one has another route.

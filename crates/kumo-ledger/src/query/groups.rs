@@ -14,7 +14,6 @@ use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
-use crate::prefix::{ObservedState, Prefix};
 use crate::rows::{Balance, Table, decode_key};
 use crate::rules::{apply_correction, preview_exact_correction};
 use crate::{MAX_LIST_LENGTH, ParseError, parse_operation};
@@ -127,7 +126,9 @@ pub fn build_group_operations(
     };
     let (mut batches, mut batch, mut corrected_count) = (Vec::new(), Vec::new(), 0);
     for record in sort_for_correction(group.unwrap_or_default()) {
-        let operation_count = count_operations(&record.operation).unwrap_or(1);
+        let operation_count = count_operations(&record.operation)
+            .unwrap_or(1)
+            .max(ended_offers.list_offers(record.id).len());
         corrected_count += operation_count;
         if corrected_count > MAX_LIST_LENGTH {
             batches.push(std::mem::take(&mut batch));
@@ -148,22 +149,7 @@ pub fn build_group_operations(
             }
         }
         let bytes = parse_operation(batch.to_string().as_bytes())?;
-        let offers = Vec::from_iter(ids.into_iter().map(|id| ended_offers.list_offers(id)));
-        if action == GroupAction::Resolve || offers.iter().all(Vec::is_empty) {
-            return Ok(bytes);
-        }
-        let encode_state = |offers| {
-            codec::encode(&ObservedState {
-                names: &codec::encode(offers),
-                ..ObservedState::default()
-            })
-        };
-        let states = Vec::from_iter(offers.iter().flat_map(encode_state));
-        Ok(Prefix {
-            request: None,
-            states: Some(&states),
-        }
-        .encode_entry(&bytes))
+        Ok(ended_offers.attach_offers(bytes))
     };
     batches.into_iter().map(encode_batch).collect()
 }
@@ -208,6 +194,7 @@ fn preview_correction(
             ..3 => apply_correction(&record.as_conflict(), &mut overlay),
             _ => preview_exact_correction(
                 &record.as_conflict(),
+                rules_version,
                 &ended_offers.list_offers(record.id),
                 &mut overlay,
             ),

@@ -22,7 +22,7 @@ use kumo_view::{Rows, ViewError};
 pub use self::conflicts::list_conflicts;
 pub use self::early_receipts::list_early_receipts;
 pub use self::emptied::DebitedStock;
-pub use self::ended_offers::EndedOffers;
+pub use self::ended_offers::{EndedOffers, has_correction};
 pub use self::groups::{
     GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT, build_group_operations,
     compute_group_instance, list_conflict_groups,

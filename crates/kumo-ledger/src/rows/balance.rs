@@ -23,6 +23,9 @@ pub(crate) struct Balance {
     pub is_disputed: bool,
     /// Whether the last count was written under rules version 1.
     pub has_version_1_count: bool,
+    /// From version 4 on: whether only an entry that is no conflict lets a count go below `reserved`. Any writer
+    /// can save one, so holders may still draw on what such a count removes.
+    pub is_shortage_unproven: bool,
     /// The total that corrections took beyond `quantity` since the last count.
     pub shortfall: u64,
     /// The part of `shortfall` that corrected inflows have explained.
@@ -71,6 +74,7 @@ impl Balance {
         balance.needs_recount = flags & 1 != 0;
         balance.is_disputed = flags & 2 != 0;
         balance.has_version_1_count = flags & 4 != 0;
+        balance.is_shortage_unproven = flags & 8 != 0;
         balance.shortfall = read_field()?;
         balance.repaid_shortfall = read_field()?;
         balance.early_receipt_count = read_field()?;
@@ -82,7 +86,8 @@ impl Balance {
     pub(super) fn list_optional_fields(&self) -> [u64; FIELD_COUNT - 1] {
         let flags = u64::from(self.needs_recount)
             | u64::from(self.is_disputed) << 1
-            | u64::from(self.has_version_1_count) << 2;
+            | u64::from(self.has_version_1_count) << 2
+            | u64::from(self.is_shortage_unproven) << 3;
         [
             self.reserved,
             self.revision,

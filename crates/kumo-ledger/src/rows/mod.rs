@@ -72,6 +72,8 @@ pub(crate) enum Table {
     Task = b't',
     /// By name: a row for every reservation, open or ended. Version 3 stores what its holder may issue there.
     UsedReservationName = b'u',
+    /// By the identity of an offer, from version 4 on: how its acceptance relates to other offers.
+    Reassignment = b'v',
     /// By base name of a handoff: a list of [`Shipment`] records. Under version 3, by name, source,
     /// destination, item, lot and number: the [`Delivery`] of an early receipt.
     Shipments = b'w',
@@ -79,6 +81,8 @@ pub(crate) enum Table {
     ConflictTombstone = b'x',
     /// By a hash of a handoff's name and route: a [`WaybillRow`].
     Waybill = b'y',
+    /// By the same hash, from version 4 on: what must happen before the waybill's doubt ends.
+    Doubt = b'z',
 }
 
 pub(crate) const NAME_SEPARATOR: u8 = 0;

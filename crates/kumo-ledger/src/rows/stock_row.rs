@@ -64,6 +64,7 @@ impl StockRow {
             || (self.history.has_refused_outflow && self.balance.quantity > 0);
         self.balance.is_disputed &= self.balance.reserved > 0;
         self.balance.is_disputed |= self.balance.reserved > self.balance.quantity;
+        self.balance.is_shortage_unproven &= self.balance.needs_recount || self.balance.is_disputed;
         codec::encode(&(
             self.balance.quantity,
             self.balance.list_optional_fields(),

@@ -3,7 +3,7 @@
 //! [`declare_keys`] and [`Executor::execute`] must agree: an applied operation takes exactly the slots
 //! that it declared, in that order, because the next operation of a batch takes the following ones.
 //!
-//! Versions 1 and 2 of the rules share this code, and are frozen. [`exact`] has version 3.
+//! Versions 1 and 2 of the rules share this code, and are frozen. [`exact`] has versions 3 and 4.
 //! Version 1 decodes no recorded fields and creates no
 //! revisions, stamps or shipment records, so the code that reads them has no effect there.
 
@@ -61,6 +61,7 @@ pub(crate) struct Executor<'a> {
     writes_tombstones: bool,
     is_version_2: bool,
     is_version_3: bool,
+    is_version_4: bool,
     /// Whether history says that the entry was applied, so that checks on other items' rows are skipped.
     pub is_known_applied: bool,
     mode: Mode,
@@ -91,6 +92,7 @@ impl<'a> Executor<'a> {
             ),
             is_version_2: context.rules_version() >= 2,
             is_version_3: context.rules_version() >= 3,
+            is_version_4: context.rules_version() >= 4,
             is_known_applied: false,
             mode: Mode::Normal,
             rejection: None,
@@ -110,6 +112,7 @@ impl<'a> Executor<'a> {
             writes_tombstones: true,
             is_version_2: true,
             is_version_3: false,
+            is_version_4: false,
             is_known_applied: false,
             mode: Mode::Correction,
             rejection: None,

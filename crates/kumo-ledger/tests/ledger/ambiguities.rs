@@ -248,7 +248,10 @@ fn correction_leaves_an_acceptance_of_version_1_open_if_history_has_two_routes()
     hub.pull_entries(&tablet);
     hub.confirm_change(RULES_VERSION, None);
     hub.correct_group(id);
-    assert_eq!(hub.format_stock(), ["north rice 100"]);
+    assert_eq!(
+        hub.format_stock(),
+        ["east rice 0?", "north rice 100?", "south rice 0?"]
+    );
     assert_eq!(hub.list_conflicts().len(), 1);
 }
 

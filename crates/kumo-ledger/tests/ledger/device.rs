@@ -288,7 +288,7 @@ impl Device {
     }
 
     fn find_ended_offers(&self) -> query::EndedOffers {
-        let mut offers = query::EndedOffers::new(&self.replay).unwrap();
+        let mut offers = query::EndedOffers::new(&self.replay, self.rules_version).unwrap();
         for (position, (entry, _, outcome)) in
             (0..).zip(&self.order).filter(|_| self.rules_version >= 3)
         {

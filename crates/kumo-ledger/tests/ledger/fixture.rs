@@ -1,13 +1,13 @@
 //! A view that applies JSON operations in the order in which a test gives them.
 
-use std::collections::BTreeMap;
-
 use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
 use kumo_view::{Context, Writer};
 use serde_json::{Value, json};
+
+use crate::refusal_check::assert_only_flags_changed;
 
 pub const ALL: PageRequest<'static> = PageRequest {
     after: None,
@@ -86,35 +86,18 @@ impl View {
         self.apply(signed, true)
     }
 
-    /// Signs and applies an operation. A rejection is no conflict, and must change no row.
-    /// Under version 3, it may set flags, but changes no quantity.
+    /// Signs and applies an operation. A rejection is no conflict. It must change no row, except as
+    /// [`assert_only_flags_changed`] permits from version 3 on, and is then discarded as a failed precheck is.
     pub fn write(&mut self, writer: &str, operation: impl ToString) -> &'static str {
-        let operation = operation.to_string();
-        let signed = self.sign(writer, &operation);
-        let rows = self.read_invariant_rows(&operation);
+        let signed = self.sign(writer, operation);
+        let previous = self.replay.clone();
         let outcome = self.apply(&signed, false);
-        assert!(outcome == APPLIED || self.read_invariant_rows(&operation) == rows);
+        if outcome != APPLIED && self.replay.rows() != previous.rows() {
+            assert!(self.rules_version >= 3, "a rejection changed a row");
+            assert_only_flags_changed(&previous, &self.replay, &signed.bytes);
+            self.replay = previous;
+        }
         outcome
-    }
-
-    /// Returns every row. Under version 3, a stock row is reduced to `quantity` and `reserved` if `operation`
-    /// reports goods, and the tables that record refused steps are left out if it names a handoff.
-    fn read_invariant_rows(&self, operation: &str) -> BTreeMap<Vec<u8>, Vec<u8>> {
-        let has_handoff = operation.contains("\"handoff.");
-        let has_goods = has_handoff || operation.contains("\"stock.");
-        let mut rows = self.replay.rows().clone();
-        rows.retain(|key, value| match key[0] {
-            _ if self.rules_version < 3 || !has_goods => true,
-            b's' => {
-                let mut fields = &value[..];
-                let quantities =
-                    [(); 2].map(|()| kumo_log::codec::read_varint(&mut fields).unwrap_or(0));
-                *value = quantities.map(u64::to_le_bytes).concat();
-                quantities != [0, 0]
-            }
-            table => !has_handoff || !b"gy".contains(&table),
-        });
-        rows
     }
 
     fn apply(&mut self, signed: &Signed, writer_applied: bool) -> &'static str {

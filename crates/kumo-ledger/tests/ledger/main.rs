@@ -16,11 +16,13 @@ mod opened;
 mod physical;
 mod properties;
 mod queries;
+mod refusal_check;
 mod resolutions;
 mod spellings;
 mod stock;
 mod tasks;
 mod values;
+mod version_differences;
 mod versions;
 
 /// The version under which the modules above run.

@@ -158,6 +158,7 @@ impl Executor {
             base,
             self.max_value_bytes,
         );
+        transaction.is_rejected_by_writer = !writer_applied;
         let is_revoked = context.writer.is_revoked
             && (self.revocation.as_ref())
                 .is_none_or(|revocation| !revocation.is_earlier_entry(context.id));
@@ -275,6 +276,7 @@ struct SlotTransaction<'a> {
     failure: Option<Box<ViewError>>,
     is_malformed: bool,
     is_escrowed: bool,
+    is_rejected_by_writer: bool,
 }
 
 impl<'a> SlotTransaction<'a> {
@@ -297,6 +299,7 @@ impl<'a> SlotTransaction<'a> {
             failure: None,
             is_malformed: false,
             is_escrowed: false,
+            is_rejected_by_writer: false,
         }
     }
 
@@ -337,6 +340,10 @@ impl<'a> SlotTransaction<'a> {
 }
 
 impl Transaction for SlotTransaction<'_> {
+    fn is_rejected_by_writer(&self) -> bool {
+        self.is_rejected_by_writer
+    }
+
     fn resolve_key(&mut self, key: &[u8]) -> Slot {
         let result = match self.table.value_bytes() > self.max_value_bytes {
             true => Err(ViewError::RowsTooLarge),

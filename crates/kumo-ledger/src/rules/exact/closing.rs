@@ -58,7 +58,16 @@ impl ExactExecutor<'_, '_> {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
             return self.accept_content(waybill, quantity, report);
         }
-        let buffer = self.find_offer(name, report)?;
+        let mut buffer = self.find_offer(name, report)?;
+        if report.observed.matches_any_instance
+            && !(buffer.as_ref()).map_or(Ok(false), |buffer| {
+                self.can_end_offer(buffer.decode_offer()?, acceptance)
+            })?
+            && let Some(open) = self.read_open_offer(name)?
+        {
+            self.record_unlisted_goods(open.decode_offer()?.handoff.route, report)?;
+            buffer = Some(open);
+        }
         if report.is_legacy() {
             self.mark_legacy_candidates(name, report)?;
             self.request_legacy_recounts(name, report)?;
@@ -72,15 +81,7 @@ impl ExactExecutor<'_, '_> {
             self.request_waybill_recounts(offer.get_waybill())?;
         }
         if report.mode == Mode::Normal {
-            // An acceptance by content may belong to a later offer, which then needs this cancellation.
-            let row = self.read_offer(offer.compute_identity())?;
-            let is_cancellable = row.state == OfferState::Recorded
-                && row.cancellation.is_none()
-                && row.delivery.is_some_and(|delivery| delivery.is_by_content);
-            ensure(
-                row.is_open() || (acceptance.is_none() && is_cancellable),
-                NOT_FOUND,
-            )?;
+            ensure(self.can_end_offer(offer, acceptance)?, NOT_FOUND)?;
             self.record_waybill_step(offer.get_waybill(), report)?;
         }
         match acceptance {
@@ -91,6 +92,19 @@ impl ExactExecutor<'_, '_> {
                 self.accept_offer(offer, delivery, report)
             }
         }
+    }
+
+    fn can_end_offer(
+        &mut self,
+        offer: Offer<'_>,
+        acceptance: Option<Acceptance<'_>>,
+    ) -> Verdict<bool> {
+        // An acceptance by content may belong to a later offer, which then needs this cancellation.
+        let row = self.read_offer(offer.compute_identity())?;
+        let is_cancellable = row.state == OfferState::Recorded
+            && row.cancellation.is_none()
+            && row.delivery.is_some_and(|delivery| delivery.is_by_content);
+        Ok(row.is_open() || (acceptance.is_none() && is_cancellable))
     }
 
     /// Returns the offer that a cancellation, or an acceptance other than by content, means.
@@ -168,6 +182,9 @@ impl ExactExecutor<'_, '_> {
         self.record_route_step(waybill, true, report)?;
         let row = self.read_offer(offer.compute_identity())?;
         if let Some(first) = row.delivery {
+            if self.base.is_version_4 {
+                self.check_observed_doubt(offer, &destination, report)?;
+            }
             self.compare_deliveries(waybill, row.delivery, delivery)?;
             if delivery.quantity > row.quantity {
                 self.request_recount(&waybill.route.source)?;
@@ -207,6 +224,9 @@ impl ExactExecutor<'_, '_> {
         let counts = self.get_observed_counts(&route.source, Direction::Inflow, report)?;
         let is_corrected = report.mode == Mode::Correction;
         if self.compare_cancellations(offer, report)? {
+            if self.base.is_version_4 {
+                self.check_observed_doubt(offer, &route.source, report)?;
+            }
             // Of two corrected cancellations, one that precedes the last count prevails in either order.
             if is_corrected
                 && self.read_offer(id)?.is_cancellation_corrected
@@ -246,6 +266,22 @@ impl ExactExecutor<'_, '_> {
         let has_receipt = self
             .read_waybill(offer.get_waybill())?
             .has_unmatched_receipt();
+        self.check_observed_doubt(offer, credited, report)?;
+        if report.may_match_receipts() && (has_receipt || self.has_other_open_offer(offer)?) {
+            self.request_waybill_recounts(offer.get_waybill())?;
+        } else if has_receipt || report.observed.state.is_some_and(|state| !state.is_settled) {
+            self.request_recounts_if_reused(offer.get_waybill())?;
+        }
+        Ok(())
+    }
+
+    /// Requests a recount if the writer of `report` saw that it may not belong to `offer`.
+    fn check_observed_doubt(
+        &mut self,
+        offer: Offer<'_>,
+        credited: &StockKey<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
         let was_in_doubt = report
             .observed
             .state
@@ -253,11 +289,6 @@ impl ExactExecutor<'_, '_> {
         if was_in_doubt {
             self.mark_in_doubt(offer.get_waybill())?;
             self.request_recount(credited)?;
-        }
-        if report.may_match_receipts() && (has_receipt || self.has_other_open_offer(offer)?) {
-            self.request_waybill_recounts(offer.get_waybill())?;
-        } else if has_receipt || report.observed.state.is_some_and(|state| !state.is_settled) {
-            self.request_recounts_if_reused(offer.get_waybill())?;
         }
         Ok(())
     }
@@ -316,6 +347,9 @@ impl ExactExecutor<'_, '_> {
                 // Its conflict may not name both rows, so not even a revoked writer's request is deferred.
                 ExactExecutor::new(self.base)
                     .record_unlisted_goods(buffer.decode_offer()?.handoff.route, report)?;
+            }
+            if acceptance.is_some() {
+                self.record_rejected_acceptance(buffer.decode_offer()?.compute_identity())?;
             }
             self.record_waybill_step(buffer.decode_offer()?.get_waybill(), report)?;
         }

@@ -72,6 +72,9 @@ impl ExactExecutor<'_, '_> {
             self.match_content(waybill, quantity)?,
             self.read_waybill(waybill)?.offer_count,
         );
+        if let ContentMatch::Offer(id) = record.0 {
+            self.record_rejected_acceptance(id)?;
+        }
         let slot = self.resolve_content_match(waybill, report);
         self.write_record(slot, &record);
         Ok(())
@@ -296,7 +299,7 @@ impl ExactExecutor<'_, '_> {
                 {
                     break;
                 }
-                self.mark_in_doubt(waybill)?;
+                self.mark_missing_offers(waybill, 1)?;
             }
         }
         Ok(())

@@ -41,6 +41,7 @@ impl ExactExecutor<'_, '_> {
         let may_be_short = is_exact
             && (row.balance.is_disputed
                 || row.history.is_recount_requested
+                || (row.balance.needs_recount && self.base.is_version_4)
                 || row.get_shortfall() > 0
                 || row.history.unmatched_receipt_count > 0);
         ensure(
@@ -50,6 +51,7 @@ impl ExactExecutor<'_, '_> {
             INSUFFICIENT_STOCK,
         )?;
         (row.balance.shortfall, row.balance.repaid_shortfall) = (0, 0);
+        row.balance.is_shortage_unproven &= !self.base.is_admin;
         row.history = StockHistory {
             is_recount_requested: !is_exact
                 || state.destination_counts != row.history.refused_counts,

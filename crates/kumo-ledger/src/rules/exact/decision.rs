@@ -13,7 +13,7 @@ use crate::MAX_LIST_LENGTH;
 use crate::application::contains_operation;
 use crate::observed::Fact;
 use crate::operation::{Operation, count_operations};
-use crate::prefix::EndedOffer;
+use crate::prefix::{EndedOffer, Prefix};
 use crate::reason::{NOT_FOUND, OVERFLOW};
 use crate::rows::{StockKey, StockRow, Table, decode_key, get_base_name};
 use crate::rules::import::{MarkerState, find_marker};
@@ -39,12 +39,14 @@ pub(super) fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Option<Conflic
 /// Makes the changes of a correction of `conflict` to the stock and the handoffs.
 pub(crate) fn preview_exact_correction(
     conflict: &Conflict<'_>,
+    rules_version: u32,
     ended_offers: &[EndedOffer<'_>],
     transaction: &mut dyn Transaction,
 ) -> Verdict {
     if count_operations(conflict.operation).is_some() {
-        ExactExecutor::new(&mut Executor::from_conflict(conflict, transaction))
-            .apply_correction(conflict.operation, ended_offers)?;
+        let mut executor = Executor::from_conflict(conflict, transaction);
+        executor.is_version_4 = rules_version >= 4;
+        ExactExecutor::new(&mut executor).apply_correction(conflict.operation, ended_offers)?;
     }
     Ok(())
 }
@@ -58,6 +60,7 @@ impl ExactExecutor<'_, '_> {
     ) -> T {
         let mut executor = Executor::from_conflict(conflict, self.base.transaction);
         executor.corrected_count = self.base.corrected_count;
+        executor.is_version_4 = self.base.is_version_4;
         let result = run(&mut ExactExecutor::new(&mut executor));
         self.base.corrected_count = executor.corrected_count;
         result
@@ -88,9 +91,15 @@ impl ExactExecutor<'_, '_> {
         ensure(self.base.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)
     }
 
+    fn is_legacy_conflict(&mut self, id: EntryId) -> Verdict<bool> {
+        let row = self.read_conflict_row(id).ok_or(NOT_FOUND)?;
+        Ok(decode_conflict(id, &row)?.is_none_or(|conflict| !Prefix::is_next(conflict.operation)))
+    }
+
     fn close_conflict(&mut self, id: EntryId, decision: Decision) -> Verdict {
         let stock_keys = self.find_conflict_keys(id)?;
-        if !stock_keys.is_empty() {
+        // Without a tombstone, a legacy `conflict.resolve` of this conflict would become a conflict itself.
+        if !stock_keys.is_empty() || self.is_legacy_conflict(id)? && self.base.is_version_4 {
             self.base.write_tombstone(
                 id,
                 &Tombstone {

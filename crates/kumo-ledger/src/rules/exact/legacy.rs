@@ -171,26 +171,38 @@ impl ExactExecutor<'_, '_> {
     }
 
     /// Creates a row for each of `ended_offers` that an operation in `bytes` names, and matches that with it.
+    /// If a name has several, it requests recounts of all their routes instead.
     pub(super) fn restore_ended_offers(
         &mut self,
         bytes: &[u8],
         ended_offers: &[EndedOffer<'_>],
     ) -> Verdict {
-        let mut transfers = BTreeMap::new();
+        let mut transfers = BTreeMap::<_, Vec<_>>::new();
         for offer in ended_offers {
             visit_operations::<true, Reason>(offer.operation, |operation, _| {
                 if let Operation::OfferHandoff(name, transfer) = *operation {
-                    transfers.insert(name, (transfer, offer.is_cancelled));
+                    let candidates = transfers.entry(name).or_default();
+                    candidates.truncate(if self.base.is_version_4 {
+                        MAX_CANDIDATE_COUNT - 1
+                    } else {
+                        0
+                    });
+                    candidates.push((transfer, offer.is_cancelled));
                 }
                 Ok(())
             })?;
         }
         self.visit_reports(bytes, Mode::Correction, |executor, operation, report| {
             if let Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) = *operation
-                && let Some(&(transfer, is_cancelled)) = transfers.get(name)
+                && let Some(candidates) = transfers.get(name)
                 && report.is_legacy()
                 && executor.read_legacy_match(report)?.is_none()
             {
+                let [(transfer, is_cancelled)] = candidates[..] else {
+                    return candidates.iter().try_for_each(|(transfer, _)| {
+                        executor.record_unlisted_goods(transfer.route(), report)
+                    });
+                };
                 let quantity = transfer.source.quantity;
                 // Its end preceded every count under version 3.
                 let delivery = Delivery {

@@ -1,18 +1,21 @@
-//! Rules version 3, which identifies exactly what each writer saw. `journal/ledger-rules-3.md` has the design.
+//! Rules versions 3 and 4, which identify exactly what each writer saw. `journal/ledger-rules-3.md` has the
+//! design, and `journal/ledger-rules-4.md` the differences.
 //!
-//! Its invariant: a stock row equals its shelf, is named by an open conflict, or has `needs_recount`.
+//! Their invariant: a stock row equals its shelf, is named by an open conflict, or has `needs_recount`.
 //! A **legacy** operation was written under an earlier version, and has no [`ObservedState`].
 
 mod closing;
 mod content;
 mod count;
 mod decision;
+mod doubt;
 mod duplicate;
 mod import;
 mod legacy;
 mod near_match;
 mod observe;
 mod offer;
+mod reassignment;
 mod refusal;
 mod rejection;
 mod repetition;
@@ -107,6 +110,9 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         let (mut index, mut keys, mut imports) = (0, KeyList::default(), ImportTracker::default());
         visit_operations::<true, Reason>(bytes, |operation, observed| {
             let id = prefix.compute_identity(self.base.id, index);
+            let mut observed = *observed;
+            observed.matches_any_instance = self.may_mean_any_instance(&observed);
+            let observed = &observed;
             let report = Report {
                 id,
                 observed,
@@ -133,6 +139,15 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
             index += 1;
             Ok(())
         })
+    }
+
+    /// Version 1 records no instance either, but its writer saw one unless it saw the entry rejected. That
+    /// is not known to a stock card, for which an applied entry's result is the same.
+    fn may_mean_any_instance(&self, observed: &Observed<'_>) -> bool {
+        self.base.is_version_4
+            && observed.state.is_none()
+            && observed.get(Fact::Instance).is_none()
+            && (self.base.is_known_applied || self.base.transaction.is_rejected_by_writer())
     }
 
     /// Runs the operation at `index` of its entry. The next slot must be the first that it declares.

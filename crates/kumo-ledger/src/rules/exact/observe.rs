@@ -34,7 +34,9 @@ impl ExactExecutor<'_, '_> {
             ensure(!observed.has_recorded_field(), Reason::MALFORMED)?;
             let client_state = client_prefix.take_state()?;
             ensure(
-                client_state.is_none() || matches!(operation, Operation::CorrectConflict(_)),
+                client_state.is_none()
+                    || self.base.is_version_4
+                    || matches!(operation, Operation::CorrectConflict(_)),
                 Reason::MALFORMED,
             )?;
             let instance = observed.get(Fact::UnmatchedInstance);
@@ -159,6 +161,10 @@ impl ExactExecutor<'_, '_> {
         }
         if let Some(waybill) = waybill {
             state.history = self.read_waybill(waybill)?.history;
+            if matches!(operation, Operation::OfferHandoff(..)) {
+                state.destination_counts =
+                    self.identify_settled_doubt(waybill)?.unwrap_or_default();
+            }
         }
         if let Some(movement) = GoodsMovement::from_operation(operation, &observed) {
             if let Some(stock) = movement.debited {
@@ -309,9 +315,11 @@ impl ExactExecutor<'_, '_> {
             .ok()
             .map(|reservation| reservation.compute_identity());
         if let Some(withdrawal) = operation.withdrawal() {
-            let shortage = withdrawal
-                .quantity
-                .saturating_sub(self.read_stock(&withdrawal.stock)?.balance.quantity);
+            let balance = self.read_stock(&withdrawal.stock)?.balance;
+            let shortage = match balance.is_shortage_unproven {
+                true => 0,
+                false => withdrawal.quantity.saturating_sub(balance.quantity),
+            };
             observed.set_unless_zero(Fact::Shortage, shortage);
             let row = self.base.transaction.get(slot);
             let observed = Observed::default().with_state(Some(*state));

@@ -106,11 +106,15 @@ impl ExactExecutor<'_, '_> {
                 || self.read_offer(offer.compute_identity())?.is_open();
             ensure(!is_open, ALREADY_EXISTS)?;
             self.remove_counted_receipts(offer, report)?;
+            self.update_doubt_for_offer(waybill, report)?;
             delivery = self.take_misassigned_delivery(waybill, report)?;
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
             self.record_waybill_step(waybill, report)?;
         } else if is_new {
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
+        }
+        if report.mode != Mode::Normal {
+            self.remove_copied_delivery(offer)?;
         }
         self.withdraw_stock(&transfer.source, report)?;
         self.update_offer(offer, |row| {
@@ -121,8 +125,8 @@ impl ExactExecutor<'_, '_> {
             self.match_early_receipt(offer)?;
         }
         // It may be a second record of a shipment that is delivered.
-        if report.mode != Mode::Normal {
-            self.update_waybill(waybill, |row| row.may_hide_delivery |= row.offer_count > 1)?;
+        if report.mode != Mode::Normal && self.update_waybill(waybill, |row| row.offer_count > 1)? {
+            self.mark_in_doubt(waybill)?;
         }
         self.record_route_step(waybill, false, report)
     }
@@ -139,6 +143,10 @@ impl ExactExecutor<'_, '_> {
             true => self.read_offer(offer.compute_identity())?,
             false => OfferRow {
                 state,
+                delivery: match state {
+                    OfferState::Conflict => self.copy_cancelled_delivery(offer, report)?,
+                    _ => None,
+                },
                 ..OfferRow::default()
             },
         };
@@ -173,7 +181,7 @@ impl ExactExecutor<'_, '_> {
         Ok(delivery)
     }
 
-    fn take_content_delivery(&mut self, offer: Offer<'_>) -> Verdict<Option<Delivery>> {
+    pub(super) fn take_content_delivery(&mut self, offer: Offer<'_>) -> Verdict<Option<Delivery>> {
         let mut delivery = None;
         self.update_offer(offer, |row| {
             delivery = row.delivery.take_if(|delivery| delivery.is_by_content)
@@ -195,7 +203,10 @@ impl ExactExecutor<'_, '_> {
         if self.read_offer(offer.compute_identity())?.state != OfferState::Conflict {
             return self.update_offer(offer, |_| {});
         }
-        if let Some(delivery) = self.take_content_delivery(offer)? {
+        let (_, reassignment) = self.read_reassignment(offer.compute_identity())?;
+        if let Some(delivery) = self.take_content_delivery(offer)?
+            && reassignment.cancelled_offer.is_none()
+        {
             self.push_early_receipt(offer.get_waybill(), delivery)?;
             self.request_recounts_if_reused(offer.get_waybill())?;
         }
@@ -227,7 +238,11 @@ impl ExactExecutor<'_, '_> {
         if offer.handoff.id == Identity::ZERO {
             self.index_legacy_offer(offer, writer)?;
         }
+        let is_version_4 = self.base.is_version_4;
         self.update_waybill(offer.get_waybill(), |waybill| {
+            if row.cancellation.is_some() && is_version_4 {
+                waybill.last_cancelled_quantity = Some(row.quantity);
+            }
             waybill.offer_count += 1;
             waybill.last_offer = Some(id);
             waybill.cancelled_offer = row.cancellation.map(|_| id);
@@ -263,15 +278,7 @@ impl ExactExecutor<'_, '_> {
                 row.open_offers.retain(|&other| other != id)
             })?;
         }
-        if old.get_lost_quantity() != new.get_lost_quantity() {
-            let slot = self
-                .base
-                .resolve_row(Table::Loss, &route.destination().names());
-            let mut loss = self.base.read_balance(slot)?;
-            let other_losses = loss.quantity.saturating_sub(old.get_lost_quantity());
-            loss.quantity = MAX_QUANTITY.min(other_losses + new.get_lost_quantity());
-            self.base.write_balance(slot, loss)?;
-        }
+        self.replace_loss(offer, old.get_lost_quantity(), new.get_lost_quantity())?;
         if old.cancellation.is_some() {
             // A later count shows whether the goods came back.
             let counts = self.read_stock(&route.source)?.history.counts;
@@ -298,6 +305,29 @@ impl ExactExecutor<'_, '_> {
         let slot = self.resolve_record(Table::Offer, id);
         self.write_record(slot, &new);
         Ok(())
+    }
+
+    /// Changes the share of `offer` in its destination's losses from `old_quantity` to `new_quantity`.
+    pub(super) fn replace_loss(
+        &mut self,
+        offer: Offer<'_>,
+        old_quantity: u64,
+        new_quantity: u64,
+    ) -> Verdict {
+        if old_quantity == new_quantity
+            || self
+                .read_reassignment(offer.compute_identity())?
+                .1
+                .is_loss_void
+        {
+            return Ok(());
+        }
+        let slot = self
+            .base
+            .resolve_row(Table::Loss, &offer.handoff.route.destination().names());
+        let mut loss = self.base.read_balance(slot)?;
+        loss.quantity = MAX_QUANTITY.min(loss.quantity.saturating_sub(old_quantity) + new_quantity);
+        self.base.write_balance(slot, loss)
     }
 
     /// Lets an acceptance by content find the offer in `row` by its alias, also after it has ended.
@@ -360,7 +390,7 @@ impl ExactExecutor<'_, '_> {
             (is_concurrent, row.may_hide_delivery)
         })?;
         if is_in_doubt {
-            self.request_route_recounts(waybill.route)?;
+            self.request_waybill_recounts(waybill)?;
         }
         match is_concurrent {
             true => self.request_recounts_if_reused(waybill),
@@ -373,11 +403,6 @@ impl ExactExecutor<'_, '_> {
             ..2 => Ok(()),
             _ => self.request_waybill_recounts(waybill),
         }
-    }
-
-    /// Records permanently that the steps of `waybill` may not correspond to its shipments.
-    pub(super) fn mark_in_doubt(&mut self, waybill: Waybill<'_>) -> Verdict {
-        self.update_waybill(waybill, |row| row.may_hide_delivery = true)
     }
 
     pub(super) fn request_waybill_recounts(&mut self, waybill: Waybill<'_>) -> Verdict {

@@ -71,10 +71,16 @@ impl ExactExecutor<'_, '_> {
 
     fn record_refused_acceptance(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
         self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)?;
-        let has_cancellation = self.update_waybill(waybill, |row| {
-            row.may_hide_delivery = true;
-            row.cancelled_offer.is_some() || row.last_cancelled_quantity.is_some()
-        })?;
+        self.mark_in_doubt(waybill)?;
+        let row = self.read_waybill(waybill)?;
+        // The cancellations of an earlier version may be in no waybill row.
+        let has_cancellation = row.cancelled_offer.is_some()
+            || row.last_cancelled_quantity.is_some()
+            || (self.base.is_version_4
+                && self
+                    .read_stock(&waybill.route.source)?
+                    .history
+                    .has_legacy_quantity);
         // It may also contradict a cancellation, or the offered quantity.
         if has_cancellation || report.observed.handoff.is_some() {
             self.record_refusal(&waybill.route.source, Direction::Inflow, report)?;
@@ -128,7 +134,10 @@ impl ExactExecutor<'_, '_> {
         direction: Direction,
         report: Report<'_>,
     ) -> Verdict {
+        let is_version_4 = self.base.is_version_4;
         self.update_stock(stock, |row| {
+            row.balance.is_shortage_unproven |=
+                is_version_4 && !row.balance.needs_recount && !row.balance.is_disputed;
             row.history.refused_counts += report.id;
             match direction {
                 Direction::Outflow => row.history.has_refused_outflow = true,

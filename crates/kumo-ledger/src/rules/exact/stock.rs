@@ -145,6 +145,7 @@ impl ExactExecutor<'_, '_> {
         }
         row.check_reported_outflows();
         row.balance.is_disputed |= !self.defers_recounts;
+        row.balance.is_shortage_unproven &= self.defers_recounts;
         self.write_stock(stock, row)
     }
 
@@ -241,5 +242,5 @@ pub(super) fn mark_corrected(row: &mut StockRow, report: Report<'_>) {
     row.history.has_correction = true;
     row.history.is_recount_requested |=
         row.history.is_recount_deferred || row.history.has_revoked_request || report.is_legacy();
-    row.balance.is_disputed = true;
+    (row.balance.is_disputed, row.balance.is_shortage_unproven) = (true, false);
 }

@@ -176,6 +176,9 @@ impl World {
 
     /// Lists the shelves that an open conflict names, or whose records are wrong or incomplete through no fault of the rules.
     fn list_unverifiable_keys(&self, hub: &Device) -> BTreeSet<ShelfKey> {
+        if self.features.contains(&LegacyReuse) {
+            return self.shelves.keys().copied().collect();
+        }
         let mut keys = BTreeSet::new();
         for movement in self
             .movements
@@ -217,7 +220,7 @@ impl World {
             let (actual, expected) = (row.map_or(0, |row| row.quantity), shelf.quantity);
             if row.is_some_and(|row| row.needs_recount) {
                 coverage.flagged_row_count += 1;
-                if self.is_enabled(Sequential) {
+                if self.is_enabled(Sequential) && !self.discrepancy_keys.contains(&key) {
                     return Err(Violation::NeedlessFlag(key));
                 }
             } else if !unverifiable_keys.contains(&key) {

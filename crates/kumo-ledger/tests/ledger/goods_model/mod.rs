@@ -25,6 +25,10 @@ enum Feature {
     /// Cancellations of goods that arrive, and acceptances of none of a returned load.
     DisputedHandoffs,
     ReusedWaybills,
+    /// Waybills are reused before the raise too. The earlier rules then leave wrong stock, so no shelf is compared.
+    LegacyReuse,
+    /// A truck's report may end the next truck's handoff, although its device has every record of their waybill.
+    MisdirectedReports,
     /// Entries whose goods did not move, `conflict.resolve`, and batches that spell out a correction.
     Resolves,
     UnrecordedGoods,
@@ -109,9 +113,7 @@ fn random_features_give_a_violation_only_under_version_2() {
 
 #[test]
 fn random_features_give_no_violation_across_a_raise_from_version_3() {
-    let select = |seed| [select_features(seed), vec![IntermediateVersion]].concat();
-    let violation = find_violation(select, &mut Coverage::default());
-    assert_eq!(violation.is_some(), RULES_VERSION == 2, "{violation:?}");
+    check_with_features(&[IntermediateVersion]);
 }
 
 #[test]
@@ -159,19 +161,33 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
     }
 }
 
-/// An expected failure: each seed must still have its violation under the newest rules.
 #[test]
-fn known_issue_three_seeds_have_a_violation() {
-    for (seed, expected) in [
-        (13_002_701, "UnflaggedQuantity"),
-        (14_053_636, "OrderDependence"),
-        (14_060_020, "a handoff has no truck"),
-    ] {
+fn seeds_that_fail_under_version_3_have_no_violation() {
+    for seed in [11_034_404, 13_002_701, 14_053_636, 14_060_020] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
-        let actual = format!("{result:?}");
         assert!(
-            RULES_VERSION == 2 || actual.contains(expected),
-            "seed {seed}: {actual}"
+            RULES_VERSION == 2 || result.is_ok(),
+            "seed {seed}: {result:?}"
         );
     }
+}
+
+/// Asserts that the random features, together with `features`, give a violation only under version 2.
+fn check_with_features(features: &[Feature]) {
+    let select = |seed| [&select_features(seed), features].concat();
+    let violation = find_violation(select, &mut Coverage::default());
+    assert_eq!(violation.is_some(), RULES_VERSION == 2, "{violation:?}");
+}
+
+/// Other seeds can have a violation, which no rules could prevent.
+#[test]
+fn misdirected_reports_give_no_violation_in_the_default_seeds() {
+    check_with_features(&[MisdirectedReports]);
+}
+
+#[test]
+fn known_issue_corrections_depend_on_their_order_after_reuse_under_version_1() {
+    let features = [select_features(342), vec![Upgrade, LegacyReuse]].concat();
+    let result = World::new(342, features).run_history(&mut Coverage::default());
+    assert!(RULES_VERSION == 2 || matches!(result, Err(Violation::OrderDependence(..))));
 }

@@ -29,8 +29,6 @@ pub struct Truck {
     pub quantity: u64,
     pub state: TruckState,
     offer_id: EntryId,
-    /// Whether version 1 may have ended its handoff, which leaves no row that a name could find.
-    is_of_version_1: bool,
     acceptance_ids: Vec<EntryId>,
     cancellation_ids: Vec<EntryId>,
 }
@@ -69,7 +67,10 @@ fn build_waybill(
 impl World {
     pub fn send_truck(&mut self, mut source: ShelfKey, to: &'static str, quantity: u64) {
         let mut destination = (to, source.1);
-        let mut waybill = match self.devices[0].rules_version == 1 || self.random.random_bool(0.2) {
+        let mut waybill = match (self.devices[0].rules_version == 1
+            && !self.features.contains(&LegacyReuse))
+            || self.random.random_bool(0.2)
+        {
             true => format!("unique-{}", self.step),
             false => format!("WB-{}", self.random.random_range(0..3)),
         };
@@ -97,7 +98,6 @@ impl World {
                 quantity,
                 state: TruckState::InTransit,
                 offer_id,
-                is_of_version_1: self.devices[0].rules_version == 1,
                 acceptance_ids: Vec::new(),
                 cancellation_ids: Vec::new(),
             });
@@ -123,7 +123,9 @@ impl World {
             }
         }
         match open_indexes[..] {
-            [next_index] if next_index != index => Some(next_index),
+            [next_index] if next_index != index && !self.features.contains(&MisdirectedReports) => {
+                Some(next_index)
+            }
             _ => None,
         }
     }
@@ -239,22 +241,32 @@ impl World {
         }
     }
 
+    /// Whether `quantity` is that of the last delivery or the last return with the waybill of `truck`.
+    fn equals_last_load(&self, truck: &Truck, quantity: u64) -> bool {
+        let mut trucks = self
+            .trucks
+            .iter()
+            .filter(|other| truck.has_same_waybill(other));
+        let delivered = trucks
+            .clone()
+            .rfind(|other| matches!(other.state, TruckState::Delivered(_)));
+        let returned = trucks.rfind(|other| other.state == TruckState::Returned);
+        delivered.is_some_and(|other| other.state == TruckState::Delivered(quantity))
+            || returned.is_some_and(|other| other.quantity == quantity)
+    }
+
     pub fn accept_truck(&mut self, index: usize) {
         let (truck, handoffs) = (self.trucks[index].clone(), self.device().list_handoffs());
         let (quantity, change) = match truck.state {
             TruckState::Delivered(quantity) => (quantity, 0),
             TruckState::Returned => (0, 0),
             _ => {
-                // A loss that leaves exactly the load of an earlier truck is a discrepancy that rules can flag.
-                let rest = truck.quantity - 1;
-                let is_excluded = self.is_enabled(Sequential)
-                    && self.trucks.iter().any(|other| {
-                        truck.has_same_waybill(other)
-                            && (other.state == TruckState::Delivered(rest)
-                                || (other.state, other.quantity) == (TruckState::Returned, rest))
-                    });
-                let quantity = truck.quantity
-                    - u64::from(rest > 0 && self.random.random_bool(0.2) && !is_excluded);
+                let is_short = truck.quantity > 1 && self.random.random_bool(0.2);
+                let quantity = truck.quantity - u64::from(is_short);
+                if is_short && self.equals_last_load(&truck, quantity) {
+                    self.discrepancy_keys
+                        .extend([truck.source, truck.destination]);
+                }
                 (quantity, quantity)
             }
         };
@@ -267,7 +279,6 @@ impl World {
             }
             None if self.is_enabled(SkippedPrechecks)
                 && truck.waybill.starts_with("unique")
-                && !truck.is_of_version_1
                 && change > 0 =>
             {
                 let options = WriteOptions {

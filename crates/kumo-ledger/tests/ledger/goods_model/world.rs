@@ -51,6 +51,8 @@ pub struct World {
     pub movements: BTreeMap<EntryId, Movement>,
     pub operations: BTreeMap<EntryId, Value>,
     pub guaranteed_ids: Vec<EntryId>,
+    /// The shelves of the short deliveries that equal their waybill's last load, which may have a flag.
+    pub discrepancy_keys: Vec<ShelfKey>,
     /// The retry of each write that has one.
     retry_ids: BTreeMap<EntryId, EntryId>,
     pub trace: Vec<String>,
@@ -87,6 +89,7 @@ impl World {
             movements: BTreeMap::new(),
             operations: BTreeMap::new(),
             guaranteed_ids: Vec::new(),
+            discrepancy_keys: Vec::new(),
             retry_ids: BTreeMap::new(),
             trace: vec![format!("rules version {rules_version}")],
         }
@@ -104,7 +107,8 @@ impl World {
     pub fn is_enabled(&self, feature: Feature) -> bool {
         self.features.contains(&feature)
             && (self.devices[0].rules_version >= FULL_FEATURE_VERSION
-                || [Counts, DisputedHandoffs, Reservations].contains(&feature))
+                || [Counts, DisputedHandoffs, Reservations].contains(&feature)
+                || (feature == ReusedWaybills && self.features.contains(&LegacyReuse)))
     }
 
     pub fn find_shelf(&self, site: &str, item: &str) -> Option<ShelfKey> {

@@ -1,0 +1,109 @@
+//! Doubt about a waybill: its records may not match its shipments, so each of its steps requests recounts.
+//!
+//! Under version 3 the doubt is permanent. From version 4 on it ends with an offer whose writer saw that no
+//! record was left to move goods, and that both sites were counted after the last doubtful step.
+
+use kumo_view::Slot;
+use serde::{Deserialize, Serialize};
+
+use super::offer::Waybill;
+use super::{ExactExecutor, Report};
+use crate::identity::Identity;
+use crate::rows::{Route, Table};
+use crate::rules::Verdict;
+
+/// Refused entries change this row, and stock cards skip those, so it must never affect a quantity.
+#[derive(Default, Serialize, Deserialize)]
+struct DoubtRow {
+    /// The sum of the entries that have caused or renewed the doubt.
+    causes: Identity,
+    /// The last applied counts of the source and the destination at the last of those entries.
+    last_counts: [Identity; 2],
+    /// The removed early receipts, less the offers since. Their own offers may still be written.
+    missing_offer_count: u64,
+}
+
+impl ExactExecutor<'_, '_> {
+    fn read_doubt(&mut self, waybill: Waybill<'_>) -> Verdict<(Slot, Option<DoubtRow>)> {
+        let slot = self.resolve_record(Table::Doubt, Identity::from_value(&waybill.list_names()));
+        Ok((slot, self.read_record(slot)?))
+    }
+
+    fn read_last_counts(&mut self, route: Route<'_>) -> [Identity; 2] {
+        [route.source, route.destination()].map(|stock| {
+            let slot = self.base.resolve_row(Table::LastCount, &stock.names());
+            Identity::from_value(&self.base.transaction.get(slot))
+        })
+    }
+
+    /// Records that the steps of `waybill` may not correspond to its shipments.
+    pub(super) fn mark_in_doubt(&mut self, waybill: Waybill<'_>) -> Verdict {
+        self.mark_missing_offers(waybill, 0)
+    }
+
+    /// Like [`mark_in_doubt`](Self::mark_in_doubt), and extends the doubt to `offer_count` more offers.
+    pub(super) fn mark_missing_offers(
+        &mut self,
+        waybill: Waybill<'_>,
+        offer_count: u64,
+    ) -> Verdict {
+        self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
+        if self.base.is_version_4 {
+            let (slot, row) = self.read_doubt(waybill)?;
+            let mut row = row.unwrap_or_default();
+            row.causes += Identity::from_value(&(self.base.id.log.0, self.base.id.index));
+            row.last_counts = self.read_last_counts(waybill.route);
+            row.missing_offer_count += offer_count;
+            self.write_record(slot, &row);
+        }
+        Ok(())
+    }
+
+    /// If the next offer of `waybill` ends its doubt, returns the identity of the causes and of the counts
+    /// that followed them.
+    pub(super) fn identify_settled_doubt(
+        &mut self,
+        waybill: Waybill<'_>,
+    ) -> Verdict<Option<Identity>> {
+        let row = self.read_waybill(waybill)?;
+        if !row.may_hide_delivery
+            || !row.open_offers.is_empty()
+            || row.has_unmatched_receipt()
+            || self.find_rejected_offer(&row)?.is_some()
+        {
+            return Ok(None);
+        }
+        let (counts, (_, doubt)) = (
+            self.read_last_counts(waybill.route),
+            self.read_doubt(waybill)?,
+        );
+        let is_settled = |doubt: &DoubtRow| {
+            doubt.missing_offer_count == 0
+                && std::iter::zip(doubt.last_counts, counts).all(|(old, new)| old != new)
+        };
+        Ok(doubt
+            .filter(is_settled)
+            .map(|doubt| Identity::from_value(&(doubt.causes, counts))))
+    }
+
+    /// Ends the doubt about `waybill` if the writer of the new offer `report` saw it settled as it is now.
+    pub(super) fn update_doubt_for_offer(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        if !self.read_waybill(waybill)?.may_hide_delivery {
+            return Ok(());
+        }
+        let (slot, Some(mut doubt)) = self.read_doubt(waybill)? else {
+            return Ok(());
+        };
+        if self.identify_settled_doubt(waybill)? == Some(report.get_state().destination_counts) {
+            self.base.transaction.delete(slot);
+            return self.update_waybill(waybill, |row| row.may_hide_delivery = false);
+        }
+        doubt.missing_offer_count = doubt.missing_offer_count.saturating_sub(1);
+        self.write_record(slot, &doubt);
+        Ok(())
+    }
+}

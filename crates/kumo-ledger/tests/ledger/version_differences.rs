@@ -1,0 +1,403 @@
+//! Histories that give a wrong result under rules version 3, which is frozen, and a right one under version 4.
+
+use kumo_ledger::query;
+use kumo_log::EntryId;
+use serde_json::{Value, json};
+
+use crate::device::{Device, WriteOptions};
+use crate::fixture::{ALL, build_batch, build_stock, build_transfer};
+use crate::instances::build_acceptance;
+use crate::stock::{
+    build_count, build_issue, build_offer, build_receipt, build_reservation, build_reserved_issue,
+};
+
+const UNCHECKED: WriteOptions = WriteOptions {
+    skips_precheck: true,
+    idempotency_key: None,
+};
+
+/// Returns a hub that has confirmed a receipt of 100 and `operations`.
+fn create_hub(rules_version: u32, operations: &[Value]) -> Device {
+    let mut hub = Device::new("hub", rules_version);
+    for operation in [build_receipt(100)].iter().chain(operations) {
+        hub.write(operation);
+    }
+    hub.confirm_order();
+    hub
+}
+
+fn build_cancellation() -> Value {
+    json!({"type": "handoff.cancel", "handoff": "h"})
+}
+
+fn build_content_acceptance(quantity: u64) -> Value {
+    build_transfer(
+        "handoff.accept",
+        json!({"handoff": "h", "quantity": quantity}),
+    )
+}
+
+fn build_task() -> Value {
+    json!({"type": "task.create", "task": "t", "site": "north", "title": ""})
+}
+
+fn build_resolution(id: EntryId) -> Value {
+    json!({"type": "conflict.resolve", "id": id.to_string()})
+}
+
+fn count_site(device: &mut Device, site: &str, counted: u64) {
+    device.write(build_stock(
+        "count",
+        json!({"site": site, "counted": counted}),
+    ));
+}
+
+fn write_trip(device: &mut Device, quantity: u64) {
+    device.write(build_offer(quantity));
+    device.write(build_acceptance("h", quantity));
+}
+
+/// Asserts the stock, the handoffs and the losses that `run_history` gives under versions 3 and 4.
+#[track_caller]
+fn assert_books(expected: [&str; 2], run_history: impl Fn(u32) -> Device) {
+    let actual = [3, 4].map(run_history).map(|hub| {
+        for row in hub.list_stock() {
+            assert_eq!(
+                hub.compute_card_balance(&row.site, "rice"),
+                row.quantity as i64
+            );
+        }
+        let (mut rows, losses) = (
+            hub.format_stock(),
+            query::list_losses(&hub.replay, None, None, ALL).unwrap(),
+        );
+        rows.extend(
+            hub.list_handoffs()
+                .iter()
+                .map(|row| format!("transit {}", row.quantity)),
+        );
+        rows.extend(
+            losses
+                .items
+                .iter()
+                .map(|row| format!("loss {}", row.quantity)),
+        );
+        rows.join(", ")
+    });
+    assert_eq!(actual, expected);
+}
+
+/// Returns a hub whose second trip was accepted before its offer. `north` has 70, and `south` 30.
+fn create_doubt(rules_version: u32) -> Device {
+    create_hub(
+        rules_version,
+        &[
+            build_offer(10),
+            build_acceptance("h", 10),
+            build_content_acceptance(20),
+            build_offer(20),
+        ],
+    )
+}
+
+#[test]
+fn counts_of_both_sites_end_the_doubt_about_a_waybill() {
+    const FLAGGED: &str = "north rice 60?, south rice 40?";
+    let counts = [("north", 70), ("south", 30)];
+    for (counts, expected) in [
+        (&counts[..], "north rice 60, south rice 40"),
+        (&counts[..1], FLAGGED),
+        (&counts[1..], FLAGGED),
+    ] {
+        assert_books([FLAGGED, expected], |rules_version| {
+            let mut hub = create_doubt(rules_version);
+            for &(site, counted) in counts {
+                count_site(&mut hub, site, counted);
+            }
+            write_trip(&mut hub, 10);
+            hub
+        });
+    }
+}
+
+#[test]
+fn doubt_of_version_3_ends_after_one_more_trip() {
+    let mut hub = create_doubt(3);
+    hub.confirm_change(4, None);
+    write_trip(&mut hub, 10);
+    count_site(&mut hub, "north", 60);
+    count_site(&mut hub, "south", 40);
+    write_trip(&mut hub, 10);
+    assert_eq!(hub.format_stock(), ["north rice 50", "south rice 50"]);
+}
+
+#[test]
+fn counts_end_the_doubt_that_a_legacy_acceptance_caused() {
+    assert_books(
+        [
+            "north rice 70?, south rice 30?",
+            "north rice 70, south rice 30",
+        ],
+        |rules_version| {
+            let mut hub = create_hub(
+                2,
+                &[build_offer(10), build_acceptance("h", 10), build_offer(10)],
+            );
+            let mut tablet = hub.create_peer("tablet", 1);
+            tablet.write(build_acceptance("h", 10));
+            hub.confirm_change(rules_version, None);
+            hub.pull_entries(&tablet);
+            count_site(&mut hub, "north", 80);
+            count_site(&mut hub, "south", 20);
+            write_trip(&mut hub, 10);
+            hub
+        },
+    );
+}
+
+#[test]
+fn offer_that_missed_a_refused_acceptance_stays_in_doubt() {
+    let mut hub = create_doubt(4);
+    count_site(&mut hub, "north", 70);
+    count_site(&mut hub, "south", 30);
+    let mut depot = hub.create_peer("depot", 1);
+    depot.write(build_offer(20));
+    hub.write_with_options(build_content_acceptance(20), UNCHECKED)
+        .unwrap();
+    for _ in 0..2 {
+        count_site(&mut hub, "north", 50);
+        count_site(&mut hub, "south", 50);
+        hub.pull_entries(&depot);
+    }
+    hub.write(build_acceptance("h", 20));
+    assert_eq!(hub.format_stock(), ["north rice 50?", "south rice 70?"]);
+}
+
+#[test]
+fn refused_acceptance_flags_the_source_of_a_legacy_cancellation() {
+    for first_version in [1, 2] {
+        let is_source_flagged = |rules_version| {
+            let mut hub = create_hub(first_version, &[build_offer(10), build_cancellation()]);
+            hub.confirm_change(rules_version, None);
+            write_trip(&mut hub, 10);
+            hub.write_with_options(build_content_acceptance(10), UNCHECKED)
+                .unwrap();
+            hub.list_stock()[0].needs_recount
+        };
+        assert_eq!([3, 4].map(is_source_flagged), [false, true]);
+    }
+}
+
+#[test]
+fn correction_of_a_version_1_acceptance_flags_every_route_of_its_name() {
+    assert_books(
+        [
+            "north rice 100",
+            "east rice 0?, north rice 100?, south rice 0?",
+        ],
+        |rules_version| {
+            let mut hub = create_hub(1, &[build_offer(10)]);
+            let mut tablet = hub.create_peer("tablet", 1);
+            let id = tablet.write(build_acceptance("h", 10));
+            let other_offer = build_transfer(
+                "handoff.offer",
+                json!({"handoff": "h", "to": "east", "quantity": 5}),
+            );
+            hub.write(build_batch([
+                build_cancellation(),
+                other_offer,
+                build_cancellation(),
+            ]));
+            hub.pull_entries(&tablet);
+            hub.confirm_change(rules_version, None);
+            hub.correct_group(id);
+            hub
+        },
+    );
+}
+
+/// Returns a hub where a cancelled offer of 100 has taken the acceptance of the returned rejected offer of 30.
+fn create_misassigned_delivery(rules_version: u32) -> (Device, EntryId) {
+    let mut hub = create_hub(rules_version, &[build_offer(100), build_cancellation()]);
+    let mut depot = hub.create_peer("depot", 1);
+    let id = depot.write(build_batch([build_task(), build_offer(30)]));
+    hub.write(build_batch([build_task(), build_content_acceptance(30)]));
+    hub.pull_entries(&depot);
+    (hub, id)
+}
+
+#[test]
+fn corrected_offer_takes_its_delivery_from_a_cancelled_one() {
+    assert_books(
+        [
+            "north rice 0?, south rice 30?, transit 30, loss 70",
+            "north rice 70?, south rice 30?",
+        ],
+        |rules_version| {
+            let (mut hub, id) = create_misassigned_delivery(rules_version);
+            hub.correct_conflict(id);
+            hub
+        },
+    );
+}
+
+#[test]
+fn resolved_offer_leaves_the_delivery_with_the_cancelled_one() {
+    assert_books(
+        ["north rice 0?, south rice 30?, loss 70"; 2],
+        |rules_version| {
+            let (mut hub, id) = create_misassigned_delivery(rules_version);
+            hub.write(build_resolution(id));
+            assert!(
+                query::list_early_receipts(&hub.replay, ALL)
+                    .unwrap()
+                    .items
+                    .is_empty()
+            );
+            hub
+        },
+    );
+}
+
+#[test]
+fn retry_that_ends_another_handoff_books_no_loss() {
+    assert_books(
+        [
+            "north rice 93?, south rice 2?, transit 2, loss 3",
+            "north rice 93?, south rice 2?, transit 5",
+        ],
+        |rules_version| {
+            let mut hub = create_hub(rules_version, &[]);
+            let mut tablet = hub.create_peer("tablet", 2);
+            tablet.write(build_offer(2));
+            hub.write(build_offer(5));
+            let mut restored = hub.create_peer("tablet", 1);
+            restored.incarnation = 1;
+            for device in [&mut tablet, &mut restored] {
+                let options = WriteOptions {
+                    skips_precheck: false,
+                    idempotency_key: Some(7),
+                };
+                device
+                    .write_with_options(build_acceptance("h", 2), options)
+                    .unwrap();
+                hub.pull_entries(device);
+            }
+            hub
+        },
+    );
+}
+
+/// Returns a device that holds a reservation of 80 of the 100.
+fn create_holder(rules_version: u32) -> Device {
+    let mut holder = create_hub(rules_version, &[]).create_peer("clinic", 1);
+    holder.write(build_reservation(80));
+    holder.confirm_order();
+    holder
+}
+
+#[test]
+fn row_that_a_refused_issue_flagged_takes_a_count_below_its_reservations() {
+    let write_count = |rules_version| {
+        let mut tablet = create_holder(rules_version).create_peer("tablet", 2);
+        tablet
+            .write_with_options(build_issue(50), UNCHECKED)
+            .unwrap();
+        tablet
+            .try_write(build_count(50))
+            .map(|_| tablet.format_stock().concat())
+    };
+    assert_eq!(
+        [3, 4].map(write_count),
+        [Err("insufficient_stock"), Ok("north rice 50".to_owned())]
+    );
+}
+
+#[test]
+fn repeated_counts_take_reserved_goods_only_if_an_admin_writes_them() {
+    for (name, expected) in [
+        ("tablet", Ok("north rice 0?".to_owned())),
+        ("hub", Err("insufficient_stock")),
+    ] {
+        let write_issue = |rules_version| {
+            let mut holder = create_holder(rules_version);
+            let mut other = holder.create_peer(name, 2);
+            for counted in [0, 0, 100, 0] {
+                other
+                    .write_with_options(build_count(counted), UNCHECKED)
+                    .unwrap();
+            }
+            holder.pull_entries(&other);
+            holder.try_write(build_reserved_issue(10))?;
+            assert!(holder.is_last_issue_guaranteed());
+            Ok(holder.format_stock().concat())
+        };
+        assert_eq!(
+            [3, 4].map(write_issue),
+            [Err("insufficient_stock"), expected]
+        );
+    }
+}
+
+#[test]
+fn unchecked_legacy_operation_acts_on_an_instance_that_follows_the_raise() {
+    let holder = json!({"reservation": "r", "quantity": 5, "holder": "tablet"});
+    for (creation, operation) in [
+        (build_task(), json!({"type": "task.claim", "task": "t"})),
+        (build_offer(10), build_acceptance("h", 10)),
+        (build_offer(10), build_cancellation()),
+        (build_stock("reserve", holder), build_reserved_issue(5)),
+    ] {
+        for first_version in [1, 2] {
+            let get_outcome = |rules_version| {
+                let mut hub = create_hub(first_version, &[]);
+                let mut tablet = hub.create_peer("tablet", 1);
+                let id = tablet.write_with_options(&operation, UNCHECKED).unwrap();
+                hub.confirm_change(rules_version, None);
+                hub.write(&creation);
+                hub.pull_entries(&tablet);
+                for row in hub.list_stock() {
+                    assert_eq!(
+                        hub.compute_card_balance(&row.site, "rice"),
+                        row.quantity as i64
+                    );
+                }
+                hub.get_outcome(id)
+            };
+            assert_eq!(
+                [3, 4].map(get_outcome),
+                ["not_found", "applied"],
+                "{operation}"
+            );
+        }
+    }
+}
+
+#[test]
+fn version_1_acceptance_that_saw_a_handoff_ends_none_that_follows_the_raise() {
+    let mut hub = create_hub(1, &[build_offer(10)]);
+    let mut tablet = hub.create_peer("tablet", 1);
+    let id = tablet.write(build_acceptance("h", 10));
+    hub.write(build_cancellation());
+    hub.confirm_change(4, None);
+    hub.write(build_offer(10));
+    hub.pull_entries(&tablet);
+    assert_eq!(hub.get_outcome(id), "not_found");
+}
+
+#[test]
+fn second_legacy_resolution_of_a_conflict_without_goods_is_no_conflict() {
+    let count_conflicts = |rules_version| {
+        let mut hub = create_hub(1, &[]);
+        let mut tablet = hub.create_peer("tablet", 1);
+        hub.write(build_task());
+        let id = tablet.write(build_task());
+        hub.exchange_entries(&mut tablet);
+        hub.confirm_change(rules_version, None);
+        hub.write(build_resolution(id));
+        tablet.write(build_resolution(id));
+        hub.pull_entries(&tablet);
+        hub.list_conflicts().len()
+    };
+    assert_eq!([3, 4].map(count_conflicts), [1, 0]);
+}
