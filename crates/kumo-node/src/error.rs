@@ -23,7 +23,7 @@ pub enum NodeError {
     View(#[from] ViewError),
     /// The write would be ordered before entries that this node showed on its former chain.
     #[error(
-        "this node refuses writes until those of its former chain are merged; run `kumo recover choose-chain` with its unmerged-*.kumo on a hub, or, to do without them, delete that file and run `kumo storage acknowledge-loss`"
+        "this node refuses writes until those of its former chain are merged; run `kumo recover choose-chain` with its unmerged-*.kumo on a hub, or, to do without them, delete that file and run `kumo storage acknowledge-loss --unmerged-writes`"
     )]
     UnmergedWrites,
     /// The view has no such entry.

@@ -125,7 +125,7 @@ impl Node {
         )?;
         let inner = Inner {
             unmerged_bundles: directory.list_unmerged_bundles(),
-            unmerged_writes: crate::recovery::UnmergedWrites::read_file(&directory.data_path()),
+            unmerged_writes: crate::recovery::UnmergedWrites::read_file(directory),
             runtime,
             data_path: directory.data_path(),
             database: identity.database,
@@ -252,14 +252,19 @@ impl Node {
         self.send_request(Request::TrustDisk).await.map(drop)
     }
 
-    /// Removes the reports of lost data from the status, durably. It restores nothing. If the bundle of
-    /// [`follow_chain`](crate::follow_chain) is gone, the node also stops waiting for its merge.
+    /// Removes the reports of lost data from the status, durably. It restores nothing.
     pub async fn acknowledge_loss(&self) -> Result<(), NodeError> {
-        if !self.has_unmerged_bundle() {
-            (self.inner.unmerged_writes.discard_ends(self.data_path()))
-                .map_err(|error| NodeError::Failed(error.to_string()))?;
-        }
         self.send_request(Request::AcknowledgeLoss).await.map(drop)
+    }
+
+    /// Durably stops waiting for the merge of a bundle of [`follow_chain`](crate::follow_chain). It fails while
+    /// that bundle is in the node's directory.
+    pub fn discard_unmerged_writes(&self) -> Result<(), NodeError> {
+        if self.has_unmerged_bundle() {
+            return self.check_unmerged_writes();
+        }
+        (self.inner.unmerged_writes.discard_ends())
+            .map_err(|error| NodeError::Failed(error.to_string()))
     }
 
     /// Does the same from an admin for the rebooted hubs with `names`, and waits until they are

@@ -9,21 +9,31 @@ use crate::output::print_result;
 #[derive(clap::Subcommand)]
 pub enum StorageCommand {
     /// Stop reporting the data that this node's disk has lost. Enter the missing writes again first.
-    AcknowledgeLoss,
+    AcknowledgeLoss {
+        /// Instead, accept writes again without the bundle of `recover follow --merge-later`. Never merge it afterwards.
+        #[arg(long)]
+        unmerged_writes: bool,
+    },
 }
 
 pub async fn run_storage_command(
     client: &Client,
-    StorageCommand::AcknowledgeLoss: StorageCommand,
+    StorageCommand::AcknowledgeLoss { unmerged_writes }: StorageCommand,
     is_json: bool,
 ) -> Result<()> {
-    let request = client.build_request(Method::POST, "/v1/storage/acknowledge-loss");
+    let (route, text) = match unmerged_writes {
+        true => (
+            "/v1/storage/acknowledge-loss?unmerged_writes=true",
+            "This node no longer waits for the writes of its former chain.",
+        ),
+        false => (
+            "/v1/storage/acknowledge-loss",
+            "The status no longer reports lost data.",
+        ),
+    };
+    let request = client.build_request(Method::POST, route);
     let response = client
         .fetch_object(request, |body| body["acknowledged"] == true)
         .await?;
-    Ok(print_result(
-        is_json,
-        &response,
-        "The status no longer reports lost data.",
-    )?)
+    Ok(print_result(is_json, &response, text)?)
 }

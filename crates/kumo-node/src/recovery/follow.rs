@@ -17,7 +17,7 @@ use kumo_sync::replication::{CheckpointItem, Message};
 use kumo_view::Application;
 
 use super::RecoveryError;
-use super::unmerged_writes::save_unmerged_ends;
+use super::unmerged_writes::{install_unmerged_ends, save_unmerged_ends};
 use crate::bundle::BundleReader;
 use crate::directory::{RunMode, create_private_directory, sync_directory};
 use crate::{
@@ -130,7 +130,7 @@ pub async fn follow_chain(
             .into_iter()
             .chain(other_lengths)
             .map(|(log, length)| Head { log, length });
-        save_unmerged_ends(&follower.download.data_path(), &directory.data_path(), ends)?;
+        save_unmerged_ends(&follower.download.data_path(), directory, ends)?;
         let path = directory.path().join(format!("replaced-data-{suffix}"));
         follower.replace_data(summary.replaced_directory.insert(path))?;
     } else {
@@ -151,7 +151,7 @@ impl DataDirectory {
         let download = Self::new(self.path().join(DOWNLOAD_DIRECTORY));
         let flag_path = download.path().join(STAGED_FLAG_FILE);
         if !flag_path.exists() {
-            return Ok(());
+            return install_unmerged_ends(self);
         }
         let (staged_path, data_path) = (download.data_path(), self.data_path());
         // Another command may have created an empty `data/` since.
@@ -164,6 +164,7 @@ impl DataDirectory {
             )?;
             rename_durably(&staged_path, &data_path)?;
         }
+        install_unmerged_ends(self)?;
         fs::remove_file(&flag_path).map_err(SetupError::for_file(&flag_path))?;
         sync_directory(download.path())
     }
@@ -372,7 +373,7 @@ impl Follower {
     }
 }
 
-fn rename_durably(source: &Path, target: &Path) -> Result<(), SetupError> {
+pub(super) fn rename_durably(source: &Path, target: &Path) -> Result<(), SetupError> {
     fs::rename(source, target).map_err(SetupError::for_file(source))?;
     sync_directory(target.parent().expect("the target is in a directory"))
 }

@@ -1,6 +1,6 @@
 //! The writes that `follow` has left in a bundle. A new write would be ordered before them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kumo_chain::Change;
@@ -8,26 +8,46 @@ use kumo_log::Head;
 use kumo_replica::Request;
 use kumo_view::{ViewHandle, ViewKind};
 
-use crate::directory::write_private_file;
-use crate::{NodeError, RequestError, SetupError};
+use crate::directory::{sync_directory, write_private_file};
+use crate::{DataDirectory, NodeError, RequestError, SetupError};
 
-/// The number is the version of the format.
-const FILE_NAME: &str = "unmerged-writes-1.json";
+/// The record beside `data/`, where a wipe leaves it. The number is the version of the format.
+const FILE_NAME: &str = "pending-merge-1.json";
+/// The record within a downloaded `data/`, so that one rename installs both.
+const STAGED_FILE_NAME: &str = "unmerged-writes-1.json";
 
-fn read_unmerged_ends(data_path: &Path) -> Vec<Head> {
-    let bytes = std::fs::read(data_path.join(FILE_NAME)).unwrap_or_default();
-    serde_json::from_slice(&bytes).unwrap_or_default()
+/// A damaged record yields an end that no chain reaches, so only the operator ends the refusal.
+fn read_unmerged_ends(directory: &DataDirectory) -> Vec<Head> {
+    let bytes = match std::fs::read(directory.path().join(FILE_NAME)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Vec::new(),
+        result => result.unwrap_or_default(),
+    };
+    let unreachable_end = Head {
+        log: Default::default(),
+        length: u64::MAX,
+    };
+    serde_json::from_slice(&bytes).unwrap_or(vec![unreachable_end])
 }
 
-/// Records `ends` in `data_path`, with those of the `former_path` that it replaces.
+/// Moves a staged record out of `data/`. The caller holds the lock of `directory`.
+pub(super) fn install_unmerged_ends(directory: &DataDirectory) -> Result<(), SetupError> {
+    let staged_path = directory.data_path().join(STAGED_FILE_NAME);
+    if !staged_path.exists() {
+        return Ok(());
+    }
+    super::follow::rename_durably(&staged_path, &directory.path().join(FILE_NAME))?;
+    sync_directory(&directory.data_path())
+}
+
+/// Stages `ends` in `data_path`, with those of the `directory` whose data that replaces.
 pub(super) fn save_unmerged_ends(
     data_path: &Path,
-    former_path: &Path,
+    directory: &DataDirectory,
     ends: impl Iterator<Item = Head>,
 ) -> Result<(), SetupError> {
-    let ends = Vec::from_iter(ends.chain(read_unmerged_ends(former_path)));
+    let ends = Vec::from_iter(ends.chain(read_unmerged_ends(directory)));
     let text = serde_json::to_string(&ends).expect("a list of heads has no map");
-    write_private_file(&data_path.join(FILE_NAME), &text)
+    write_private_file(&data_path.join(STAGED_FILE_NAME), &text)
 }
 
 /// Whether a merged entry could overwrite the effect of `request`. A merge keeps removals, and may need a readmission.
@@ -46,14 +66,16 @@ pub(crate) fn must_follow_merge(request: &Request) -> bool {
 
 /// The log ends that a running node's chain must reach before the node writes.
 pub(crate) struct UnmergedWrites {
+    path: PathBuf,
     ends: Vec<Head>,
     is_resolved: AtomicBool,
 }
 
 impl UnmergedWrites {
-    pub fn read_file(data_path: &Path) -> Self {
-        let ends = read_unmerged_ends(data_path);
+    pub fn read_file(directory: &DataDirectory) -> Self {
+        let ends = read_unmerged_ends(directory);
         Self {
+            path: directory.path().join(FILE_NAME),
             is_resolved: ends.is_empty().into(),
             ends,
         }
@@ -76,9 +98,9 @@ impl UnmergedWrites {
     }
 
     /// Stops waiting for the writes, durably.
-    pub fn discard_ends(&self, data_path: &Path) -> Result<(), SetupError> {
+    pub fn discard_ends(&self) -> Result<(), SetupError> {
         if !self.is_resolved.load(Ordering::SeqCst) {
-            write_private_file(&data_path.join(FILE_NAME), "[]")?;
+            write_private_file(&self.path, "[]")?;
             self.is_resolved.store(true, Ordering::SeqCst);
         }
         Ok(())

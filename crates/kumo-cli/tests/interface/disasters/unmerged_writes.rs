@@ -2,6 +2,12 @@
 
 use super::*;
 
+#[track_caller]
+fn assert_write_is_refused(node: &TestNode) {
+    let response = node.post("/v1/operations", &build_receive("south", "salt", 1));
+    response.assert_error(503, "catching_up", "choose-chain");
+}
+
 /// Returns a hub that has moved to another chain, and its bundle outside its directory. The only unmerged
 /// entry is another node's.
 fn move_hub_and_bundle() -> (TestNode, String) {
@@ -26,11 +32,7 @@ fn move_hub_and_bundle() -> (TestNode, String) {
     let path = hub.get_path("moved.kumo").to_str().unwrap().to_owned();
     fs::rename(summary["unmerged_bundle"].as_str().unwrap(), &path).unwrap();
     start_trusted_hub(&mut hub);
-    (hub.post("/v1/operations", &build_receive("south", "salt", 1))).assert_error(
-        503,
-        "catching_up",
-        "choose-chain",
-    );
+    assert_write_is_refused(&hub);
     (hub, path)
 }
 
@@ -59,14 +61,25 @@ fn a_node_saves_no_write_or_role_before_the_entries_that_it_had_shown() {
 fn a_node_writes_again_once_the_loss_of_its_bundle_is_acknowledged() {
     let (mut hub, _) = move_hub_and_bundle();
     hub.run_json(&["storage", "acknowledge-loss"]);
+    assert_write_is_refused(&hub);
+    hub.run_json(&["storage", "acknowledge-loss", "--unmerged-writes"]);
     hub.write(build_receive("south", "salt", 1));
     restart_node(&mut hub, "hub", &[]);
     hub.write(build_receive("south", "salt", 1));
 }
 
 #[test]
-#[should_panic(expected = "the device saved a write before the merge of its bundle")]
-fn known_issue_a_wiped_device_writes_before_the_merge_of_its_bundle() {
+fn a_damaged_record_of_unmerged_writes_permits_no_write() {
+    let (mut hub, _) = move_hub_and_bundle();
+    fs::write(hub.data_directory().join("pending-merge-1.json"), "").unwrap();
+    restart_node(&mut hub, "hub", &[]);
+    assert_write_is_refused(&hub);
+    hub.run_json(&["storage", "acknowledge-loss", "--unmerged-writes"]);
+    hub.write(build_receive("south", "salt", 1));
+}
+
+#[test]
+fn a_wiped_device_writes_only_after_the_merge_of_its_bundle() {
     let mut hub = TestNode::start_founder();
     let mut tablet = hub.start_member("tablet", &["writer"]);
     back_up_hub(&mut hub);
@@ -84,9 +97,16 @@ fn known_issue_a_wiped_device_writes_before_the_merge_of_its_bundle() {
     assert!(fs::exists(summary["unmerged_bundle"].as_str().unwrap()).unwrap());
     start_node(&mut tablet, "tablet", &[&hub.listen_address]);
     tablet.wait_until_ready();
-    let response = tablet.post("/v1/operations", &build_receive("north", "rice", 1));
-    assert_ne!(
-        response.status, 200,
-        "the device saved a write before the merge of its bundle"
+    assert_write_is_refused(&tablet);
+    let arguments = ["storage", "acknowledge-loss", "--unmerged-writes"];
+    tablet.assert_command_fails(&arguments, b"", "delete that file");
+    run_recovery(
+        &hub,
+        &["choose-chain", summary["unmerged_bundle"].as_str().unwrap()],
+    );
+    tablet.wait_for_same_view(&hub);
+    assert_eq!(
+        confirm_write(&tablet, build_issue("north", "rice", 1))["outcome"],
+        "applied"
     );
 }
