@@ -88,6 +88,8 @@ struct LinkState {
     is_position_received: bool,
     /// The index and the hash of that position, while it is ahead of this node's chain.
     pending_position: Option<(u64, Hash)>,
+    /// The [`Comparison::LogEnds`] of that position, for a chain that passes it by a snapshot.
+    pending_log_ends: Option<(u64, Vec<LogUpdate>)>,
     is_divergence_sent: bool,
     sent_report: Option<ChainFault>,
     received_report: Option<(ChainFault, PublicKey)>,
@@ -157,6 +159,7 @@ impl DivergenceMonitor {
                 state.is_position_received = true;
                 if index >= storage.checkpoint_count() {
                     state.pending_position = Some((index, hash));
+                    peers.set_position_unreached(link, !storage.is_confirmer(&key));
                     return peers.set_chain_relation(link, ChainRelation::Pending);
                 }
                 let Some(own_hash) = storage.find_checkpoint_hash(index) else {
@@ -171,6 +174,9 @@ impl DivergenceMonitor {
                 if contradicts_logs(storage, index, &updates) =>
             {
                 true
+            }
+            Ok(Comparison::LogEnds { index, updates }) if updates.len() <= MAX_LOG_END_COUNT => {
+                return state.pending_log_ends = Some((index, updates));
             }
             Ok(Comparison::Result { is_diverged }) => is_diverged,
             Ok(Comparison::Report(fault)) if is_member => {
@@ -187,13 +193,36 @@ impl DivergenceMonitor {
     }
 
     /// This node's chain may have reached a peer's position through other checkpoints than that peer's.
-    fn compare_pending_positions(&mut self, storage: &ChainStorage, peers: &mut Peers) {
-        for (link, state) in &mut self.links {
+    fn compare_pending_positions(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        let count = storage.checkpoint_count();
+        for (&link, state) in &mut self.links {
             if let Some((index, hash)) =
-                (state.pending_position).take_if(|(index, _)| *index < storage.checkpoint_count())
-                && (storage.find_checkpoint_hash(index)).is_some_and(|own_hash| own_hash != hash)
+                (state.pending_position).take_if(|(index, _)| *index < count)
+                && match storage.find_checkpoint_hash(index) {
+                    Some(own_hash) => own_hash != hash,
+                    None => (state.pending_log_ends.take())
+                        .is_some_and(|(index, updates)| contradicts_logs(storage, index, &updates)),
+                }
             {
-                peers.set_chain_relation(*link, ChainRelation::Diverged);
+                peers.set_chain_relation(link, ChainRelation::Diverged);
+            }
+            let Some(peer) = peers.get(link) else {
+                continue;
+            };
+            // A damaged device sends a position past its chain, but no entry that follows the lost checkpoints.
+            let is_unreached = state.pending_position.is_some()
+                && !storage.is_confirmer(&peer.key)
+                && peer
+                    .status
+                    .is_none_or(|status| status.checkpoint_count > count);
+            if is_unreached != peer.is_position_unreached {
+                peers.set_position_unreached(link, is_unreached);
+                env.wake_now();
             }
         }
     }
@@ -297,7 +326,7 @@ impl DivergenceMonitor {
         env: &mut Environment,
     ) {
         self.request_last_checkpoints(peers, env);
-        self.compare_pending_positions(storage, peers);
+        self.compare_pending_positions(storage, peers, env);
         self.is_bootstrapping = peers.local_status().is_catching_up;
         self.faults
             .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);

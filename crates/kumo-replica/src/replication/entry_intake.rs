@@ -180,7 +180,8 @@ impl EntryIntake {
         }
         // Entries of another chain must follow its checkpoints, which only an operator can merge.
         // A device's first batch precedes the comparison, and is requested again if the chains match.
-        let may_diverge = peer.is_comparison_pending(storage.checkpoint_count())
+        let may_diverge = (peer.is_position_unreached
+            || peer.is_comparison_pending(storage.checkpoint_count()))
             && !storage.is_confirmer(&peer.key);
         let is_known = peer.access != Access::Unknown && !peer.is_diverged() && !may_diverge;
         let result = read_directory(&batch.bytes)

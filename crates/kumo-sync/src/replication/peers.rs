@@ -81,6 +81,9 @@ pub struct Peer {
     /// The last checkpoint count that it reported for a node nearer to the confirmers.
     upstream_count: u64,
     chain_relation: ChainRelation,
+    /// Whether it is a device, and this node has yet to reach the checkpoint that it had when they linked. An entry
+    /// names no checkpoint hash, so another chain of that length would release its entries.
+    pub is_position_unreached: bool,
     sent_status: Option<Status>,
     next_status_at: Duration,
     /// The end of the current interval of route announcements, and their number in it.
@@ -253,6 +256,7 @@ impl Peers {
             is_subscribed: false,
             upstream_count: 0,
             chain_relation: ChainRelation::Unknown,
+            is_position_unreached: false,
             sent_status: None,
             next_status_at: now,
             announcements: (now, 0),
@@ -370,6 +374,13 @@ impl Peers {
         });
         if let Some(status) = status {
             self.handle_status(link, status);
+        }
+    }
+
+    /// Sets [`Peer::is_position_unreached`].
+    pub fn set_position_unreached(&mut self, link: LinkId, is_unreached: bool) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.is_position_unreached = is_unreached;
         }
     }
 

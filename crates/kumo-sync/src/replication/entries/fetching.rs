@@ -211,7 +211,7 @@ impl EntryExchange {
         if peers.is_download_paused()
             || peers
                 .get(link)
-                .is_none_or(|peer| peer.access == Access::Unknown)
+                .is_none_or(|peer| peer.access == Access::Unknown || peer.is_position_unreached)
         {
             return Duration::MAX;
         }
