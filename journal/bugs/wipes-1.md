@@ -5,5 +5,5 @@
 - **Cause:** The source exclusion of [manual-10](manual-10.md).
   The linked hub ignored the device for 5 s, and the others formed a quorum at its old count.
 - **Fix:** The exclusion is reverted.
-- **Test:** The tester's script only; the project has no test of this case.
+- **Test:** `hubs_that_are_trusted_at_once_keep_the_checkpoints_of_a_linked_device`.
 - **Cost:** manual-10 is fully open again.

@@ -4,6 +4,6 @@
 - **Symptom:** An issue was confirmed as `insufficient_stock`, ahead of the receipt that it had seen.
 - **Cause:** The source exclusion of [manual-10](manual-10.md).
   The hub staged the write of a device that extended its old chain, and then downloaded the other chain.
-- **Fix:** The exclusion is reverted.
-- **Test:** The tester's script only; the project has no test of this case.
+- **Fix:** The exclusion is reverted. A lost link had the same effect, which [k24](k24.md) now prevents too.
+- **Test:** `a_node_that_is_behind_both_chains_carries_no_write_between_them`.
 - **Cost:** manual-10 is fully open again.

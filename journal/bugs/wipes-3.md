@@ -5,5 +5,5 @@
 - **Cause:** The source exclusion of [manual-10](manual-10.md).
   Its only peer became a member through the download, which started only when the search for members ended.
 - **Fix:** The exclusion is reverted.
-- **Test:** The tester's script only; the project has no test of this case.
+- **Test:** `a_restored_hub_first_shows_the_view_of_a_device_that_was_enrolled_after_its_backup`.
 - **Cost:** manual-10 is fully open again.

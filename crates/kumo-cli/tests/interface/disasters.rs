@@ -7,6 +7,7 @@ mod merged_members;
 mod pruned_fleet;
 mod pruned_recipes;
 mod reporting;
+mod restored_hubs;
 mod unmerged_writes;
 
 use std::fs;
