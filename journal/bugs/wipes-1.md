@@ -6,4 +6,4 @@
   The linked hub ignored the device for 5 s, and the others formed a quorum at its old count.
 - **Fix:** The exclusion is reverted.
 - **Test:** `hubs_that_are_trusted_at_once_keep_the_checkpoints_of_a_linked_device`.
-- **Cost:** manual-10 is fully open again.
+- **Cost:** manual-10 needed another fix.

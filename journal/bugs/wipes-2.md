@@ -6,4 +6,4 @@
   The hub staged the write of a device that extended its old chain, and then downloaded the other chain.
 - **Fix:** The exclusion is reverted. A lost link had the same effect, which [k24](k24.md) now prevents too.
 - **Test:** `a_node_that_is_behind_both_chains_carries_no_write_between_them`.
-- **Cost:** manual-10 is fully open again.
+- **Cost:** manual-10 needed another fix.

@@ -6,4 +6,4 @@
   Its only peer became a member through the download, which started only when the search for members ended.
 - **Fix:** The exclusion is reverted.
 - **Test:** `a_restored_hub_first_shows_the_view_of_a_device_that_was_enrolled_after_its_backup`.
-- **Cost:** manual-10 is fully open again.
+- **Cost:** manual-10 needed another fix.

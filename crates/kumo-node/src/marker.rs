@@ -155,7 +155,9 @@ pub(crate) fn open_marker(
         tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
         return Ok((Box::new(MemoryBootMarker::new()), None));
     };
-    let mut marker = FileBootMarker::new(path).with_growth_record(find_growth_path(identity));
+    let mut marker = FileBootMarker::new(path)
+        .with_growth_record(find_growth_path(identity))
+        .with_choice_record(find_choice_path(identity));
     let is_used = marker
         .read_marker()
         .is_some_and(|content| !content.is_empty());
@@ -199,6 +201,10 @@ fn find_growth_path(identity: &Identity) -> Option<PathBuf> {
             .join("kumo")
             .join(format!("{}.growth", identity.public_key())),
     )
+}
+
+fn find_choice_path(identity: &Identity) -> Option<PathBuf> {
+    Some(find_growth_path(identity)?.with_extension("choice"))
 }
 
 /// A copy of [`DURABLE_FLAG_FILE`] beside the growth record, since a backup may predate that file.
@@ -263,7 +269,7 @@ fn format_durable_name(identity: &Identity) -> String {
     format!("{}.marker", identity.public_key())
 }
 
-/// Deletes the marker at `path`, its durable copy and the growth record, so that the next start is as after a reboot.
+/// Deletes the marker at `path`, its durable copy, and the growth and choice records, so that the next start is as after a reboot.
 pub(crate) fn remove_markers(
     path: &Path,
     identity: &Identity,
@@ -278,6 +284,7 @@ pub(crate) fn remove_markers(
     for path in [path]
         .into_iter()
         .chain(growth_path.as_deref())
+        .chain(find_choice_path(identity).as_deref())
         .chain(durable_path.as_deref())
         .filter(|path| path.exists())
     {

@@ -102,6 +102,8 @@ pub(crate) struct DivergenceMonitor {
     faults: BTreeMap<(ChainFault, PublicKey), Duration>,
     /// Whether this node has no usable view, so that its chain may not name the present hubs.
     is_bootstrapping: bool,
+    /// Whether it has lost the chosen checkpoint, and so refuses the chain that would make a peer a member.
+    lacks_chosen_checkpoint: bool,
     pub views: ViewComparison,
 }
 
@@ -308,7 +310,9 @@ impl DivergenceMonitor {
 
     /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
     pub fn record_fault(&mut self, now: Duration, peer: &Peer, fault: ChainFault) {
-        let blocks_bootstrap = fault == ChainFault::UnacceptedTakeover && self.is_bootstrapping;
+        let blocks_bootstrap = (fault == ChainFault::UnacceptedTakeover
+            || self.lacks_chosen_checkpoint)
+            && self.is_bootstrapping;
         if peer.access == Access::Member || peer.kind == LinkKind::Upstream || blocks_bootstrap {
             self.faults.insert((fault, peer.key), now);
             if self.faults.len() > MAX_FAULT_COUNT {
@@ -328,6 +332,7 @@ impl DivergenceMonitor {
         self.request_last_checkpoints(peers, env);
         self.compare_pending_positions(storage, peers, env);
         self.is_bootstrapping = peers.local_status().is_catching_up;
+        self.lacks_chosen_checkpoint = storage.find_missing_choice().is_some();
         self.faults
             .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
         let report = (self.faults.keys().next().map(|(fault, _)| *fault)).filter(|_| {

@@ -11,6 +11,7 @@
 
 mod anchors;
 mod change_guards;
+mod chosen_checkpoint;
 mod confirmation;
 mod displaced_entries;
 mod divergence;

@@ -8,7 +8,10 @@ use kumo_order::{Graph, LosingBranch};
 use kumo_store::{HistoryRecord, Storage, StoreError};
 use kumo_view::{DisplacedRange, Displacement};
 
-use crate::{download_backoff::DownloadBackoff, environment::Environment, event::Event};
+use crate::{
+    chosen_checkpoint::ChosenCheckpoint, download_backoff::DownloadBackoff,
+    environment::Environment, event::Event,
+};
 
 /// Whether the replica has a chain.
 pub(crate) enum Phase<S> {
@@ -25,6 +28,8 @@ pub(crate) struct ReplicaStorage(ChainStorage);
 pub(crate) struct ChainStorage {
     storage: Storage,
     download_backoff: DownloadBackoff,
+    /// A copy of the choice record.
+    pub chosen_checkpoint: Option<ChosenCheckpoint>,
 }
 
 impl ReplicaStorage {
@@ -32,6 +37,7 @@ impl ReplicaStorage {
         Self(ChainStorage {
             storage,
             download_backoff: DownloadBackoff::default(),
+            chosen_checkpoint: None,
         })
     }
 
@@ -69,6 +75,7 @@ impl ReplicaStorage {
         let ChainStorage {
             storage,
             download_backoff,
+            ..
         } = &mut self.0;
         let was_persistent = download_backoff.is_persistent();
         let deadline = download_backoff.advance(env.now(), |byte_count| {
@@ -109,6 +116,11 @@ impl ChainStorage {
             return Some(self.chain().last_hash());
         }
         Some(self.history().read_header(index).ok()?.0.compute_hash())
+    }
+
+    /// The chosen checkpoint, while the chain ends before it.
+    pub fn find_missing_choice(&self) -> Option<&ChosenCheckpoint> {
+        (self.chosen_checkpoint.as_ref()).filter(|chosen| chosen.index >= self.checkpoint_count())
     }
 
     pub fn is_confirmer(&self, key: &PublicKey) -> bool {

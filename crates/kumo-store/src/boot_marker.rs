@@ -47,6 +47,16 @@ pub trait BootMarker: Debug + Send {
     fn write_growth_record(&mut self, _confirmed_length: u64) -> io::Result<()> {
         Ok(())
     }
+
+    /// Returns the record of an operator's chain choice, which survives a reboot too.
+    fn read_choice_record(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Durably replaces the choice record, if this marker has a location for one.
+    fn write_choice_record(&mut self, _content: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A boot marker in a file. The caller chooses a path that a reboot clears.
@@ -62,6 +72,7 @@ pub struct FileBootMarker {
     /// The device and inode of the first durable write.
     durable_file_id: Option<(u64, u64)>,
     growth_path: Option<PathBuf>,
+    choice_path: Option<PathBuf>,
 }
 
 impl FileBootMarker {
@@ -73,6 +84,7 @@ impl FileBootMarker {
             durable_path: None,
             durable_file_id: None,
             growth_path: None,
+            choice_path: None,
         }
     }
 
@@ -88,6 +100,14 @@ impl FileBootMarker {
     pub fn with_growth_record(self, growth_path: Option<PathBuf>) -> Self {
         Self {
             growth_path,
+            ..self
+        }
+    }
+
+    /// Keeps the choice record at `choice_path`.
+    pub fn with_choice_record(self, choice_path: Option<PathBuf>) -> Self {
+        Self {
+            choice_path,
             ..self
         }
     }
@@ -129,16 +149,28 @@ impl BootMarker for FileBootMarker {
     }
 
     fn write_growth_record(&mut self, confirmed_length: u64) -> io::Result<()> {
-        let Some(path) = &self.growth_path else {
-            return Ok(());
-        };
-        let created_count = path.ancestors().take_while(|path| !path.exists()).count();
-        let file = open_with_directory(path)?;
-        write_file(&file, &confirmed_length.to_le_bytes())?;
-        file.sync_data()?;
-        let mut directories = path.ancestors().skip(1).take(created_count);
-        directories.try_for_each(kumo_platform::sync_directory)
+        write_durable_record(self.growth_path.as_deref(), &confirmed_length.to_le_bytes())
     }
+
+    fn read_choice_record(&self) -> Option<Vec<u8>> {
+        Some(decode_file(self.choice_path.as_ref()?)?.0)
+    }
+
+    fn write_choice_record(&mut self, content: &[u8]) -> io::Result<()> {
+        write_durable_record(self.choice_path.as_deref(), content)
+    }
+}
+
+fn write_durable_record(path: Option<&Path>, content: &[u8]) -> io::Result<()> {
+    let Some(path) = path else {
+        return Ok(());
+    };
+    let created_count = path.ancestors().take_while(|path| !path.exists()).count();
+    let file = open_with_directory(path)?;
+    write_file(&file, content)?;
+    file.sync_data()?;
+    let mut directories = path.ancestors().skip(1).take(created_count);
+    directories.try_for_each(kumo_platform::sync_directory)
 }
 
 /// Fails if `path` is no longer the file with `first_id`, as after its medium was unmounted. A later

@@ -83,6 +83,7 @@ impl Node {
                         let Checkpoint { index, parent, .. } = item.checkpoint;
                         let own_history = &self.shared().history;
                         let own_header = own_history.read_header(index);
+                        let mut is_first_difference = false;
                         if own_header.is_err() && reader.shared_count().is_none() {
                             match !has_diverged && own_history.find_last_hash(index) == Some(parent)
                             {
@@ -97,6 +98,7 @@ impl Node {
                             && own.parent == parent
                             && own != item.checkpoint
                         {
+                            is_first_difference = true;
                             match reader.shared_count() {
                                 None => reader.set_shared_count(index),
                                 Some(_) => reader.raise_shared_count(index),
@@ -112,6 +114,10 @@ impl Node {
                         }
                         if !std::mem::replace(&mut has_diverged, true) {
                             self.choose_chain().await?;
+                        }
+                        if is_first_difference {
+                            let request = OperatorRequest::RecordChosenIndex(index);
+                            self.send_request(Request::Recover(request)).await?;
                         }
                     }
                 }

@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ConfirmationDriver;
 use crate::{
-    Reply, RequestError, environment::Environment, missing_logs::can_apply_waivers,
-    records::RecordKind, storage::ChainStorage,
+    Reply, RequestError, chosen_checkpoint::ChosenCheckpoint, environment::Environment,
+    missing_logs::can_apply_waivers, records::RecordKind, storage::ChainStorage,
 };
 
 /// How long a hub's approval of a new admin waits for those of a majority.
@@ -44,6 +44,8 @@ pub enum OperatorRequest {
     RepeatApproval(ApprovedMember, u64),
     /// Like `ConfirmReadmissions`, with their `expected_effect_count`.
     ConfirmDeferredChanges(LostEntries, Vec<PublicKey>, u64),
+    /// The index of the first checkpoint in which this chain differs from the abandoned one.
+    RecordChosenIndex(u64),
 }
 
 /// A member's key, and the number of changes that had named it. Any later change ends the approval.
@@ -61,6 +63,12 @@ pub(super) struct PendingRequests {
     informed_links: BTreeSet<LinkId>,
     /// The links on which this hub has repeated the choice of its chain.
     choice_links: BTreeSet<LinkId>,
+    /// The index of a [`ChosenCheckpoint`] to store once the chain has it.
+    chosen_index: Option<u64>,
+    /// Whether this process has read the choice record.
+    is_choice_restored: bool,
+    /// Whether it has also compared that record with the chain.
+    is_choice_compared: bool,
 }
 
 impl PendingRequests {
@@ -149,8 +157,41 @@ impl ConfirmationDriver {
         for link in links.difference(&self.pending_requests.choice_links) {
             let request = codec::encode(&OperatorRequest::ChooseChain);
             peers.send(*link, &Message::OperatorRequest(request.into()));
+            if let Some(chosen) = &storage.chosen_checkpoint {
+                let request = codec::encode(&OperatorRequest::RecordChosenIndex(chosen.index));
+                peers.send(*link, &Message::OperatorRequest(request.into()));
+            }
         }
         self.pending_requests.choice_links = links;
+    }
+
+    /// Stores a requested [`ChosenCheckpoint`]. Deletes it once this hub votes without it, or has another at its index.
+    fn update_choice_record(&mut self, storage: &mut ChainStorage) {
+        let is_current =
+            self.is_confirmer && self.machine().is_some_and(|machine| machine.is_current());
+        let (requests, count) = (&mut self.pending_requests, storage.checkpoint_count());
+        if !std::mem::replace(&mut requests.is_choice_restored, true) {
+            storage.chosen_checkpoint = self.marker.read_chosen_checkpoint();
+        }
+        let is_obsolete =
+            storage
+                .chosen_checkpoint
+                .as_ref()
+                .is_some_and(|chosen| match chosen.index < count {
+                    true => {
+                        !std::mem::replace(&mut requests.is_choice_compared, true)
+                            && (storage.find_checkpoint_hash(chosen.index))
+                                .is_some_and(|hash| hash != chosen.hash)
+                    }
+                    false => is_current,
+                });
+        let requested = (requests.chosen_index.take_if(|index| *index < count))
+            .and_then(|index| storage.history().read_header(index).ok())
+            .map(|(checkpoint, _)| ChosenCheckpoint::new(&checkpoint));
+        if (is_obsolete || requested.is_some()) && requested != storage.chosen_checkpoint {
+            self.marker.write_chosen_checkpoint(&requested);
+            storage.chosen_checkpoint = requested;
+        }
     }
 
     /// Restores this hub's approval of an admin, repeats it to hubs that connect, and deletes it once obsolete.
@@ -160,6 +201,7 @@ impl ConfirmationDriver {
         peers: &mut Peers,
         env: &Environment,
     ) {
+        self.update_choice_record(storage);
         self.repeat_chain_choice(storage, peers);
         let requests = &mut self.pending_requests;
         if !std::mem::replace(&mut requests.is_approval_restored, true)
@@ -209,7 +251,9 @@ impl ConfirmationDriver {
                     storage.find_name(&key).unwrap_or_default(),
                 ));
             }
-            OperatorRequest::ChooseChain | OperatorRequest::RepeatApproval(..) => {}
+            OperatorRequest::ChooseChain
+            | OperatorRequest::RepeatApproval(..)
+            | OperatorRequest::RecordChosenIndex(_) => {}
             _ if !self.has_quorum(env.now()) => return Err(RequestError::NoQuorum),
             // Release 0.1.0 acknowledges neither a waiver's checkpoint nor a recovery checkpoint.
             _ if !can_apply_waivers(storage, peers, env) => {
@@ -281,6 +325,10 @@ impl ConfirmationDriver {
             OperatorRequest::ChooseChain => {
                 record_chain_choice(storage)?;
                 self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+            }
+            OperatorRequest::RecordChosenIndex(index) => {
+                self.pending_requests.chosen_index = Some(index);
+                self.update_choice_record(storage);
             }
             OperatorRequest::ConfirmDeferredChanges(mut entries, keys, effect_count) => {
                 entries.expected_effect_count = Some(effect_count);

@@ -179,6 +179,10 @@ impl CheckpointIntake {
         if !record_received(peers, subscriptions, link, &items) {
             return;
         }
+        if contradicts_choice(storage, peers, link, &items) {
+            env.wake_now();
+            return peers.set_chain_relation(link, ChainRelation::Refused);
+        }
         let chain = storage.chain();
         let is_other_chain = items.iter().any(|CheckpointItem { checkpoint, .. }| {
             (checkpoint.index == chain.checkpoint_count() && checkpoint.parent != chain.last_hash())
@@ -381,6 +385,22 @@ pub(crate) fn record_received(
         subscriptions.record_received(peers, link, end);
     }
     is_source
+}
+
+/// Whether `items` are of a chain that this hub's operator has abandoned. A hub with a majority outdates that choice.
+fn contradicts_choice(
+    storage: &ChainStorage,
+    peers: &Peers,
+    link: LinkId,
+    items: &[CheckpointItem],
+) -> bool {
+    storage.find_missing_choice().is_some_and(|chosen| {
+        peers
+            .get(link)
+            .and_then(|peer| peer.status?.quorum_distance)
+            != Some(0)
+            && (items.iter()).any(|item| chosen.contradicts_checkpoint(&item.checkpoint))
+    })
 }
 
 /// Whether `checkpoint` differs from a lost one that this node's stored entries follow.

@@ -241,10 +241,11 @@ impl Catalog {
         let manifest = &snapshot.manifest;
         let find_difference = || {
             if manifest.checkpoint_count > storage.checkpoint_count() {
+                let state = self.store.read_chain_state(manifest).ok()?;
                 return Some(
-                    !storage
-                        .chain()
-                        .can_lead_to(&self.store.read_chain_state(manifest).ok()?),
+                    !storage.chain().can_lead_to(&state)
+                        || (storage.find_missing_choice())
+                            .is_some_and(|chosen| chosen.contradicts_state(&state)),
                 );
             }
             let point: ConfirmedPoint =

@@ -65,7 +65,7 @@ impl Screening {
             catalog.pending(),
             catalog.committed(),
         ];
-        storage.checkpoint_count() == 0
+        (storage.checkpoint_count() == 0 && storage.find_missing_choice().is_none())
             || (matched.into_iter().flatten()).any(|other| other.manifest == target.manifest)
     }
 

@@ -4,9 +4,17 @@ use kumo_log::{Hash, codec};
 use kumo_node::DataDirectory;
 use kumo_sync::replication::{Message, Status};
 
-use super::pruned_fleet::get_checkpoint_count;
+use super::pruned_fleet::{get_checkpoint_count, wait_until_current};
 use super::*;
 use crate::mock_peer::MockPeer;
+
+fn trust_disk(hub: &TestNode) {
+    wait_until("the disk is trusted", || {
+        hub.post("/v1/confirmer/trust-disk", &json!({})).status == 200
+            || get_status(hub)["confirmer_state"] == "current"
+    });
+    hub.wait_until_ready();
+}
 
 #[test]
 fn hubs_that_are_trusted_at_once_keep_the_checkpoints_of_a_linked_device() {
@@ -30,14 +38,9 @@ fn hubs_that_are_trusted_at_once_keep_the_checkpoints_of_a_linked_device() {
     });
     std::thread::scope(|scope| {
         for hub in &hubs {
-            scope.spawn(|| {
-                wait_until("the disk is trusted", || {
-                    hub.post("/v1/confirmer/trust-disk", &json!({})).status == 200
-                })
-            });
+            scope.spawn(|| trust_disk(hub));
         }
     });
-    hubs[2].wait_until_ready();
     confirm_write(&hubs[2], build_receive("south", "salt", 1));
     let items = hubs[2].get_items(&format!("/v1/history?from={}", receipt["position"]));
     assert_eq!(items[0]["id"], receipt["id"]);
@@ -117,14 +120,130 @@ fn a_node_that_is_behind_both_chains_carries_no_write_between_them() {
     for receiver in [&hub, &carrier] {
         send_entries_without_checkpoints(&tablet, receiver);
     }
-    wait_until("the disk is trusted", || {
-        hub.post("/v1/confirmer/trust-disk", &json!({})).status == 200
-    });
-    hub.wait_until_ready();
+    trust_disk(&hub);
     while get_checkpoint_count(&hub) <= get_checkpoint_count(&tablet) {
         confirm_write(&hub, build_receive("south", "salt", 1));
     }
     carrier.reconnect(&hub);
     run_recovery(&hub, &["choose-chain", &export_bundle(&tablet)]);
     assert_applied_once(&hub, &[("tablet", receipt)]);
+}
+
+/// Returns stopped hubs that have chosen their chain, and two offline devices of the longer, abandoned one. With
+/// `has_snapshot`, the second device has pruned the start of that chain.
+fn choose_chain_before_devices_follow(has_snapshot: bool) -> ([TestNode; 3], [TestNode; 2]) {
+    let founder = TestNode::start_founder();
+    let [mut tablet, mut laptop] =
+        ["tablet", "laptop"].map(|name| founder.start_member(name, &["writer"]));
+    laptop.kill();
+    let [second, third] = add_two_hubs(&founder);
+    let mut hubs = [founder, second, third];
+    hubs.iter_mut().for_each(TestNode::kill);
+    hubs.iter().for_each(|hub| back_up(hub, "node"));
+    start_hubs(&mut hubs);
+    for _ in 0..15 {
+        confirm_write(&tablet, build_receive("north", "rice", 1));
+    }
+    tablet.disconnect();
+    if has_snapshot {
+        hubs[0].write_until_snapshot();
+    }
+    restart_node(&mut laptop, "laptop", &[&hubs[0].listen_address]);
+    laptop.wait_for_same_view(&hubs[0]);
+    assert_eq!(
+        laptop.get("/v1/history?from=10").status == 410,
+        has_snapshot
+    );
+    laptop.disconnect();
+    hubs.iter_mut().for_each(power_off);
+    hubs.iter().for_each(|hub| restore_backup(hub, "node"));
+    start_hubs(&mut hubs);
+    hubs.iter().for_each(trust_disk);
+    confirm_write(&hubs[0], build_receive("south", "salt", 1));
+    run_recovery(&hubs[0], &["choose-chain", &export_bundle(&tablet)]);
+    for hub in &hubs {
+        let key = hub.identity["public_key"].as_str().unwrap();
+        wait_until("the hub has stored the choice", || {
+            hub.get_path(&format!("state/kumo/{key}.choice"))
+                .metadata()
+                .is_ok_and(|file| file.len() > 0)
+        });
+        hub.wait_for_same_view(&hubs[0]);
+    }
+    hubs.iter_mut().for_each(TestNode::kill);
+    (hubs, [tablet, laptop])
+}
+
+fn wipe_data(hub: &TestNode) {
+    fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+}
+
+/// Starts the last hub with `device` as its only peer, and then all hubs. Stops them once it has their chain.
+fn check_hub_refuses_device(hubs: &mut [TestNode; 3], device: &TestNode) {
+    start_node(&mut hubs[2], "hub-2", &[&device.listen_address]);
+    wait_until("the hub reports the other chain", || {
+        assert_ne!(
+            get_checkpoint_count(&hubs[2]),
+            get_checkpoint_count(device),
+            "the hub took the abandoned chain"
+        );
+        get_status(&hubs[2])["problems"]
+            .to_string()
+            .contains("another confirmed chain")
+    });
+    let addresses = hubs.each_ref().map(|hub| hub.listen_address.clone());
+    for (hub, site) in hubs.iter_mut().zip(["hub-0", "hub-1"]) {
+        start_node(hub, site, &addresses.each_ref().map(String::as_str));
+    }
+    wait_until_current(&hubs[2]);
+    hubs[2].wait_for_same_view(&hubs[0]);
+    assert_eq!(
+        hubs[2].get_quantities(""),
+        json!({"north/rice/": 16, "south/salt/": 1})
+    );
+    hubs.iter_mut().for_each(TestNode::kill);
+}
+
+#[test]
+fn a_wiped_or_restored_hub_refuses_the_checkpoints_and_the_snapshot_of_an_abandoned_chain() {
+    let (mut hubs, devices) = choose_chain_before_devices_follow(true);
+    for device in &devices {
+        wipe_data(&hubs[2]);
+        check_hub_refuses_device(&mut hubs, device);
+        restore_backup(&hubs[2], "node");
+        check_hub_refuses_device(&mut hubs, device);
+    }
+}
+
+#[test]
+fn hubs_that_lose_the_chosen_chain_confirm_another_one() {
+    let (mut hubs, _) = choose_chain_before_devices_follow(false);
+    hubs.iter_mut().for_each(power_off);
+    hubs.iter().for_each(|hub| restore_backup(hub, "node"));
+    start_hubs(&mut hubs);
+    hubs[..2].iter().for_each(trust_disk);
+    confirm_write(&hubs[0], build_receive("south", "salt", 2));
+    wait_until_current(&hubs[2]);
+    hubs[2].wait_for_same_view(&hubs[0]);
+
+    let mut phone = hubs[0].start_member("phone", &["writer"]);
+    phone.disconnect();
+    hubs.iter_mut().for_each(TestNode::kill);
+    for hub in &mut hubs[1..] {
+        wipe_data(hub);
+        start_node(hub, "hub", &[&phone.listen_address]);
+        wait_until("the hub has the new chain", || {
+            get_checkpoint_count(hub) == get_checkpoint_count(&phone)
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the hub took the abandoned chain")]
+fn known_issue_a_hub_without_its_choice_record_takes_the_chain_of_a_device_that_has_yet_to_follow()
+{
+    let (mut hubs, devices) = choose_chain_before_devices_follow(false);
+    wipe_data(&hubs[2]);
+    fs::remove_dir_all(hubs[2].get_path("state")).unwrap();
+    check_hub_refuses_device(&mut hubs, &devices[0]);
 }
