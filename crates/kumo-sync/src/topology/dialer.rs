@@ -8,7 +8,7 @@ use std::{
 use kumo_log::PublicKey;
 
 use super::{
-    Action, Address, LinkId, SiteId,
+    Action, Address, Group, LinkId, SiteId,
     probe_budget::ProbeTimes,
     route::Route,
     targets::{DialResult, MAX_REDUNDANT_DELAY, Proximity, Target, Targets},
@@ -34,7 +34,7 @@ pub(super) enum Purpose {
     Neighbor,
     /// A device searches for a hub.
     Hub,
-    /// A node with no majority searches for other groups.
+    /// A node with no majority searches for other groups, or a confirmer for the address of another.
     Probe,
 }
 
@@ -97,6 +97,9 @@ impl DialPlan<'_> {
                 target.is_unmeasured
                     && target.proximity >= self.min_proximity
                     && target.is_neighbor(self.own_site)
+            }
+            Purpose::Probe if self.route.group == Group::Majority => {
+                !target.is_hub && target.key.is_none()
             }
             Purpose::Probe => !target.is_hub && (self.is_confirmer || !is_local),
         };

@@ -6,7 +6,7 @@ use super::{
     Address, Group, LinkId, LinkKind, Topology,
     dialer::{DialPlan, Purpose},
     link_table::Link,
-    targets::DialResult,
+    targets::{DialResult, Target},
 };
 
 /// How long a new relay that has links waits for the rest of its site to dial it, unless it is
@@ -191,7 +191,7 @@ impl Topology {
     fn list_purposes(&self) -> BTreeMap<Purpose, Duration> {
         let mut purposes = BTreeMap::new();
         let is_searching = self.is_searching();
-        if is_searching && self.route.group != Group::STALLED {
+        if (is_searching && self.route.group != Group::STALLED) || self.lacks_confirmer_address() {
             let address_count = self.targets.by_address.len() as u32;
             purposes.insert(
                 Purpose::Probe,
@@ -224,6 +224,21 @@ impl Topology {
             purposes.insert(Purpose::Hub, delay);
         }
         purposes
+    }
+
+    /// Whether this confirmer has fewer addresses to dial for the mesh than it lacks links. Two confirmers that got
+    /// their majority by inbound links would otherwise never dial each other.
+    fn lacks_confirmer_address(&self) -> bool {
+        if !self.is_confirmer() {
+            return false;
+        }
+        let targets = || self.targets.by_address.values();
+        let missing_count = (self.members.confirmers.iter())
+            .filter(|key| **key != self.node.key && !self.links.by_peer.contains_key(key))
+            .filter(|key| targets().all(|target| target.key != Some(**key)))
+            .count();
+        let is_candidate = |target: &&Target| target.is_hub && target.key.is_none();
+        missing_count > 0 && missing_count > targets().filter(is_candidate).count()
     }
 
     /// Until when this node relies on a peer of its site that it does not know as a member yet, if it does.

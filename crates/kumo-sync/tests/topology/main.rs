@@ -65,6 +65,30 @@ fn start_converged(seed: u64, hub_count: usize, camp_count: usize, camp_size: us
 }
 
 #[test]
+fn hubs_that_get_a_majority_by_inbound_links_find_each_other() {
+    for seed in list_seeds(10) {
+        let mut network = start_converged(seed, 5, 1, 3);
+        // No address is assumed to be a hub's, and only the three other hubs remember the keys.
+        for node in &mut network.nodes {
+            node.site = node.site.replace("hub", "depot");
+        }
+        for index in [0, 1] {
+            network.crash(index);
+        }
+        network.run_for(2 * MINUTE);
+        for index in [0, 1] {
+            network.restart(index);
+        }
+        network.retransmit();
+        network.run_until(60.0, |network| has_converged(network, 5, 3));
+        network.run_for(MINUTE);
+        let dial_count = network.dial_count;
+        network.run_for(MINUTE);
+        assert_eq!(network.dial_count, dial_count);
+    }
+}
+
+#[test]
 fn fleet_spreads_camps_over_hubs_and_then_is_silent() {
     let mut network = start_converged(0, 15, 40, 30);
     let mut camp_counts = BTreeMap::new();
