@@ -84,6 +84,11 @@ pub enum ChangeError {
     /// The name is empty or too long.
     #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes")]
     InvalidName(String),
+    /// The entry would exceed [`MAX_CHANGES`].
+    #[error(
+        "the request needs {0} changes, since a promotion or removal adds one, and the limit is {MAX_CHANGES}; divide it"
+    )]
+    TooManyChanges(usize),
     /// The key cannot verify signatures.
     #[error("public_key of member {0:?} is not a valid Ed25519 key")]
     InvalidKey(String),

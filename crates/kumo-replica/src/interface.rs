@@ -412,7 +412,7 @@ pub enum RequestError {
     LogNotMissing(LogId),
     /// A confirmer's backup would lack the choice of legacy rows.
     #[error(
-        "a backup needs the hubs' choice of the rows that the 0.2.0 preview stored under rules version 1; retry once every hub is upgraded and current. `--from-checkpoint 0` exports without that choice, and a restore of that bundle can change confirmed outcomes"
+        "a backup needs the hubs' choice of the rows that the 0.2.0 preview stored under rules version 1; retry once every hub is upgraded and current. `--from-checkpoint 0` exports without that choice"
     )]
     LegacyChoicePending,
     /// A site has announced the missing entries of the log.

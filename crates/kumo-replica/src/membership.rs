@@ -728,6 +728,11 @@ fn find_new_confirmers(
         .membership()
         .apply(changes, chain.checkpoint_count() + 1)?;
     options.check_changes(chain.membership(), changes)?;
+    // This precedes the enrolment of readers, so that a refused request changes nothing.
+    let change_count = build_entry_changes(chain, changes).len();
+    if change_count > MAX_CHANGES {
+        return Err(kumo_chain::ChangeError::TooManyChanges(change_count).into());
+    }
     if get_grown_count(storage, &next)
         .is_some_and(|count| exceeds_plan(storage, planned_count, count as u64))
     {
@@ -774,9 +779,6 @@ fn write_membership_entry(
     env: &mut Environment,
     changes: &[Change],
 ) -> Result<EntryId, RequestError> {
-    if changes.len() > MAX_CHANGES {
-        return Err(RequestError::ItemCount(changes.len()));
-    }
     let own_log = writer
         .get_appendable_writer(storage, env, OwnLog::Control)
         .head()

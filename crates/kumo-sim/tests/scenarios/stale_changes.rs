@@ -355,3 +355,24 @@ fn a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation() {
         "the revoked invitation enrolled its holder"
     );
 }
+
+#[test]
+fn a_promotion_whose_mark_exceeds_the_change_limit_enrols_no_reader() -> TestResult {
+    let mut cluster = start_with_laptop()?;
+    // The simulator appends one change to each request.
+    let mut changes =
+        vec![cluster.build_change(TABLET, &[Role::Writer]); kumo_chain::MAX_CHANGES - 2];
+    changes.push(cluster.build_change(SPARE, CONFIRMER_ROLES));
+    let request = cluster.change_membership(HUB, changes)?;
+    let state = wait_for_reply(&mut cluster, request)?;
+    run_seconds(&mut cluster, 5)?;
+    assert!(
+        !cluster.is_member(SPARE),
+        "a refused request added a reader"
+    );
+    assert!(
+        format!("{state:?}").contains("TooManyChanges(20001)"),
+        "{state:?}"
+    );
+    Ok(())
+}
