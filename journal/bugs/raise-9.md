@@ -2,4 +2,6 @@
 
 - **Found by** a model tester.
 - **Cause:** such a relay forwards no query to a hub.
-- **Fix:** the error also says to upgrade the relay. There is no test, since only text changed.
+- **Fix:** the error also says to upgrade the relay.
+- **Test:** `an_unanswered_query_of_the_releases_names_the_relay`.
+- **Cost:** the raise still needs an admin that is not behind such a relay.

@@ -138,3 +138,14 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
     hub.post("/v1/rules/upgrade", &json!({}))
         .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
 }
+
+/// A relay of release 0.1.0 drops the query, with the same result as a missing link.
+#[test]
+fn an_unanswered_query_of_the_releases_names_the_relay() {
+    let hub = start_hub();
+    let laptop = hub.start_member("laptop", &["admin"]);
+    drop(hub);
+    laptop
+        .post("/v1/rules/upgrade", &json!({}))
+        .assert_error(409, "old_hub", "upgrade its relay");
+}
