@@ -33,6 +33,11 @@ pub enum ViewError {
     /// A local operation uses more rows than a node should hold in memory together.
     #[error("the operation reads or writes more than {} MiB of stored values; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20)]
     RowsTooLarge,
+    /// The result may depend on [legacy rows](crate::LegacyRows) that this node lacks.
+    #[error(
+        "the result may depend on rows that the 0.2.0 preview stored and this node lacks; follow `kumo status`"
+    )]
+    LegacyRowsMissing,
 }
 
 impl ViewError {

@@ -21,7 +21,7 @@ use crate::{
     WriteGuard,
     displacement::DisplacedRange,
     execution::OrderedBatch,
-    legacy::{LegacyInput, LegacyState, find_legacy_end},
+    legacy::{DependencyScan, LegacyInput, LegacyState, find_legacy_end},
     published::{LocalWrite, Published},
     visibility::Visibility,
 };
@@ -97,6 +97,8 @@ pub(crate) struct Shared {
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
     legacy_state: Mutex<LegacyState>,
+    pub lacks_legacy_rows: AtomicBool,
+    pub dependency_scan: Mutex<DependencyScan>,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -122,6 +124,8 @@ impl Shared {
             displaced_ranges: RwLock::default(),
             are_guarantees_suspended: AtomicBool::new(false),
             legacy_state: Mutex::default(),
+            lacks_legacy_rows: AtomicBool::new(false),
+            dependency_scan: Mutex::default(),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -322,8 +326,11 @@ impl ViewHandle {
 
     /// The newest durable view, or `None` until the worker has reached its first target.
     pub fn read(&self, kind: ViewKind) -> Option<ViewReader> {
-        let published = self.shared.get_visible()?;
-        Some(ViewReader::new(self.shared.clone(), published, kind))
+        // The flag is cleared after the repaired view is visible, so it is loaded first.
+        let lacks_legacy_rows = self.shared.lacks_legacy_rows.load(Ordering::SeqCst);
+        let mut reader = ViewReader::new(self.shared.clone(), self.shared.get_visible()?, kind);
+        reader.lacks_legacy_rows = lacks_legacy_rows;
+        Some(reader)
     }
 
     /// Starts entries of the log `header` at `index`. Returns `None` if there is no published view, if it
@@ -410,6 +417,11 @@ impl ViewHandle {
         if previous != state {
             self.shared.notify_listener();
         }
+    }
+
+    /// Sets whether the view may lack its legacy rows, for [`ViewReader::restrict_to_verified`].
+    pub fn set_lacks_legacy_rows(&self, lacks_legacy_rows: bool) {
+        (self.shared.lacks_legacy_rows).store(lacks_legacy_rows, Ordering::SeqCst);
     }
 
     /// Whether a snapshot at `checkpoint_count` may have legacy rows that have not affected any outcome yet.

@@ -79,6 +79,8 @@ pub struct ViewReader {
     published: Arc<Published>,
     kind: ViewKind,
     rows: RowStack,
+    pub(crate) lacks_legacy_rows: bool,
+    is_restricted: bool,
 }
 
 impl ViewReader {
@@ -96,16 +98,56 @@ impl ViewReader {
             published,
             kind,
             rows,
+            lacks_legacy_rows: false,
+            is_restricted: false,
         }
+    }
+
+    /// Returns this view for a client. Rows and confirmed outcomes that may depend on legacy rows which it lacks are
+    /// [`ViewError::LegacyRowsMissing`].
+    pub fn restrict_to_verified(mut self) -> Self {
+        self.is_restricted =
+            self.lacks_legacy_rows && crate::find_legacy_end(self.chain()).is_some();
+        self
+    }
+
+    /// Fails if this view is restricted, and an entry before `end_position` may have read a missing legacy row.
+    fn check_restriction(&self, end_position: u64) -> Result<(), ViewError> {
+        if self.is_restricted
+            && self
+                .find_legacy_dependency()?
+                .is_some_and(|position| position < end_position)
+        {
+            return Err(ViewError::LegacyRowsMissing);
+        }
+        Ok(())
+    }
+
+    /// The first position of the first checkpoint that may have read a legacy row which this view does not have.
+    /// Until there, outcomes and all other rows are independent of the missing ones. It reads each checkpoint once.
+    pub fn find_legacy_dependency(&self) -> Result<Option<u64>, ViewError> {
+        let confirmed = Self::new(
+            self.shared.clone(),
+            self.published.clone(),
+            ViewKind::Confirmed,
+        );
+        let mut scan = *self.shared.dependency_scan.lock();
+        let result = scan.find_dependency(&confirmed);
+        *self.shared.dependency_scan.lock() = scan;
+        result
     }
 
     /// Returns the confirmed prefix of this view.
     pub fn to_confirmed(&self) -> Self {
-        Self::new(
-            self.shared.clone(),
-            self.published.clone(),
-            ViewKind::Confirmed,
-        )
+        Self {
+            lacks_legacy_rows: self.lacks_legacy_rows,
+            is_restricted: self.is_restricted,
+            ..Self::new(
+                self.shared.clone(),
+                self.published.clone(),
+                ViewKind::Confirmed,
+            )
+        }
     }
 
     /// The rules of the view.
@@ -215,6 +257,9 @@ impl ViewReader {
         let receipts = items.into_iter().zip(indexes).map(|(item, index)| {
             let id = EntryId { log, index };
             let is_confirmed = item.position < self.confirmed_length();
+            if is_confirmed {
+                self.check_restriction(item.position + 1)?;
+            }
             let is_escrowed = item.outcome == OutcomeCode::APPLIED_FROM_ESCROW;
             Ok(Receipt {
                 id,
@@ -260,6 +305,7 @@ impl ViewReader {
             let positions = position + items.len() as u64..end;
             let first_new = items.len();
             if positions.start < self.confirmed_length() {
+                self.check_restriction(end)?;
                 self.read_confirmed_items(positions, &mut items)?;
             } else if positions.start < self.published.base.order.length() {
                 self.read_tail_items(positions, &mut items)?;
@@ -401,6 +447,7 @@ impl ViewReader {
 
 impl Rows for ViewReader {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        self.check_restriction(u64::MAX)?;
         self.report_damage(self.rows.get_view_row(key))
     }
 
@@ -410,6 +457,7 @@ impl Rows for ViewReader {
         end: Option<&[u8]>,
         visit: &mut RowVisitor<'_>,
     ) -> Result<(), ViewError> {
+        self.check_restriction(u64::MAX)?;
         self.report_damage(self.rows.scan_view_rows(start, end, visit))
     }
 }

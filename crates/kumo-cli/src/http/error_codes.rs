@@ -99,6 +99,7 @@ impl From<ViewError> for ApiError {
         match error {
             ViewError::Pruned(_) => Self::pruned(error),
             ViewError::Storage(error) => error.into(),
+            ViewError::LegacyRowsMissing => Self::catching_up(error),
             // The view is being rebuilt.
             ViewError::Store(_) | ViewError::Decode(_) => Self::catching_up(error),
             _ => Self::internal(error),

@@ -397,6 +397,7 @@ pub async fn respond_with_receipts(
     saved: SavedEntries,
     is_ndjson: bool,
 ) -> ApiResult {
+    let reader = reader.restrict_to_verified();
     let cost = Cost::for_write(
         saved.entry_count > MAX_LIGHT_RECEIPT_COUNT || reader.is_receipt_slow(saved.first),
     );
