@@ -34,5 +34,5 @@ Rejected options:
 - **A second report of one truck, while the next is under way.** On a device that has every record, it has the bytes of the next truck's right report, which must
   apply and have no flag. The releases end that handoff too.
 - **A general repair of a false loss** needs a new operation. Version 4 removes the two known causes whose records show the right handoff.
-- **"Corrections give the same stock in any order."** This holds on flagged rows too, and the goods model checks it, except for conflicts of earlier versions that
+- **"Corrections give the same stock in any order."** This holds on flagged rows too, and the goods model checks it, except for conflicts of version 1 that
   share a handoff's name. Version 1 stored neither the offer that an acceptance meant nor an index of rejected offers, so the rules learn of a candidate only when it is corrected.

@@ -6,6 +6,9 @@ New seeds found them. They are fixed in [rules version 4](../ledger-rules-4.md).
   It now has it, and a source that was not counted since the raise is flagged too, which covers version 1.
 - **Seed 14,053,636:** a flag depended on the order of corrections. Only the first corrected end of a handoff used the doubt that its writer had seen. Now each does.
 - **Seeds 14,060,020 and 11,034,404:** a retry after a restore ended another handoff of its name, which booked a loss and left the delivered one open.
-  The duplicate now moves the acceptance to the handoff with exactly its quantity. If that has another destination row, it only removes the loss.
+  The duplicate now moves the acceptance to the handoff with exactly its quantity, and opens the other again. The balances stay, with flags.
+  A first fix only removed the loss if the right handoff had ended already. Seed 22,031,627 then had a truck without a handoff.
+- **Seed 22,013,945** showed that this can remove a true loss. The loss now stays if an acceptance by content has booked it. Otherwise a short delivery that equals the
+  other handoff's whole load has the same records, and the more probable case wins. Both routes are flagged.
 - **Tests.** `seeds_that_fail_under_version_3_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
   `retry_that_ends_another_handoff_books_no_loss`.

@@ -187,7 +187,8 @@ impl Application for Ledger {
         let transaction = LazyTransaction::wrap_if_large(bytes, transaction, &mut lazy);
         let mut executor = Executor::new(context, transaction);
         if context.rules_version() >= 3 {
-            return ExactExecutor::new(&mut executor).prepare_entry(bytes).ok();
+            let prepared = ExactExecutor::new(&mut executor).prepare_entry(bytes);
+            return prepared.ok().or_else(|| mark_as_new_entry(bytes, context));
         }
         let has_resolution = !list_resolved_ids(bytes).is_empty();
         let (mut prepared, mut copied_length) = (Vec::with_capacity(2 * bytes.len()), 0);
@@ -272,6 +273,21 @@ impl Application for Ledger {
                     .is_some_and(|withdrawal| withdrawal.reservation.is_some())
         })
     }
+}
+
+/// Adds a unique request to a client's entry `bytes` that has the recorded fields of version 2. The outcome of
+/// an entry without a prefix can depend on the outcome that its writer saw, which a new entry does not have yet.
+fn mark_as_new_entry(bytes: &[u8], context: &Context<'_>) -> Option<Vec<u8>> {
+    let request = RequestPart {
+        request_hash: Identity::from_value(&(context.id.log.0, context.id.index)).to_bytes(),
+        index: 0,
+    };
+    let prefix = Prefix {
+        request: Some(request),
+        states: None,
+    };
+    (context.rules_version() >= 4 && !Prefix::is_next(bytes) && count_operations(bytes).is_some())
+        .then(|| prefix.encode_entry(bytes))
 }
 
 /// Returns the oldest version of the rules under which a client's `operation` is well formed.

@@ -5,7 +5,7 @@ use kumo_log::EntryId;
 use serde_json::{Value, json};
 
 use crate::device::{Device, WriteOptions};
-use crate::fixture::{ALL, build_batch, build_stock, build_transfer};
+use crate::fixture::{ALL, View, build_batch, build_stock, build_transfer};
 use crate::instances::build_acceptance;
 use crate::stock::{
     build_count, build_issue, build_offer, build_receipt, build_reservation, build_reserved_issue,
@@ -400,4 +400,25 @@ fn second_legacy_resolution_of_a_conflict_without_goods_is_no_conflict() {
         hub.list_conflicts().len()
     };
     assert_eq!([3, 4].map(count_conflicts), [1, 0]);
+}
+
+#[test]
+fn resent_legacy_bytes_get_the_outcome_that_their_writer_saw() {
+    let mut view = View::with_stock(100);
+    view.write(
+        "ana",
+        build_batch([build_offer(10), build_acceptance("h", 10)]),
+    );
+    let mut entry = view.sign("ana", build_acceptance("h", 10));
+    (view.rules_version, entry.writer.rules_version) = (4, 4);
+    view.write("ana", build_offer(10));
+    let bytes = view
+        .replay
+        .prepare_operation(&entry.context(), &entry.bytes);
+    let [first, second] = [false, true].map(|writer_applied| {
+        view.replay
+            .clone()
+            .apply_operation(&entry.context(), &bytes, writer_applied)
+    });
+    assert_eq!(first, second);
 }

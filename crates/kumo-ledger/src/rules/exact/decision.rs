@@ -99,7 +99,7 @@ impl ExactExecutor<'_, '_> {
     fn close_conflict(&mut self, id: EntryId, decision: Decision) -> Verdict {
         let stock_keys = self.find_conflict_keys(id)?;
         // Without a tombstone, a legacy `conflict.resolve` of this conflict would become a conflict itself.
-        if !stock_keys.is_empty() || self.is_legacy_conflict(id)? && self.base.is_version_4 {
+        if !stock_keys.is_empty() || (self.base.is_version_4 && self.is_legacy_conflict(id)?) {
             self.base.write_tombstone(
                 id,
                 &Tombstone {

@@ -111,7 +111,8 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         visit_operations::<true, Reason>(bytes, |operation, observed| {
             let id = prefix.compute_identity(self.base.id, index);
             let mut observed = *observed;
-            observed.matches_any_instance = self.may_mean_any_instance(&observed);
+            observed.matches_any_instance =
+                prefix.request.is_none() && self.may_mean_any_instance(&observed);
             let observed = &observed;
             let report = Report {
                 id,

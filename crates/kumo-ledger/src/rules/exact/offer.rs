@@ -278,7 +278,15 @@ impl ExactExecutor<'_, '_> {
                 row.open_offers.retain(|&other| other != id)
             })?;
         }
-        self.replace_loss(offer, old.get_lost_quantity(), new.get_lost_quantity())?;
+        if old.get_lost_quantity() != new.get_lost_quantity() {
+            let slot = self
+                .base
+                .resolve_row(Table::Loss, &route.destination().names());
+            let mut loss = self.base.read_balance(slot)?;
+            let other_losses = loss.quantity.saturating_sub(old.get_lost_quantity());
+            loss.quantity = MAX_QUANTITY.min(other_losses + new.get_lost_quantity());
+            self.base.write_balance(slot, loss)?;
+        }
         if old.cancellation.is_some() {
             // A later count shows whether the goods came back.
             let counts = self.read_stock(&route.source)?.history.counts;
@@ -305,29 +313,6 @@ impl ExactExecutor<'_, '_> {
         let slot = self.resolve_record(Table::Offer, id);
         self.write_record(slot, &new);
         Ok(())
-    }
-
-    /// Changes the share of `offer` in its destination's losses from `old_quantity` to `new_quantity`.
-    pub(super) fn replace_loss(
-        &mut self,
-        offer: Offer<'_>,
-        old_quantity: u64,
-        new_quantity: u64,
-    ) -> Verdict {
-        if old_quantity == new_quantity
-            || self
-                .read_reassignment(offer.compute_identity())?
-                .1
-                .is_loss_void
-        {
-            return Ok(());
-        }
-        let slot = self
-            .base
-            .resolve_row(Table::Loss, &offer.handoff.route.destination().names());
-        let mut loss = self.base.read_balance(slot)?;
-        loss.quantity = MAX_QUANTITY.min(loss.quantity.saturating_sub(old_quantity) + new_quantity);
-        self.base.write_balance(slot, loss)
     }
 
     /// Lets an acceptance by content find the offer in `row` by its alias, also after it has ended.

@@ -16,8 +16,6 @@ pub(super) struct ReassignmentRow {
     pub cancelled_offer: Option<Identity>,
     /// Whether a conflict accepts this offer. Its acceptance then stays, so that corrections commute.
     has_rejected_acceptance: bool,
-    /// Whether its acceptance reports the whole load of another offer.
-    pub is_loss_void: bool,
 }
 
 impl ExactExecutor<'_, '_> {
@@ -86,48 +84,34 @@ impl ExactExecutor<'_, '_> {
         self.request_waybill_recounts(offer.get_waybill())
     }
 
-    /// Moves an acceptance of the whole load of `intended` away from `ended`. If that would change a balance, or
-    /// depend on a correction, it only voids the loss of `ended`.
+    /// Moves an acceptance of the whole load of `intended` away from `ended`, which is then open again. It changes
+    /// no balance, so the caller must request recounts of both routes.
     pub(super) fn move_delivery(&mut self, ended: Offer<'_>, intended: Offer<'_>) -> Verdict {
-        let (row, intended_id) = (
-            self.read_offer(ended.compute_identity())?,
-            intended.compute_identity(),
-        );
-        if row
-            .delivery
-            .is_some_and(|delivery| delivery.quantity != intended.handoff.quantity)
-        {
+        let row = self.read_offer(ended.compute_identity())?;
+        // An acceptance by content is another writer's report, which confirms the loss.
+        let is_movable = row.delivery.is_some_and(|delivery| {
+            !delivery.is_by_content && delivery.quantity == intended.handoff.quantity
+        });
+        if !is_movable || row.cancellation.is_some() || row.quantity != ended.handoff.quantity {
             return Ok(());
         }
-        let waybill = self.read_waybill(intended.get_waybill())?;
-        let is_movable = row.delivery.is_some()
-            && row.cancellation.is_none()
-            && row.quantity == ended.handoff.quantity
-            && ended.handoff.route.destination() == intended.handoff.route.destination()
-            && (waybill.open_offers.contains(&intended_id)
-                || self.find_rejected_offer(&waybill)? == Some(intended_id));
-        let intended_row = self.read_offer(intended_id)?;
-        if !is_movable
-            || intended_row.has_ended()
-            || intended_row.quantity != intended.handoff.quantity
+        let (id, waybill) = (
+            intended.compute_identity(),
+            self.read_waybill(intended.get_waybill())?,
+        );
+        let intended_row = self.read_offer(id)?;
+        if (waybill.open_offers.contains(&id) || self.find_rejected_offer(&waybill)? == Some(id))
+            && !intended_row.has_ended()
+            && intended_row.quantity == intended.handoff.quantity
         {
-            return self.void_loss(ended);
+            self.update_waybill(intended.get_waybill(), |waybill| {
+                waybill.last_delivery = row.delivery
+            })?;
+            self.update_offer(intended, |intended_row| {
+                intended_row.delivery = row.delivery
+            })?;
         }
-        self.update_offer(intended, |intended_row| {
-            intended_row.delivery = row.delivery
-        })?;
         self.update_offer(ended, |row| row.delivery = None)?;
         self.match_early_receipt(ended)
-    }
-
-    /// Removes the loss of `offer`, and prevents one if its acceptance is still a conflict.
-    fn void_loss(&mut self, offer: Offer<'_>) -> Verdict {
-        let id = offer.compute_identity();
-        if self.read_reassignment(id)?.1.is_loss_void {
-            return Ok(());
-        }
-        let lost_quantity = self.read_offer(id)?.get_lost_quantity();
-        self.replace_loss(offer, lost_quantity, 0)?;
-        self.update_reassignment(id, |row| row.is_loss_void = true)
     }
 }

@@ -124,8 +124,14 @@ impl ExactExecutor<'_, '_> {
         route: Route<'_>,
         report: Report<'_>,
     ) -> Verdict {
-        self.record_refusal(&route.source, Direction::Inflow, report)?;
-        self.record_refusal(&route.destination(), Direction::Inflow, report)
+        [route.source, route.destination()]
+            .iter()
+            .try_for_each(|stock| {
+                self.update_stock(stock, |row| {
+                    row.history.refused_counts += report.id;
+                    row.request_recount();
+                })
+            })
     }
 
     fn record_refusal(

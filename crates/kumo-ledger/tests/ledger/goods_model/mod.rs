@@ -162,8 +162,10 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
 }
 
 #[test]
-fn seeds_that_fail_under_version_3_have_no_violation() {
-    for seed in [11_034_404, 13_002_701, 14_053_636, 14_060_020] {
+fn regression_seeds_have_no_violation() {
+    for seed in [
+        11_034_404, 13_002_701, 14_053_636, 14_060_020, 22_013_945, 22_031_627,
+    ] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
         assert!(
             RULES_VERSION == 2 || result.is_ok(),
@@ -183,6 +185,27 @@ fn check_with_features(features: &[Feature]) {
 #[test]
 fn misdirected_reports_give_no_violation_in_the_default_seeds() {
     check_with_features(&[MisdirectedReports]);
+}
+
+#[test]
+fn corrections_commute_after_legacy_reuse_except_on_flagged_rows_of_version_1() {
+    for seed in list_seeds().filter(|_| RULES_VERSION > 2) {
+        let mut world = World::new(
+            seed,
+            [
+                select_features(seed),
+                vec![Upgrade, ReusedWaybills, LegacyReuse],
+            ]
+            .concat(),
+        );
+        match (
+            world.devices[0].rules_version,
+            world.run_history(&mut Coverage::default()),
+        ) {
+            (1, Err(Violation::OrderDependence(_, [(_, true), (_, true)]))) => {}
+            (_, result) => assert_eq!(result, Ok(()), "seed {seed}"),
+        }
+    }
 }
 
 #[test]
