@@ -1,6 +1,7 @@
 //! Checks what nodes hold and show against one chain, one ordering rule and one replay.
 
 mod access;
+mod branches;
 mod model;
 mod staged;
 mod writes;
@@ -14,10 +15,12 @@ use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
 use kumo_sync::topology::Lane;
 use kumo_view::{HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::violation::{ensure, violation};
 use crate::{NodeId, Violation};
 use access::AccessChecker;
+pub(crate) use branches::StoredBranches;
 use model::{Model, ModelEntry};
 pub(crate) use staged::StagedAllowance;
 pub(crate) use writes::{Write, WriteLedger, format_tag};
@@ -49,6 +52,8 @@ pub(crate) struct Checker {
     models: Vec<Model>,
     /// The confirmed order.
     confirmed: Vec<(EntryId, Outcome)>,
+    /// The checksum of the bytes of each confirmed entry.
+    confirmed_checksums: BTreeMap<EntryId, u64>,
     /// The heads hash of each checkpoint count and order hash seen.
     heads_hashes: BTreeMap<(u64, String), Hash>,
 }
@@ -60,6 +65,7 @@ impl Checker {
             access: AccessChecker::default(),
             models: vec![Model::new(genesis_state)],
             confirmed: Vec::new(),
+            confirmed_checksums: BTreeMap::new(),
             heads_hashes: BTreeMap::new(),
         }
     }
@@ -116,11 +122,11 @@ impl Checker {
         node: NodeId,
         confirmed: &ViewReader,
         latest: &ViewReader,
-        allowance: &StagedAllowance,
+        allowance: &StagedAllowance<'_>,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
         check_rows(confirmed, &model)?;
-        model.revocation = self.check_revocation(latest)?;
+        model.revocation = self.check_revocation(latest, allowance.key)?;
         let mut items = Vec::new();
         while let position = latest.confirmed_length() + items.len() as u64
             && position < latest.length()
@@ -133,10 +139,22 @@ impl Checker {
             bytes: item.bytes().to_vec(),
         });
         let entries: Vec<_> = entries.collect();
-        // The view supplies only the order among the entries that are found to be staged.
-        let staged_ids = allowance.find_staged_entries(&model.chain, &self.ledger, &entries);
-        model.staged_ranks = (staged_ids.into_iter())
-            .filter_map(|id| Some((id, latest.find_staged_rank(id)?)))
+        // Damage may have taken the checkpoint that discarded a branch.
+        let deciding_chain = match allowance.needs_repair {
+            true => self.chain(),
+            false => &model.chain,
+        };
+        let losing_lengths =
+            (allowance.branches).compute_losing_lengths(deciding_chain, &self.confirmed_checksums);
+        let staged_ids = allowance.find_staged_entries(&model.chain, losing_lengths, &entries);
+        // The view supplies only the order among its node's own staged logs, which `check_order` constrains.
+        let find_rank = |entry: &ModelEntry| match entry.writer == allowance.key {
+            true => latest.find_staged_rank(entry.id),
+            false => latest.find_staged_rank(entry.id).filter(|rank| *rank == 0),
+        };
+        model.staged_ranks = (entries.iter())
+            .filter(|entry| staged_ids.contains(&entry.id))
+            .filter_map(|entry| Some((entry.id, find_rank(entry)?)))
             .collect();
         let mut lengths = model.get_lengths();
         self.ledger.check_durability(node, &entries)?;
@@ -216,11 +234,12 @@ impl Checker {
         })
     }
 
-    /// If `view` applies a revocation, a later checkpoint has really taken that key's writer role.
-    /// Returns the key and the chain that ends with that checkpoint.
+    /// If `view` applies a revocation, it is that of `own_key`, and a checkpoint that the view lacks has really taken
+    /// that key's writer role, at the stated log lengths. Returns the key and the chain that ends with that checkpoint.
     fn check_revocation(
         &self,
         view: &ViewReader,
+        own_key: PublicKey,
     ) -> Result<Option<(PublicKey, ChainState)>, Violation> {
         let Some(revocation) = view.revocation() else {
             return Ok(None);
@@ -229,12 +248,23 @@ impl Checker {
         let is_writer =
             |count| (self.chain().membership().get_roles_at(&key, count)).contains(Role::Writer);
         ensure!(
-            count > 0 && is_writer(count - 1) && !is_writer(count),
+            key == own_key
+                && view.chain().checkpoint_count() < count
+                && is_writer(count - 1)
+                && !is_writer(count),
             IdenticalViews,
             "a view applies {revocation:?}, which the chain contradicts"
         );
-        let is_later = view.chain().checkpoint_count() < count;
-        Ok(is_later.then(|| (key, self.models[count as usize].chain.clone())))
+        let chain = &self.models[count as usize].chain;
+        let own_logs = (chain.logs().iter()).filter(|(_, state)| state.header.writer == key);
+        let expected_lengths =
+            Lengths::from_iter(own_logs.map(|(log, state)| (*log, state.length)));
+        ensure!(
+            revocation.confirmed_lengths == expected_lengths,
+            IdenticalViews,
+            "a view applies {revocation:?}, expected the lengths {expected_lengths:?}"
+        );
+        Ok(Some((key, chain.clone())))
     }
 
     fn check_heads_hash(&mut self, view: &ViewReader, hash: Hash) -> Result<(), Violation> {
@@ -299,6 +329,8 @@ impl Checker {
                 outcome => outcome,
             };
             self.confirmed.push((entry.id, outcome));
+            self.confirmed_checksums
+                .insert(entry.id, xxh3_64(&entry.bytes));
         }
         for header in checkpoint
             .effects

@@ -1,80 +1,83 @@
 //! Which entries a view may show without all their dependencies.
 
-use std::collections::BTreeMap;
-
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, Head, LogId, PublicKey};
-use kumo_order::TailSnapshot;
+use kumo_log::{EntryId, Head, Payload, PublicKey};
+use kumo_order::{TailSnapshot, reference::Lengths};
 
-use super::{WriteLedger, model::ModelEntry};
+use super::{StoredBranches, model::ModelEntry};
 
 /// What is known about the node whose view is checked.
-pub(crate) struct StagedAllowance {
+pub(crate) struct StagedAllowance<'a> {
     pub key: PublicKey,
     /// Whether its process started on a damaged or copied disk that lacked a dependency of its writes.
     pub has_lost_data: bool,
     /// Whether its disk has damage that is not known to be repaired.
     pub needs_repair: bool,
-    /// Its stored entries, for the writers of their logs.
+    /// Its stored entries, for the membership changes that its view omits.
     pub tail: Option<TailSnapshot>,
+    pub branches: &'a StoredBranches,
 }
 
-impl StagedAllowance {
+impl StagedAllowance<'_> {
     /// The unconfirmed `entries` of a view that lack a dependency, directly or not, for a permitted reason: the
-    /// node has lost data and wrote them, or the dependency is in an open log of a forked key.
+    /// node has lost data and wrote them, or every missing entry is within `losing_lengths`, the losing branches
+    /// that this node has stored.
     pub(super) fn find_staged_entries(
         &self,
         chain: &ChainState,
-        ledger: &WriteLedger,
+        losing_lengths: Lengths,
         entries: &[ModelEntry],
     ) -> Vec<EntryId> {
-        let is_forked = |log: &LogId| {
-            match chain.logs().get(log) {
-                Some(state) => !state.is_closed && ledger.may_have_forked(&state.header.writer),
-                // Damage may have taken the checkpoint that discarded the branch.
-                None => self.needs_repair && ledger.is_log_of_forked_key(log),
-            }
-        };
-        // A view omits the node's staged membership changes, which may wait for a forked log.
-        let is_stored_own_entry = |head: Head| {
-            self.tail.as_ref().is_some_and(|tail| {
-                head.length <= tail.get_lengths(&head.log).stored
-                    && tail
-                        .find_header(&head.log)
-                        .is_some_and(|header| header.writer == self.key)
-            })
-        };
-        let (mut held_lengths, mut staged_lengths) = (BTreeMap::new(), BTreeMap::new());
+        let has_open_fork = (losing_lengths.iter())
+            .any(|(&log, &length)| !is_met(chain, &Lengths::new(), Head { log, length }));
+        // `assumed_lengths` would be held if the losing branches still were.
+        let (mut held_lengths, mut assumed_lengths) = (Lengths::new(), losing_lengths);
         let mut staged_ids = Vec::new();
         for entry in entries {
             let (id, parsed, is_own) = (entry.id, entry.parse(), entry.writer == self.key);
-            let is_unmet = |head: &Head| {
-                let state = chain.logs().get(&head.log);
-                let length = held_lengths.get(&head.log).copied();
-                head.length > length.unwrap_or(chain.get_log_length(&head.log))
-                    && !state.is_some_and(|state| state.is_closed)
-            };
             let predecessor = Head {
                 log: id.log,
                 length: id.index,
             };
-            let unmet_heads = Vec::from_iter(parsed.heads.chain([predecessor]).filter(is_unmet));
+            let heads = parsed.heads.chain([predecessor]);
+            let unmet_heads =
+                Vec::from_iter(heads.filter(|head| !is_met(chain, &held_lengths, *head)));
             let has_checkpoints = parsed.checkpoint_count <= chain.checkpoint_count();
             let follows_fork = |head: &Head| {
-                is_forked(&head.log)
-                    || ((staged_lengths.get(&head.log) >= Some(&head.length)
-                        || (is_own && is_stored_own_entry(*head)))
-                        && chain.logs().keys().any(is_forked))
+                is_met(chain, &assumed_lengths, *head)
+                    || (is_own && has_open_fork && self.is_own_change(*head))
             };
             if has_checkpoints && unmet_heads.is_empty() {
                 held_lengths.insert(id.log, id.index + 1);
-            } else if (is_own && self.has_lost_data)
-                || (has_checkpoints && unmet_heads.iter().all(follows_fork))
-            {
-                staged_lengths.insert(id.log, id.index + 1);
+            } else if has_checkpoints && unmet_heads.iter().all(follows_fork) {
+                let length = assumed_lengths.entry(id.log).or_default();
+                *length = (id.index + 1).max(*length);
+                staged_ids.push(id);
+            } else if is_own && self.has_lost_data {
                 staged_ids.push(id);
             }
         }
         staged_ids
     }
+
+    /// Whether `head` ends at a stored membership change of this node. A view omits one that is staged.
+    fn is_own_change(&self, head: Head) -> bool {
+        self.tail.as_ref().is_some_and(|tail| {
+            let is_change = match tail.load_slice(&head.log, head.length - 1..head.length) {
+                Ok(slice) => slice.is_some_and(|slice| {
+                    matches!(slice.entries.get(0).payload, Payload::Membership(_))
+                }),
+                Err(_) => self.needs_repair,
+            };
+            is_change
+                && (tail.find_header(&head.log)).is_some_and(|header| header.writer == self.key)
+        })
+    }
+}
+
+/// Whether `chain` or `lengths` satisfies a dependency on `head`.
+fn is_met(chain: &ChainState, lengths: &Lengths, head: Head) -> bool {
+    head.length <= chain.get_log_length(&head.log)
+        || lengths.get(&head.log) >= Some(&head.length)
+        || (chain.logs().get(&head.log)).is_some_and(|state| state.is_closed)
 }

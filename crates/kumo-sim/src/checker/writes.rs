@@ -249,10 +249,6 @@ impl WriteLedger {
         self.forked_keys.contains(key) || self.imported_fork_keys.contains(key)
     }
 
-    pub fn is_log_of_forked_key(&self, log: &LogId) -> bool {
-        self.forked_logs.contains(log)
-    }
-
     /// Notes which of the unconfirmed `entries` of a view may be discarded.
     pub fn record_forked_logs(&mut self, entries: &[ModelEntry]) {
         let forked = entries

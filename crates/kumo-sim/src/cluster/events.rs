@@ -236,6 +236,7 @@ impl Cluster {
             has_lost_data: has_staged_writes && (state.is_damaged || state.is_copy),
             tail: (self.get_storage(node).and_then(|storage| storage.graph()))
                 .map(|graph| graph.snapshot()),
+            branches: &state.branches,
         };
         let result = self
             .checker
@@ -266,9 +267,13 @@ impl Cluster {
         let count = self.nodes[node]
             .get_chain()
             .map(|chain| chain.checkpoint_count());
-        let Some(process) = &mut self.nodes[node].process else {
+        let state = &mut self.nodes[node];
+        let Some(process) = &mut state.process else {
             return Ok(());
         };
+        if let Some(graph) = process.replica.storage().graph() {
+            state.branches.record_branches(graph, &self.checker.ledger);
+        }
         let previous_count = std::mem::replace(&mut process.checked_checkpoint_count, count);
         ensure!(
             count >= previous_count,

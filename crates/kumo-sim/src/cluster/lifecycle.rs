@@ -188,6 +188,7 @@ impl Cluster {
             is_damaged: original.is_damaged,
             needs_repair: original.needs_repair,
             latent_damage: original.latent_damage,
+            branches: original.branches.clone(),
             ..Node::new(original.name.clone(), original.keypair.clone())
         };
         tracing::info!(now = ?self.now, "node {} is a clone of node {node}", self.nodes.len());

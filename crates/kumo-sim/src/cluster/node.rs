@@ -19,6 +19,7 @@ use super::damage::LatentDamage;
 use super::dialing::Router;
 use super::events::ProcessEvent;
 use super::shown::ShownState;
+use crate::checker::StoredBranches;
 use crate::view_disk::ViewDisk;
 use crate::{ClusterConfig, WriteId};
 
@@ -61,6 +62,7 @@ pub(crate) struct Node {
     /// Whether another process has run with this one's randomness.
     pub is_forked: bool,
     pub shown: ShownState,
+    pub branches: StoredBranches,
 }
 
 pub(crate) struct Process {
@@ -118,6 +120,7 @@ impl Node {
             is_disk_failing: false,
             is_forked: false,
             shown: ShownState::default(),
+            branches: StoredBranches::default(),
         }
     }
 
