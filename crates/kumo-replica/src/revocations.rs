@@ -77,6 +77,8 @@ pub(crate) struct Revocations {
     /// Whether storage refused the last change of `own`, and when to repeat that write.
     is_record_stale: bool,
     store_at: Duration,
+    /// The storage sequence number of the record of `own`, until that is durable and the view applies it.
+    pending_sequence: Option<u64>,
     /// When to send the next query on each link, or `Duration::MAX` once it has delivered an answer.
     query_times: BTreeMap<LinkId, Duration>,
     /// When each sender's next query is admitted.
@@ -131,6 +133,10 @@ impl Revocations {
             self.store_at = env.now() + QUERY_INTERVAL;
             env.wake_at(self.store_at);
             self.store_own_revocation(storage);
+        }
+        let is_durable = |sequence: &mut u64| *sequence <= storage.durable_sequence();
+        if self.pending_sequence.take_if(is_durable).is_some() {
+            view.set_revocation(self.own.as_ref().map(|signed| signed.revocation.clone()));
         }
         let reporters =
             (peers.iter()).filter(|(_, peer)| peer.protocol_version >= 2 && reports_removal(peer));
@@ -270,7 +276,9 @@ impl Revocations {
         view: &ViewHandle,
         own: Option<SignedRevocation>,
     ) {
-        view.set_revocation(own.as_ref().map(|signed| signed.revocation.clone()));
+        if own.is_none() {
+            view.set_revocation(None);
+        }
         (self.own, self.count_at_receipt) = (own, storage.checkpoint_count());
         self.store_own_revocation(storage);
     }
@@ -284,6 +292,8 @@ impl Revocations {
         self.is_record_stale = result
             .inspect_err(|error| tracing::debug!("cannot store this node's revocation: {error}"))
             .is_err();
+        self.pending_sequence =
+            (self.own.is_some() && !self.is_record_stale).then(|| storage.sequence());
     }
 }
 

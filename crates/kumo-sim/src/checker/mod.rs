@@ -15,7 +15,6 @@ use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
 use kumo_sync::topology::Lane;
 use kumo_view::{HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::violation::{ensure, violation};
 use crate::{NodeId, Violation};
@@ -52,8 +51,6 @@ pub(crate) struct Checker {
     models: Vec<Model>,
     /// The confirmed order.
     confirmed: Vec<(EntryId, Outcome)>,
-    /// The checksum of the bytes of each confirmed entry.
-    confirmed_checksums: BTreeMap<EntryId, u64>,
     /// The heads hash of each checkpoint count and order hash seen.
     heads_hashes: BTreeMap<(u64, String), Hash>,
 }
@@ -65,7 +62,6 @@ impl Checker {
             access: AccessChecker::default(),
             models: vec![Model::new(genesis_state)],
             confirmed: Vec::new(),
-            confirmed_checksums: BTreeMap::new(),
             heads_hashes: BTreeMap::new(),
         }
     }
@@ -140,12 +136,11 @@ impl Checker {
         });
         let entries: Vec<_> = entries.collect();
         // Damage may have taken the checkpoint that discarded a branch.
-        let deciding_chain = match allowance.needs_repair {
-            true => self.chain(),
-            false => &model.chain,
+        let chains = match allowance.needs_repair {
+            true => self.iter_chains().collect(),
+            false => vec![&model.chain],
         };
-        let losing_lengths =
-            (allowance.branches).compute_losing_lengths(deciding_chain, &self.confirmed_checksums);
+        let losing_lengths = (allowance.branches).compute_losing_lengths(&chains);
         let staged_ids = allowance.find_staged_entries(&model.chain, losing_lengths, &entries);
         // The view supplies only the order among its node's own staged logs, which `check_order` constrains.
         let find_rank = |entry: &ModelEntry| match entry.writer == allowance.key {
@@ -329,8 +324,6 @@ impl Checker {
                 outcome => outcome,
             };
             self.confirmed.push((entry.id, outcome));
-            self.confirmed_checksums
-                .insert(entry.id, xxh3_64(&entry.bytes));
         }
         for header in checkpoint
             .effects

@@ -38,6 +38,9 @@ pub(crate) struct Write {
     pub state: WriteState,
     /// The lengths that the node had shown when the first attempt began.
     pub seen_lengths: Lengths,
+    /// For each attempt that its process did not answer, that process's own logs and `seen_lengths` at the time.
+    /// A later process appends to none of those logs, so an entry in one was made by that attempt or an earlier one.
+    pub interrupted_attempts: Vec<(BTreeSet<LogId>, Lengths)>,
     /// Whether its node may have lost some of `seen_lengths` while its result was unknown.
     pub has_lost_reads: bool,
     /// Whether a fault may have destroyed its only copy.
@@ -51,6 +54,14 @@ pub(crate) struct Write {
     pub is_synced: bool,
     /// Whether its node must store it or report its loss: no wipe or restore has removed it.
     pub is_expected_on_disk: bool,
+}
+
+impl Write {
+    /// The lengths that the write must follow if its entries are in `log`.
+    fn get_seen_lengths(&self, log: &LogId) -> &Lengths {
+        let attempt = (self.interrupted_attempts.iter()).find(|(logs, _)| logs.contains(log));
+        attempt.map_or(&self.seen_lengths, |(_, lengths)| lengths)
+    }
 }
 
 /// Identifies one entry of a write.
@@ -164,11 +175,10 @@ impl WriteLedger {
 
     /// Limits what each unconfirmed write must follow to the entries of `chain`, before a waiver.
     pub fn forget_unconfirmed_reads(&mut self, chain: &ChainState) {
-        for (log, length) in self
-            .writes
-            .iter_mut()
-            .flat_map(|write| &mut write.seen_lengths)
-        {
+        for (log, length) in self.writes.iter_mut().flat_map(|write| {
+            let attempts = write.interrupted_attempts.iter_mut();
+            (attempts.flat_map(|(_, lengths)| lengths)).chain(&mut write.seen_lengths)
+        }) {
             *length = chain.get_log_length(log).min(*length);
         }
     }
@@ -199,7 +209,7 @@ impl WriteLedger {
                     );
                 }
                 check_reply(write_id, write, offset, id)?;
-                let unforked = write.seen_lengths.iter();
+                let unforked = write.get_seen_lengths(&id.log).iter();
                 for (log, length) in unforked.filter(|(log, _)| !self.forked_logs.contains(log)) {
                     ensure!(
                         lengths.get(log).unwrap_or(&0) >= length || is_lost(log),

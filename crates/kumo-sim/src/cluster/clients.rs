@@ -292,6 +292,7 @@ impl Cluster {
             entry_count,
             state: WriteState::Pending,
             seen_lengths: Default::default(),
+            interrupted_attempts: Vec::new(),
             has_lost_reads: false,
             may_be_lost: follows_lost_entries,
             is_forked: self.nodes[node].is_forked,
@@ -325,7 +326,7 @@ impl Cluster {
             record.is_forked |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
             record.is_expected_on_disk &= !self.nodes[node].is_forked;
-            // Either attempt may make the entry, so it follows what the node had shown before both.
+            // An attempt that crashed during its append is in no `interrupted_attempts`, and may have made the entry.
             if record.has_lost_reads {
                 let shown = &self.nodes[node].shown.lengths;
                 for (log, length) in &mut record.seen_lengths {

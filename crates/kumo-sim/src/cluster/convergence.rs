@@ -185,7 +185,7 @@ impl Cluster {
                     let required = ledger.iter_saved(node).filter(|(id, end)| {
                         let write = ledger.get(*id);
                         end.log == log
-                            && write.can_retry
+                            && (write.can_retry || write.is_expected_on_disk)
                             && matches!(write.request, Request::Write { .. })
                     });
                     (required.map(|(_, end)| end.length))

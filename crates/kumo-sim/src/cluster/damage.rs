@@ -159,6 +159,7 @@ impl Cluster {
             .iter_saved(node)
             .filter(|(id, _)| ledger.get(*id).can_retry);
         state.shown.lengths.clear();
+        state.shown.revoked_view_count = None;
         state
             .shown
             .extend_lengths(retained.map(|(_, end)| (end.log, end.length)));

@@ -242,8 +242,10 @@ impl Cluster {
             .checker
             .check_view(node, &confirmed, &latest, &allowance);
         let lengths = self.excuse_read_failure(node, result)?;
+        let stored_count = (self.nodes[node].get_chain()).map(|chain| chain.checkpoint_count());
         let shown = &mut self.nodes[node].shown;
         if is_readable {
+            shown.check_revocation(&latest, stored_count)?;
             shown.check_confirmed_length(latest.confirmed_length())?;
             shown.extend_lengths(lengths.iter().map(|(log, length)| (*log, *length)));
         }
@@ -272,7 +274,7 @@ impl Cluster {
             return Ok(());
         };
         if let Some(graph) = process.replica.storage().graph() {
-            state.branches.record_branches(graph, &self.checker.ledger);
+            state.branches.record_graph(graph, &self.checker.ledger);
         }
         let previous_count = std::mem::replace(&mut process.checked_checkpoint_count, count);
         ensure!(

@@ -1,10 +1,12 @@
 //! Starting and stopping processes, and the faults of their disks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use std::collections::BTreeSet;
 
-use kumo_store::{MemoryBootMarker, MemoryFileSystem};
+use kumo_log::Head;
+use kumo_store::{MemoryBootMarker, MemoryFileSystem, Storage};
 use kumo_view::Step;
 use rand::RngExt;
 
@@ -35,6 +37,10 @@ impl Cluster {
     /// Kills the process of `node`. A power loss also drops unsynced data and the boot marker.
     pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
         tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
+        let graph = self.get_storage(node).and_then(|storage| storage.graph());
+        let own_logs: BTreeSet<_> = (graph.into_iter().flat_map(|graph| graph.iter_logs()))
+            .filter_map(|(log, header, _)| (header.writer == self.nodes[node].key).then_some(log))
+            .collect();
         let state = &mut self.nodes[node];
         for (_, request) in state
             .process
@@ -42,7 +48,9 @@ impl Cluster {
             .into_iter()
             .flat_map(|process| process.requests)
         {
-            self.checker.ledger.writes[request.write.0].state = match request.previous_state {
+            let write = &mut self.checker.ledger.writes[request.write.0];
+            (write.interrupted_attempts).push((own_logs.clone(), write.seen_lengths.clone()));
+            write.state = match request.previous_state {
                 WriteState::Pending => WriteState::Unknown,
                 state => state,
             };
@@ -219,6 +227,18 @@ impl Cluster {
         let state = &mut self.nodes[node];
         if self.config.defect == Some(Defect::DeferredSync) && node >= self.config.hub_count {
             state.disks_at_start = Some((state.disk.copy_disk(), state.view_disk.copy_disk()));
+        }
+        // The WAL also has the losing runs that arrived in one batch with new ones, and that no graph held.
+        if !self.checker.ledger.forked_keys.is_empty()
+            && let Ok(mut storage) =
+                Storage::open(Arc::new(state.disk.copy_disk()), self.config.storage)
+        {
+            for branch in storage.take_recovered_branches() {
+                let (log, length) = (branch.log, branch.length);
+                state
+                    .branches
+                    .record_branch(Head { log, length }, branch.runs);
+            }
         }
         match state.open_process(
             &self.config,

@@ -2,6 +2,7 @@
 
 use kumo_log::LogId;
 use kumo_order::reference::Lengths;
+use kumo_view::ViewReader;
 
 use crate::Violation;
 use crate::violation::ensure;
@@ -13,6 +14,8 @@ pub(crate) struct ShownState {
     pub confirmed_length: u64,
     /// The length of each log that the node's next write must follow.
     pub lengths: Lengths,
+    /// The checkpoint count of the last view that applied the node's revocation.
+    pub revoked_view_count: Option<u64>,
     /// Whether the disk was wiped, restored or damaged since a process last became readable.
     pub may_be_lost: bool,
     /// Whether the boot marker was cleared or replaced since then.
@@ -33,6 +36,22 @@ impl ShownState {
             length >= previous,
             StablePrefix,
             "the confirmed length fell from {previous} to {length}"
+        );
+        Ok(())
+    }
+
+    /// Only a further checkpoint may end a revocation that a view has shown. The node stores `stored_count` checkpoints.
+    pub fn check_revocation(
+        &mut self,
+        view: &ViewReader,
+        stored_count: Option<u64>,
+    ) -> Result<(), Violation> {
+        let count = view.revocation().map(|_| view.chain().checkpoint_count());
+        let previous = std::mem::replace(&mut self.revoked_view_count, count);
+        ensure!(
+            count.is_some() || previous.is_none() || stored_count > previous,
+            IdenticalViews,
+            "the view dropped its revocation at checkpoint count {previous:?}"
         );
         Ok(())
     }

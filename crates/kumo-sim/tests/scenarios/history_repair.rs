@@ -240,7 +240,55 @@ fn a_former_confirmer_does_not_prune_while_only_one_hub_has_all_history() -> Tes
     check_pruning_of_former_confirmer(false)
 }
 
-fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
+#[test]
+fn a_former_confirmer_with_the_only_intact_history_keeps_it_without_an_operator() -> TestResult {
+    let (mut cluster, former, hubs) = (start_with_pruned_candidates()?, 1, [HUB, 2, 3]);
+    confirm_roles(
+        &mut cluster,
+        HUB,
+        &[(2, CONFIRMER_ROLES), (3, CONFIRMER_ROLES)],
+    )?;
+    cluster.converge()?;
+    cluster.stop_node(former, false);
+    run_seconds(&mut cluster, 10)?;
+    confirm_roles(&mut cluster, HUB, &[(former, ADMIN_ROLES)])?;
+    run_seconds(&mut cluster, 10)?;
+    let has_first_checkpoints = |cluster: &Cluster, hub| {
+        let history = cluster.get_storage(hub).unwrap().history();
+        (0..2).all(|index| history.read_record(index).is_ok())
+    };
+    for hub in hubs {
+        (0..20).for_each(|_| cluster.truncate_file(hub, FIRST_SEGMENT));
+        assert!(!has_first_checkpoints(&cluster, hub));
+    }
+    cluster.stall_bulk_lane(former);
+    cluster.start_node(former)?;
+    run_seconds(&mut cluster, 310)?;
+    assert_eq!(get_status(&cluster, former).confirmer_state, None);
+    assert!(!hubs.iter().any(|hub| has_first_checkpoints(&cluster, *hub)));
+    assert_eq!(get_first_index(&cluster, former), 0);
+    cluster.reset_links(former);
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| get_first_index(cluster, former) > 0)?;
+    assert!(
+        hubs.iter()
+            .filter(|hub| has_first_checkpoints(&cluster, **hub))
+            .count()
+            >= 2
+    );
+    finish_scenario(&mut cluster)
+}
+
+fn get_first_index(cluster: &Cluster, node: NodeId) -> u64 {
+    cluster
+        .get_storage(node)
+        .unwrap()
+        .history()
+        .get_first_index()
+}
+
+/// Starts two confirmers, and the nodes 2 and 3, which have pruned.
+fn start_with_pruned_candidates() -> Result<Cluster, Violation> {
     let mut config = ClusterConfig {
         confirmer_count: 2,
         ..create_snapshot_config(4, 0)
@@ -250,17 +298,15 @@ fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
         config.snapshots.interval,
         config.snapshots.retained_entry_count,
     ) = (4, 0);
-    let (mut cluster, former) = (start_cluster_with(config)?, 1);
+    let mut cluster = start_cluster_with(config)?;
     write_history(&mut cluster, 20)?;
     run_seconds(&mut cluster, 310)?;
-    let get_first_index = |cluster: &Cluster, hub| {
-        cluster
-            .get_storage(hub)
-            .unwrap()
-            .history()
-            .get_first_index()
-    };
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
+    Ok(cluster)
+}
+
+fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
+    let (mut cluster, former) = (start_with_pruned_candidates()?, 1);
     let (stalled, admin) = if has_only_copy {
         (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
         (former, HUB)
@@ -276,10 +322,12 @@ fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
         (3, CONFIRMER_ROLES),
     ];
     // The new confirmers are ready only once the operator has waived the history.
-    let change = cluster.change_membership(admin, build_changes(&cluster, &roles))?;
-    let state = wait_for_reply(&mut cluster, change)?;
-    assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
-    run_seconds(&mut cluster, 30)?;
+    for _ in 0..2 {
+        let change = cluster.change_membership(admin, build_changes(&cluster, &roles))?;
+        let state = wait_for_reply(&mut cluster, change)?;
+        assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
+        run_seconds(&mut cluster, 30)?;
+    }
     (2..4).try_for_each(|hub| cluster.trust_disk(hub))?;
     confirm_roles(&mut cluster, admin, &roles)?;
     run_seconds(&mut cluster, 30)?;

@@ -300,6 +300,24 @@ fn a_removed_device_shows_exactly_its_later_writes_as_revoked_until_it_is_readmi
 }
 
 #[test]
+fn a_power_loss_takes_back_no_revocation_that_a_device_has_shown() -> TestResult {
+    let mut cluster = start_with_stock(0)?;
+    cluster.isolate_nodes(&[TABLET]);
+    run_seconds(&mut cluster, 10)?;
+    let write = save_operations(&mut cluster, TABLET, &[PUT])?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+    cluster.set_sync_delay(TABLET, Duration::from_secs(2));
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_outcome(cluster, TABLET, write) == REVOKED
+    })?;
+    cluster.isolate_nodes(&[TABLET]);
+    restart_node(&mut cluster, TABLET, true)?;
+    assert_eq!(get_outcome(&cluster, TABLET, write), REVOKED);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "the rejected write is shown as applied")]
 fn known_issue_a_removed_device_misses_a_rejection_that_precedes_its_removal() {
     let mut cluster = start_with_stock(0).unwrap();
