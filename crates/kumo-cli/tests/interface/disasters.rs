@@ -1,6 +1,7 @@
 //! The recipes of `docs/operations.md` for faults beyond the fault model.
 
 mod backups;
+mod deployment;
 mod following;
 mod gateways;
 mod merged_members;

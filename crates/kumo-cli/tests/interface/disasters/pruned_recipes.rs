@@ -55,6 +55,158 @@ fn the_recipe_that_moves_the_hubs_keeps_every_write() {
     run_recipes(&[move_hubs]);
 }
 
+#[test]
+fn the_recipes_for_monitoring_and_a_destroyed_member_keep_every_intact_write() {
+    run_recipes(&[monitor_outage, waive_destroyed_member]);
+}
+
+#[test]
+fn the_recipe_for_a_restore_from_a_bundle_keeps_every_write() {
+    run_recipes(&[restore_hubs_from_bundle]);
+}
+
+fn read_metric(node: &TestNode, name: &str) -> f64 {
+    let body = node.get("/metrics").expect_ok();
+    let mut lines = body.as_str().unwrap().lines();
+    let value = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value
+        .unwrap_or_else(|| panic!("/metrics lacks {name}"))
+        .parse()
+        .unwrap()
+}
+
+/// "Monitoring": each alert starts with its fault, and ends with the repair.
+fn monitor_outage(fleet: &mut PrunedFleet) {
+    let wait_for_metric = |node: &TestNode, name: &str, expected: f64| {
+        wait_until(&format!("{name} is {expected}"), || {
+            read_metric(node, name) == expected
+        })
+    };
+    let count_unconfirmed = |node: &TestNode| {
+        read_metric(node, "kumo_length") - read_metric(node, "kumo_confirmed_length")
+    };
+    fleet.write_offline(0);
+    wait_for_metric(&fleet.devices[0], "kumo_own_unconfirmed_entries", 1.0);
+    wait_until("the contact age grows", || {
+        read_metric(&fleet.devices[0], "kumo_hub_contact_age_seconds") > 0.0
+    });
+    fleet.hubs[1..].iter_mut().for_each(power_off);
+    fs::remove_dir_all(fleet.hubs[2].data_directory().join("data")).unwrap();
+    fleet.hubs[0].kill();
+    fleet.devices[1].kill();
+    fleet.start_hub(2);
+    assert_eq!(read_metric(&fleet.hubs[2], "kumo_ready"), 0.0);
+    fleet.start_hub(0);
+    fleet.reconnect_devices();
+    wait_for_metric(&fleet.hubs[2], "kumo_recovering", 1.0);
+    assert_eq!(read_metric(&fleet.hubs[0], "kumo_quorum"), 0.0);
+    wait_until("the hub counts the unconfirmed writes", || {
+        count_unconfirmed(&fleet.hubs[0]) >= 3.0
+    });
+    fleet.start_hub(1);
+    fleet.hubs[1].run_json(&["confirmer", "trust-disk"]);
+    fleet.assert_converged();
+
+    assert!(fleet.devices[0].terminate());
+    fs::write(
+        fleet.devices[0]
+            .data_directory()
+            .join("data/integrity/synced-end"),
+        [0xff; 64],
+    )
+    .unwrap();
+    fleet.connect_device(0);
+    assert!(read_metric(&fleet.devices[0], "kumo_problems") > 0.0);
+    fleet.devices[0].run_json(&["storage", "acknowledge-loss"]);
+    for node in fleet.hubs.iter().chain(&fleet.devices) {
+        for name in ["kumo_quorum", "kumo_ready"] {
+            wait_for_metric(node, name, 1.0);
+        }
+        for name in [
+            "kumo_recovering",
+            "kumo_problems",
+            "kumo_own_unconfirmed_entries",
+            "kumo_hub_contact_age_seconds",
+        ] {
+            wait_for_metric(node, name, 0.0);
+        }
+        wait_until("the node has no backlog", || {
+            count_unconfirmed(node) == 0.0
+                && read_metric(node, "kumo_known_checkpoints")
+                    == read_metric(node, "kumo_checkpoints")
+        });
+    }
+}
+
+/// The last paragraph of "A lost dependency".
+fn waive_destroyed_member(fleet: &mut PrunedFleet) {
+    fleet.expected_quantity += 2;
+    confirm_write(&fleet.devices[0], build_receive("north", "rice", 1));
+    fleet.devices[1].wait_for_same_view(&fleet.devices[0]);
+    fleet.hubs.iter_mut().for_each(TestNode::kill);
+    let [tablet, laptop] = &mut fleet.devices;
+    restart_node(laptop, "tablet", &[&tablet.listen_address]);
+    let receipt = tablet.write(json!({"type": "kv.put", "key": "damaged-key", "value": 1}));
+    wait_until("the laptop shows the write", || {
+        laptop.get("/v1/kv/damaged-key").status == 200
+    });
+    laptop.write(build_receive("north", "rice", 1));
+    tablet.kill();
+    assert!(laptop.terminate());
+    damage_wal(laptop, b"damaged-key");
+    start_hubs(&mut fleet.hubs);
+    fleet.connect_device(1);
+    let (hub, log) = (&fleet.hubs[0], get_log_id(&receipt));
+    wait_until("the status names the tablet", || {
+        hub.run_text(&["status"], b"")
+            .contains(r#""tablet" may store"#)
+    });
+    assert!(
+        !hub.run_command(&["log", "waive", log], b"")
+            .status
+            .success()
+    );
+    // The waiver is refused until the other hubs and the laptop have answered.
+    wait_until("the waiver is confirmed", || {
+        hub.run_command(&["log", "waive", log, "--destroyed", "tablet"], b"")
+            .status
+            .success()
+    });
+    enrol_new_tablet(fleet);
+    fleet.reconnect_devices();
+}
+
+/// The steps for a majority in "Backup and restore", with the bundle of a pruned device in step 2.
+fn restore_hubs_from_bundle(fleet: &mut PrunedFleet) {
+    fleet.back_up_hubs();
+    fleet.reconnect_devices();
+    fleet.confirm_on_hub(1);
+    fleet.assert_converged();
+    fleet.hubs.iter_mut().for_each(power_off);
+    for index in 0..2 {
+        fleet.write_offline(index);
+    }
+    let source = (fleet.devices.iter())
+        .max_by_key(|device| get_checkpoint_count(device))
+        .unwrap();
+    let (path, expected_count) = (export_bundle(source), get_checkpoint_count(source));
+    for (index, name) in HUB_NAMES.into_iter().enumerate() {
+        let hub = &mut fleet.hubs[index];
+        restore_backup(hub, "node");
+        start_node(hub, name, &[]);
+        hub.run_json(&["bundle", "import", &path]);
+        assert_eq!(get_checkpoint_count(hub), expected_count);
+        fleet.connect_device(1);
+        assert!(fleet.hubs[index].terminate());
+        fleet.write_offline(1);
+    }
+    start_hubs(&mut fleet.hubs);
+    wait_for_explanation(&fleet.hubs[0], "trust-disk");
+    fleet.trust_disks();
+    fleet.confirm_on_hub(0);
+    fleet.reconnect_devices();
+}
+
 /// "Upgrade", with one binary.
 fn restart_each_hub(fleet: &mut PrunedFleet) {
     for index in 0..3 {
@@ -298,7 +450,20 @@ fn enrol_new_hub(fleet: &mut PrunedFleet, admin_index: usize, index: usize) {
         let output = fleet.hubs[admin_index].run_command(&["member", "remove", name], b"");
         output.status.success()
     });
+    add_new_hub(fleet, admin_index, index, None);
+}
+
+fn add_new_hub(
+    fleet: &mut PrunedFleet,
+    admin_index: usize,
+    index: usize,
+    takeover_code: Option<&str>,
+) {
+    let name = HUB_NAMES[index];
     let mut hub = fleet.hubs[admin_index].initialize_peer();
+    if let Some(code) = takeover_code {
+        run_recovery(&hub, &["accept", code]);
+    }
     let key = hub.identity["public_key"].as_str().unwrap().to_owned();
     let arguments = ["member", "add", &key, "--name", name, "--role", "writer"];
     fleet.confirm_on_hub(admin_index);
@@ -354,8 +519,6 @@ fn choose_chain_of_hubs(fleet: &mut PrunedFleet) {
     (fleet.devices.iter()).for_each(|device| wait_for_problem(device, "another confirmed chain"));
     let [first, second] = fleet.devices.each_ref().map(export_bundle);
     run_recovery(&fleet.hubs[0], &["choose-chain", &first, &second]);
-    // A hub with an empty disk copies any peer's chain, so the devices stay stopped until it is current.
-    fleet.devices.iter_mut().for_each(TestNode::kill);
     fleet.hubs[2].kill();
     fs::remove_dir_all(fleet.hubs[2].data_directory().join("data")).unwrap();
     fleet.confirm_on_hub(0);
@@ -441,6 +604,10 @@ fn the_recipe_for_a_takeover_keeps_every_write() {
         hub.get_quantities("?view=confirmed")["north/rice/"],
         fleet.expected_quantity
     );
+    (0..2).for_each(|index| add_new_hub(&mut fleet, 2, index, takeover["code"].as_str()));
+    fleet.assert_converged();
+    fleet.hubs[2].kill();
+    fleet.confirm_on_hub(0);
 }
 
 /// "If the database's only hub was wiped" in "Backup and restore".
