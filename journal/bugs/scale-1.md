@@ -13,3 +13,15 @@
   `a_hub_on_a_slow_link_downloads_each_unconfirmed_entry_once`. The tester's case completes in 70 s.
 - **Cost:** a source that stops and stays responsive is replaced after 10 s, not 2 s. If it keeps sending other large
   messages, that takes up to 10 minutes.
+
+## A second cause
+
+- **Symptom:** with that fix, the script still failed in 1 of 8 runs, and in 4 of 6 on a busy machine. Socket counters showed
+  each of the 14 other hubs sending 2 to 3 kB/s.
+- **Cause:** the download delayed the leader's heartbeats, so the hub sent pre-votes every 150 ms. Every hub answered each
+  with its newest certificate. That filled the link, so the heartbeats stayed late.
+- **Fix:** a certificate is repeated only after 5 s, unless the receiver's process or chain has changed. A hub that is behind
+  a majority repeats its pre-vote every 375 ms. A longer interval would make its status show the others as unreachable.
+- **Test:** `a_lagging_confirmer_that_misses_the_leader_causes_little_traffic`. The script then passed 6 of 6 runs in 50 to 70 s.
+- **Cost:** a follower that loses two copies of a certificate fetches the checkpoint instead. Hubs of earlier releases still
+  answer every pre-vote with a certificate.

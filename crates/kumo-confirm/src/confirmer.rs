@@ -101,6 +101,9 @@ pub(crate) enum Role {
 pub(crate) struct Peer {
     pub(crate) heard_at: Duration,
     pub(crate) process: ProcessState,
+    pub(crate) checkpoint_count: u64,
+    /// When this process was last sent the newest certificate, since it has had `checkpoint_count`.
+    pub(crate) certificate_sent_at: Option<Duration>,
 }
 
 /// The header of a received message.
@@ -341,11 +344,16 @@ impl Confirmer {
             disk_state,
             sent_at,
         };
+        let certificate_sent_at = (self.peers.get(&index))
+            .filter(|peer| (peer.process.nonce, peer.checkpoint_count) == (nonce, checkpoint_count))
+            .and_then(|peer| peer.certificate_sent_at);
         self.peers.insert(
             index,
             Peer {
                 heard_at: self.now,
                 process: ProcessState { nonce, disk_state },
+                checkpoint_count,
+                certificate_sent_at,
             },
         );
         match body {

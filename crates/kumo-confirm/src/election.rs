@@ -203,7 +203,16 @@ impl Confirmer {
         }
         let is_send_due = self.now >= pre_vote.send_at;
         if is_send_due {
-            pre_vote.send_at = self.now + self.timing.config.heartbeat_interval;
+            // A confirmer with a longer chain refuses, so its reply only shows that it is reachable.
+            let peers = self.peers.values();
+            let ahead_count = peers
+                .filter(|peer| peer.checkpoint_count > self.checkpoint_count)
+                .count();
+            pre_vote.send_at = self.now
+                + match ahead_count >= self.confirmers.majority() {
+                    true => self.timing.config.min_election_timeout / 2,
+                    false => self.timing.config.heartbeat_interval,
+                };
         }
         let send_at = pre_vote.send_at;
         self.wake_at(send_at);

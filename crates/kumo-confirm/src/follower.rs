@@ -13,6 +13,8 @@ use crate::{
 
 /// The most proposed checkpoints, and the most certificates, that wait to be committed.
 const MAX_BUFFERED_CHECKPOINTS: usize = 64;
+/// A confirmer whose chain a certificate did not extend is probably downloading, and needs its link for that.
+const CERTIFICATE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The volatile state of a node's dealings with the owner of its promise.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -129,7 +131,12 @@ impl Confirmer {
     }
 
     pub(crate) fn send_last_certificate(&mut self, recipient: u8, host: &impl Host) {
-        if let Some(certificate) = host.get_last_certificate() {
+        if let Some(peer) = self.peers.get_mut(&recipient)
+            && (peer.certificate_sent_at)
+                .is_none_or(|sent_at| self.now >= sent_at + CERTIFICATE_RETRY_INTERVAL)
+            && let Some(certificate) = host.get_last_certificate()
+        {
+            peer.certificate_sent_at = Some(self.now);
             self.send_to([recipient], Body::Certified(certificate));
         }
     }

@@ -336,3 +336,34 @@ fn late_promise_replaces_one_whose_sender_is_cut_off_during_validation() {
     assert_eq!(simulation.find_leader(), None);
     expect_confirmation(&mut simulation, candidate, 2 * SECOND);
 }
+
+/// The answers to its pre-votes would otherwise fill the slow link on which it missed the leader's heartbeats.
+#[test]
+fn a_lagging_confirmer_that_misses_the_leader_causes_little_traffic() {
+    const CONFIRMER_COUNT: usize = 15;
+    let (mut simulation, leader) = start_cluster(CONFIRMER_COUNT, 10);
+    let lagging = (leader + 1) % CONFIRMER_COUNT;
+    simulation.isolate(lagging);
+    simulation.node_without_history = Some(lagging);
+    for _ in 0..10 {
+        expect_confirmation(&mut simulation, leader, SECOND);
+    }
+    simulation.run_for(SECOND);
+    simulation.cut_links = [(leader, lagging), (lagging, leader)].into();
+    (
+        simulation.sent_certificate_count,
+        simulation.sent_pre_vote_count,
+    ) = (0, 0);
+    simulation.run_for(10 * SECOND);
+    assert!(simulation.nodes[lagging].host.disk.history.is_empty());
+    let peer_count = CONFIRMER_COUNT - 2;
+    let counts = (
+        simulation.sent_certificate_count,
+        simulation.sent_pre_vote_count,
+    );
+    assert!(
+        (peer_count..=3 * peer_count).contains(&counts.0),
+        "{counts:?}"
+    );
+    assert!(counts.1 <= 30 * CONFIRMER_COUNT, "{counts:?}");
+}

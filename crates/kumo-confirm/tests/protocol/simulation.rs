@@ -61,6 +61,10 @@ pub struct Simulation {
     pub link_loss_probabilities: Vec<f64>,
     pub certified: CertifiedChain,
     pub sent_signature_count: usize,
+    pub sent_certificate_count: usize,
+    pub sent_pre_vote_count: usize,
+    /// A node that receives no certified checkpoints through replication.
+    pub node_without_history: Option<usize>,
     pub persist_count: usize,
     pub highest_round: u64,
     pub completed_probes: Vec<ProbeId>,
@@ -91,6 +95,9 @@ impl Simulation {
             link_loss_probabilities: vec![0.0; node_count],
             certified: CertifiedChain::default(),
             sent_signature_count: 0,
+            sent_certificate_count: 0,
+            sent_pre_vote_count: 0,
+            node_without_history: None,
             persist_count: 0,
             highest_round: 0,
             completed_probes: Vec::new(),
@@ -199,6 +206,7 @@ impl Simulation {
                     .handle_message(self.now, &get_key(sender), message, &mut node.host);
             }
             Event::Entry(entry) => node.hold_entry(entry),
+            Event::History { .. } if self.node_without_history == Some(index) => {}
             Event::History { source } => {
                 let history = self.nodes[source].host.disk.history.clone();
                 self.nodes[index].host.copy_history(&history);
@@ -241,6 +249,8 @@ impl Simulation {
                     Body::Acknowledge { signatures, .. } => {
                         self.sent_signature_count += signatures.len()
                     }
+                    Body::Certified(_) => self.sent_certificate_count += recipients.len(),
+                    Body::PreVote { .. } => self.sent_pre_vote_count += recipients.len(),
                     Body::Elect { ballot } => {
                         self.highest_round = self.highest_round.max(ballot.round)
                     }
