@@ -242,6 +242,33 @@ fn a_hub_on_a_slow_link_downloads_each_unconfirmed_entry_once() -> TestResult {
     check_slow_download(&mut cluster, 2, 60)
 }
 
+#[test]
+#[should_panic(expected = "the write waited for another device's backlog")]
+fn known_issue_a_write_is_confirmed_only_after_the_backlog_that_its_node_has_shown() {
+    let (mut cluster, relay, truck) = (start_cluster(3, 2).unwrap(), 3, 4);
+    cluster.isolate_nodes(&[relay, truck]);
+    run_seconds(&mut cluster, 30).unwrap();
+    let backlog =
+        [0, 1, 2, 3, 4, 5, 6, 7].map(|seed| save_random_value(&mut cluster, truck, seed).unwrap());
+    let is_shown = |cluster: &Cluster| find_receipt(cluster, relay, backlog[7]).is_some();
+    cluster.run_until(TIMEOUT, is_shown).unwrap();
+    cluster.set_lane_rate(Some(SLOW_BYTES_PER_SECOND));
+    cluster.heal_network();
+    (cluster.run_until(TIMEOUT, |cluster| get_status(cluster, relay).has_quorum)).unwrap();
+    let started_at = cluster.now();
+    let write = save_operations(&mut cluster, relay, &[PUT]).unwrap();
+    while !cluster.is_confirmed(write) {
+        assert!(cluster.now() < started_at + TIMEOUT, "the upload hangs");
+        (0..3).for_each(|hub| cluster.report_bulk_progress(hub));
+        run_seconds(&mut cluster, 1).unwrap();
+    }
+    let elapsed = cluster.now() - started_at;
+    assert!(
+        elapsed.as_secs() < 10,
+        "the write waited for another device's backlog: {elapsed:?}"
+    );
+}
+
 /// Leaves one running hub, which stores one certificate for many of the checkpoints that the stopped device 3 lacks.
 fn start_with_sparse_certificates() -> Result<Cluster, Violation> {
     let mut cluster = start_cluster(3, 1)?;
