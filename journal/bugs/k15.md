@@ -9,9 +9,12 @@
 - **Tests:** `a_node_that_lost_data_catches_up_before_its_first_write` and
   `a_node_that_lost_data_and_reaches_no_peer_writes_after_its_search`.
 - **Cost:** 503 `catching_up` for those times, once after each loss.
-- **Not covered:** unconfirmed entries that the node had shown, and a second restart before it has caught up, unless the
-  marker still shows the loss. A device that is offline, or cannot tell a restore from a reboot, must accept the write,
-  so that case has no fix.
-- **Open:** `known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries` shows the first case. The wait
-  compares only checkpoint counts, and no fix was tried, for lack of time. The second restart did not reproduce in the
-  simulator, after a restore or a truncated history, with or without a power loss.
+- **Unconfirmed entries:** the first fix compared only checkpoint counts, so without a quorum a restored or wiped node still
+  wrote before its own lost writes. It now waits 1 s and two round trips for its peers' announcements, and up to 30 s until
+  its view has those entries. The test is `a_node_that_lost_data_regains_unconfirmed_entries_before_its_first_write`.
+- **Open:** a backup that lacks no checkpoint matches the boot marker, so a restore without a reboot starts no wait.
+  `known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries` shows that. Treating every copied
+  directory as a loss should fix it, and was not tried.
+- **Not covered:** entries that no peer announces in that time, as while it still reports a quorum that it has just lost. A
+  device that is offline, or cannot tell a restore from a reboot, must accept the write, so that case has no fix. Nor is a
+  second restart during the wait covered, unless the marker still shows the loss.

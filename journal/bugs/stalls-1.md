@@ -11,7 +11,9 @@
   position once its own chain reaches it.
 - **Tests:** `a_trusted_hub_fetches_a_longer_chain_that_connects_just_before_its_election` and
   `the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it`.
-- **The first test was wrong too.** With the delay alone, it failed in 2 of 24 runs, where the tablet connected after
-  the hub had confirmed. It took `ready` for "has fetched", which holds only for checkpoints that the hub had shown. It
-  now lets the hub show the checkpoint before the kill.
+- **A second cause.** With the delay alone, the first test failed in 2 of 24 runs, and was weakened in error to skip that case.
+  The only hub sends a checkpoint before its boot marker has the confirmed length. Restored then, it served its old view as
+  `ready`, so the operator trusted it too early. The marker does have its vote, which is a certificate when there is one hub.
+  A disk that lacks both that vote and its checkpoint now counts as behind, by at least one entry. The test has its case
+  again, and `an_only_hub_serves_no_view_without_a_checkpoint_that_it_sent_before_its_sync` makes it deterministic.
 - **Cost:** a peer that reports a false count adds 3 s to each election.

@@ -49,6 +49,11 @@ pub struct VoteRecord {
 }
 
 impl VoteRecord {
+    /// The newest promise and accepted chain.
+    pub fn values(&self) -> Marker {
+        self.newest.values
+    }
+
     /// The record's bytes, with a format version.
     pub fn encode(&self) -> Vec<u8> {
         codec::encode(&(RECORD_VERSION, self))

@@ -16,6 +16,7 @@ mod confirmation;
 mod displaced_entries;
 mod divergence;
 mod download_backoff;
+mod entry_restoration;
 mod environment;
 mod event;
 mod fleet;

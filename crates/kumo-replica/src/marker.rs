@@ -53,6 +53,11 @@ impl MarkerState {
         self.confirmed_length
     }
 
+    /// Raises the confirmed length that the next write stores to `length`.
+    pub fn require_confirmed_length(&mut self, length: u64) {
+        self.confirmed_length = self.confirmed_length.max(length);
+    }
+
     /// Whether the key has neither voted nor held a checkpoint.
     pub fn is_unused_key(&self) -> bool {
         self.votes == Some(Marker::default()) && self.confirmed_length == 0

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use kumo_confirm::ChainSize;
 
+use crate::entry_restoration::EntryRestoration;
+
 /// How long a node looks for a peer that is ahead before it uses its own data.
 const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a `recovering` confirmer that has reached no other member.
@@ -91,6 +93,7 @@ pub(crate) struct Readiness {
     previous_confirmed_length: u64,
     /// The bundles since the last whole one with checkpoints that have yet to end, or were truncated or refused.
     unfinished_import_count: u64,
+    entries: EntryRestoration,
     started_at: Duration,
     chain_changed_at: Duration,
     download_progress_at: Duration,
@@ -106,6 +109,7 @@ impl Readiness {
             },
             previous_confirmed_length,
             unfinished_import_count: 0,
+            entries: EntryRestoration::Complete,
             started_at: now,
             chain_changed_at: now,
             download_progress_at: now,
@@ -114,6 +118,9 @@ impl Readiness {
 
     /// Makes a node that `has_lost_data` look for a peer, and catch up with it, before it serves clients.
     pub fn with_data_loss(mut self, has_lost_data: bool) -> Self {
+        if has_lost_data {
+            self.entries = EntryRestoration::Required;
+        }
         if has_lost_data && self.state == State::Writable {
             self.state = State::Restoring(Target::Unknown);
         }
@@ -189,16 +196,18 @@ impl Readiness {
     }
 
     fn fix_target(&mut self, checkpoint_count: u64) {
+        self.entries = EntryRestoration::Complete;
         if let State::CatchingUp(target) | State::Restoring(target) = &mut self.state {
             *target = Target::Fixed(checkpoint_count);
         }
     }
 
-    /// Takes the next transition that `observation` allows.
+    /// Takes the next transition that `observation` allows. `has_entries` is asked once the view has the checkpoints.
     pub fn poll_transition(
         &mut self,
         now: Duration,
         observation: &Observation,
+        has_entries: impl FnOnce(&mut EntryRestoration) -> bool,
     ) -> Option<Transition> {
         let size = observation.view_size;
         let is_search_over = now >= self.search_deadline();
@@ -236,6 +245,12 @@ impl Readiness {
             }
             State::Ready => return None,
         };
+        if transition == Transition::BecameWritable
+            && !is_restoration_over
+            && !has_entries(&mut self.entries)
+        {
+            return None;
+        }
         self.state = state;
         Some(transition)
     }
@@ -311,7 +326,7 @@ mod tests {
     }
 
     fn collect_transitions(readiness: &mut Readiness, observation: Observation) -> Vec<Transition> {
-        std::iter::from_fn(|| readiness.poll_transition(DAY, &observation)).collect()
+        std::iter::from_fn(|| readiness.poll_transition(DAY, &observation, |_| true)).collect()
     }
 
     #[test]
@@ -373,7 +388,10 @@ mod tests {
             is_confirmer: false,
             ..observe_hub(2, None)
         };
-        assert_eq!(device.poll_transition(Duration::ZERO, &observation), None);
+        assert_eq!(
+            device.poll_transition(Duration::ZERO, &observation, |_| true),
+            None
+        );
         assert_eq!(collect_transitions(&mut device, observation), [BecameReady]);
     }
 }

@@ -457,6 +457,7 @@ impl Replica {
                 self.confirmation.get_role(env),
                 storage,
                 peers,
+                self.replicator.exchange(),
                 &self.view,
                 &mut self.readiness,
                 env,

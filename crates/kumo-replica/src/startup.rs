@@ -5,7 +5,7 @@ use std::io;
 use kumo_chain::{ChainState, Genesis, Role};
 use kumo_confirm::ChainSize;
 use kumo_store::{Storage, blob::create_flag_file};
-use kumo_sync::replication::{Access, Peers};
+use kumo_sync::replication::{Access, EntryExchange, Peers};
 use kumo_view::{LegacyState, ViewHandle, ViewKind};
 
 use crate::{
@@ -49,6 +49,10 @@ pub(crate) fn inspect_disk(
     if is_empty && marker.is_unused_key() {
         sync_record(storage, RecordKind::FirstDisk);
     }
+    if lacks_certified_checkpoint(config, storage, marker) {
+        // A checkpoint confirms at least one entry.
+        marker.require_confirmed_length(stored_length.unwrap_or(0) + 1);
+    }
     let is_behind = (is_empty && !marker.is_unused_key())
         || stored_length.unwrap_or(0) < marker.confirmed_length();
     // Only a marker shows that a copy is up to date.
@@ -77,6 +81,26 @@ pub(crate) fn inspect_disk(
         is_loss_new: has_lost_data,
         has_lost_data: has_lost_data || RecordKind::DataLoss.is_present(storage),
     })
+}
+
+/// Whether the only confirmer's disk has lost a vote for a checkpoint that it lacks. That vote was a certificate, so a
+/// device can have shown the checkpoint before the marker had its confirmed length.
+fn lacks_certified_checkpoint(
+    config: &ReplicaConfig,
+    storage: &Storage,
+    marker: &MarkerState,
+) -> bool {
+    let (Some(chain), Some(votes)) = (storage.chain(), marker.votes()) else {
+        return false;
+    };
+    let stored_votes = (storage.get_record(&RecordKind::Vote.build_key(&[])))
+        .and_then(|bytes| kumo_confirm::VoteRecord::decode(bytes).ok())
+        .map_or_else(Default::default, |record| record.values());
+    let confirmers = chain.confirmers();
+    confirmers.keys[..] == [config.keypair.public_key()]
+        && confirmers.epoch == votes.epoch
+        && chain.checkpoint_count() < votes.accepted.length
+        && (stored_votes.epoch, stored_votes.accepted.length) < (votes.epoch, votes.accepted.length)
 }
 
 /// Whether an earlier process has caught up with this disk, and the chain still has this node's roles.
@@ -137,6 +161,7 @@ pub(crate) fn advance_readiness(
     role: ConfirmerRole,
     storage: &mut ChainStorage,
     peers: &Peers,
+    exchange: &EntryExchange,
     view: &ViewHandle,
     readiness: &mut Readiness,
     env: &mut Environment,
@@ -145,7 +170,7 @@ pub(crate) fn advance_readiness(
         return;
     }
     let reader = view.read(ViewKind::Confirmed);
-    let Some(view) =
+    let Some(reader) =
         reader.filter(|reader| view.get_legacy_state(reader.chain()) != LegacyState::Pending)
     else {
         return;
@@ -167,8 +192,8 @@ pub(crate) fn advance_readiness(
     };
 
     let observation = Observation {
-        view_size: get_chain_size(view.chain()),
-        is_member: view.chain().membership().get_member(&env.key()).is_some(),
+        view_size: get_chain_size(reader.chain()),
+        is_member: reader.chain().membership().get_member(&env.key()).is_some(),
         is_confirmer: storage.is_confirmer(&env.key()),
         known_checkpoint_count: iter_peers()
             .map(|peer| peer.checkpoint_count())
@@ -180,7 +205,9 @@ pub(crate) fn advance_readiness(
             .max()
             .or(role.is_leader.then(|| storage.checkpoint_count())),
     };
-    while let Some(transition) = readiness.poll_transition(env.now(), &observation) {
+    while let Some(transition) = readiness.poll_transition(env.now(), &observation, |entries| {
+        entries.poll_completion(storage, peers, exchange, view, env)
+    }) {
         if let Err(error) = RecordKind::HasView.set_present(storage, true) {
             tracing::warn!("cannot record that the node has a view: {error}");
         }

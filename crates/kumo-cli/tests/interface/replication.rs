@@ -211,8 +211,6 @@ fn the_only_hub_fetches_what_it_lost_before_it_confirms_again() {
         copy_directory(&data, &backup);
         hub.start(&["--site", "hub"]);
         device.write_confirmed(&[build_receive("north", "rice", 1)]);
-        // A device can show a checkpoint before the hub has synced it, and recorded it in its boot marker.
-        hub.wait_for_same_view(&device);
         hub.kill();
         std::fs::remove_dir_all(&data).unwrap();
         if is_restored {

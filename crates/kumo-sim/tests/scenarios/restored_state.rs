@@ -71,6 +71,34 @@ fn a_node_that_lost_data_and_reaches_no_peer_writes_after_its_search() -> TestRe
 }
 
 #[test]
+fn a_node_that_lost_data_regains_unconfirmed_entries_before_its_first_write() -> TestResult {
+    for (node, is_wiped) in [(5, false), (5, true), (1, false), (1, true)] {
+        let mut cluster = start_cluster(5, 1)?;
+        let backup = cluster.back_up_disk(node);
+        confirm_write(&mut cluster, 0)?;
+        run_seconds(&mut cluster, 1)?;
+        (2..5).for_each(|hub| cluster.stop_node(hub, false));
+        run_seconds(&mut cluster, 20)?;
+        let shown_write = save_operations(&mut cluster, node, &[PUT])?;
+        run_seconds(&mut cluster, 10)?;
+        assert!(find_receipt(&cluster, 0, shown_write).is_some());
+        match is_wiped {
+            true => cluster.wipe_disk(node),
+            false => cluster.restore_disk(node, &backup),
+        }
+        cluster.start_node(node)?;
+        save_first_write(&mut cluster, node)?;
+        wait_until_readable(&mut cluster, node)?;
+        assert!(
+            find_receipt(&cluster, node, shown_write).is_some(),
+            "node {node} wrote without an entry that it had shown; is_wiped is {is_wiped}"
+        );
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "the device wrote without an entry that it had shown")]
 fn known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries() {
     let mut cluster = start_cluster(3, 1).unwrap();
@@ -92,6 +120,36 @@ fn known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries() 
         was_regained,
         "the device wrote without an entry that it had shown"
     );
+}
+
+#[test]
+fn an_only_hub_serves_no_view_without_a_checkpoint_that_it_sent_before_its_sync() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    confirm_write(&mut cluster, 1)?;
+    run_seconds(&mut cluster, 1)?;
+    let backup = cluster.back_up_disk(0);
+    cluster.set_sync_delay(0, Duration::from_millis(300));
+    let write = save_operations(&mut cluster, 1, &[PUT])?;
+    let is_shown_as_confirmed = |cluster: &Cluster, node| {
+        find_receipt(cluster, node, write).is_some_and(|receipt| receipt.is_confirmed)
+    };
+    cluster.run_until(TIMEOUT, |cluster| is_shown_as_confirmed(cluster, 1))?;
+    assert!(!is_shown_as_confirmed(&cluster, 0));
+    cluster.restore_disk(0, &backup);
+    cluster.set_sync_delay(0, Duration::ZERO);
+    cluster.isolate_nodes(&[0]);
+    for _ in 0..2 {
+        cluster.stop_node(0, false);
+        cluster.start_node(0)?;
+        run_seconds(&mut cluster, 20)?;
+        assert!(cluster.get_view(0).is_none(), "the hub serves its old view");
+    }
+    cluster.heal_network();
+    wait_until_readable(&mut cluster, 0)?;
+    assert!(is_shown_as_confirmed(&cluster, 0));
+    cluster.trust_disk(0)?;
+    confirm_write(&mut cluster, 1)?;
+    finish_scenario(&mut cluster)
 }
 
 fn approve_admin(cluster: &mut Cluster, hub: NodeId) -> TestResult {
