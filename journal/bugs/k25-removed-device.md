@@ -11,7 +11,8 @@
   wrong for those that the hubs confirmed just before it lost its link.
 - **Test:** `a_removed_device_shows_exactly_its_later_writes_as_revoked_until_it_is_readmitted` (simulator).
 - **Cost:** two messages and a record. A hub reads its history once for each removed key.
-- **Open:** the receipts stay `tentative`. A write that the hubs rejected for another reason before the removal still shows
-  as applied: its outcome depends on other members' entries, which the device may not receive, and the view cannot take an
-  outcome without executing it. `known_issue_a_removed_device_misses_a_rejection_that_precedes_its_removal` shows that. A device
-  that knows none of the present hubs gets no answer, since the proofs of their role name other members.
+- **Earlier rejections:** a write that the hubs rejected before the removal still showed as applied, since its outcome depends on
+  entries that the device may not receive. The hub now also signs the device's newest 4,096 rejections, and the view rejects those
+  entries without executing them. The test is `a_removed_device_shows_a_rejection_that_precedes_its_removal`.
+- **Open:** the receipts stay `tentative`. A write that only the device's own view rejects stays rejected there. A device
+that knows none of the present hubs gets no answer, since the proofs of their role name other members.

@@ -874,9 +874,14 @@ impl Replica {
             MessageBody::HolderReport(report) => {
                 self.missing_logs.record_answers(env.now(), sender, report)
             }
-            MessageBody::RevocationQuery(writer) => {
-                (self.revocations).answer_query(storage, peers, &self.fleet, env, sender, writer)
-            }
+            MessageBody::RevocationQuery(writer) => (self.revocations).answer_query(
+                storage,
+                peers,
+                &self.fleet,
+                &self.view,
+                env,
+                (sender, writer),
+            ),
             MessageBody::Revocation(signed) => deliver_revocation(peers, signed),
         }
     }

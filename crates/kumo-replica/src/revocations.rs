@@ -1,4 +1,4 @@
-//! Tells a removed device which of its entries are `writer_revoked`.
+//! Tells a removed device which of its entries the confirmed order rejects.
 //!
 //! It may not receive the checkpoint that removes it. So it asks a confirmer that it knows, through any peer that
 //! reports the removal, to sign a [`Revocation`]. That has nothing about other members.
@@ -6,13 +6,16 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kumo_chain::{Membership, Role};
-use kumo_log::{Domain, PublicKey, Signature, codec};
+use kumo_log::{Domain, EntryId, LogId, PublicKey, Signature, codec};
 use kumo_store::Storage;
 use kumo_sync::{
     replication::{Access, Peer, Peers},
     topology::LinkId,
 };
-use kumo_view::{CheckpointSource, Revocation, ViewHandle};
+use kumo_view::{
+    CheckpointSource, LegacyState, OutcomeCode, Revocation, ViewError, ViewHandle, ViewKind,
+    ViewReader,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -30,6 +33,10 @@ use crate::{
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// A node ignores a query that follows the same sender's previous one within this time.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// The most rejected entries in one revocation.
+const MAX_REJECTION_COUNT: usize = 4096;
+/// The outcomes that are read together in search of them.
+const OUTCOME_PAGE_LENGTH: u64 = 65_536;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SignedRevocation {
@@ -91,7 +98,7 @@ pub(crate) struct Revocations {
 impl Revocations {
     /// Gives `view` the stored revocation, before its first target.
     pub fn open(storage: &Storage, view: &ViewHandle, env: &Environment) -> Self {
-        let stored = RecordKind::Revocation.read::<SignedRevocation>(storage, &[]);
+        let stored = read_stored_revocation(storage);
         let own = stored.filter(|signed| signed.is_applicable(storage, env));
         if let Some(signed) = &own {
             view.set_revocation(Some(signed.revocation.clone()));
@@ -180,7 +187,7 @@ impl Revocations {
         match codec::decode_within("chain comparison", bytes, codec::MemoryLimit::NonMember) {
             Ok(Comparison::RevocationQuery { confirmer }) if is_removed => {
                 if confirmer == env.key() {
-                    self.answer_query(storage, peers, fleet, env, key, key);
+                    self.answer_query(storage, peers, fleet, view, env, (key, key));
                 } else if storage.is_confirmer(&confirmer) && self.admit_query(env, key) {
                     let body = MessageBody::RevocationQuery(key);
                     send_message(storage, peers, fleet, env, confirmer, body);
@@ -213,9 +220,9 @@ impl Revocations {
         storage: &ChainStorage,
         peers: &mut Peers,
         fleet: &FleetMonitor,
+        view: &ViewHandle,
         env: &mut Environment,
-        requester: PublicKey,
-        writer: PublicKey,
+        (requester, writer): (PublicKey, PublicKey),
     ) {
         if !storage.is_confirmer(&env.key()) || !self.admit_query(env, requester) {
             return;
@@ -228,16 +235,22 @@ impl Revocations {
             .filter(|signed| signed.revocation.checkpoint_count == checkpoint_count);
         if let Some(signed) = cached {
             send_answer(storage, peers, fleet, env, requester, signed.clone());
-        } else if !std::mem::replace(&mut self.is_job_running, true) {
+        } else if let Some(reader) = view.read(ViewKind::Confirmed)
+            && reader.chain().checkpoint_count() >= checkpoint_count
+            && view.get_legacy_state(reader.chain()) == LegacyState::Usable
+            && !std::mem::replace(&mut self.is_job_running, true)
+        {
             let history = storage.history().clone();
             env.start_job(move || {
-                let revocation = history.load_chain(checkpoint_count).ok().map(|chain| {
+                let revocation = history.load_chain(checkpoint_count).ok().and_then(|chain| {
                     let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
-                    Revocation {
+                    let confirmed_lengths = logs.map(|(id, log)| (*id, log.length)).collect();
+                    Some(Revocation {
                         writer,
                         checkpoint_count,
-                        confirmed_lengths: logs.map(|(id, log)| (*id, log.length)).collect(),
-                    }
+                        rejections: find_rejections(&reader, &confirmed_lengths).ok()?,
+                        confirmed_lengths,
+                    })
                 });
                 JobOutput::Revocation(requester, revocation)
             });
@@ -295,6 +308,50 @@ impl Revocations {
         self.pending_sequence =
             (self.own.is_some() && !self.is_record_stale).then(|| storage.sequence());
     }
+}
+
+fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
+    let bytes = storage.get_record(&RecordKind::Revocation.build_key(&[]))?;
+    codec::decode("revocation", bytes).ok().or_else(|| {
+        let ((writer, checkpoint_count, confirmed_lengths), signer, signature) =
+            codec::decode("revocation without rejections", bytes).ok()?;
+        let revocation = Arc::new(Revocation {
+            writer,
+            checkpoint_count,
+            confirmed_lengths,
+            rejections: BTreeMap::new(),
+        });
+        Some(SignedRevocation {
+            revocation,
+            signer,
+            signature,
+        })
+    })
+}
+
+/// The newest rejected entries among the confirmed ones below `lengths`.
+fn find_rejections(
+    reader: &ViewReader,
+    lengths: &BTreeMap<LogId, u64>,
+) -> Result<BTreeMap<EntryId, OutcomeCode>, ViewError> {
+    let mut by_position = BTreeMap::new();
+    for (&log, &length) in lengths {
+        for start in (0..length).step_by(OUTCOME_PAGE_LENGTH as usize) {
+            let items =
+                reader.find_outcomes(log, start..length.min(start + OUTCOME_PAGE_LENGTH))?;
+            for (index, item) in (start..).zip(items) {
+                if let Some(item) = item
+                    && !item.outcome.decode(reader.application()).is_applied()
+                {
+                    by_position.insert(item.position, (EntryId { log, index }, item.outcome));
+                    if by_position.len() > MAX_REJECTION_COUNT {
+                        by_position.pop_first();
+                    }
+                }
+            }
+        }
+    }
+    Ok(by_position.into_values().collect())
 }
 
 /// The checkpoint count since which `key` lacks the writer role, if it had that role and is removed.

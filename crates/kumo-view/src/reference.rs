@@ -18,6 +18,7 @@ pub struct Replay<'a> {
     application: &'a dyn Application,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     length: u64,
+    rejections: std::collections::BTreeMap<EntryId, Reason>,
     order_hash: AdditiveHash,
 }
 
@@ -28,8 +29,14 @@ impl<'a> Replay<'a> {
             application,
             rows: BTreeMap::new(),
             length: 0,
+            rejections: Default::default(),
             order_hash: AdditiveHash::default(),
         }
+    }
+
+    /// Has the operation `id` rejected for `reason`, as a [`Revocation`](crate::Revocation) can.
+    pub fn insert_rejection(&mut self, id: EntryId, reason: Reason) {
+        self.rejections.insert(id, reason);
     }
 
     /// Applies the next entry of the order, given as its canonical bytes. An entry that is not an
@@ -63,6 +70,8 @@ impl<'a> Replay<'a> {
         transaction.is_rejected_by_writer = !writer_applied;
         let outcome = if context.writer.is_revoked {
             Outcome::Rejected(Reason::WRITER_REVOKED)
+        } else if let Some(reason) = self.rejections.get(&context.id) {
+            Outcome::Rejected(*reason)
         } else {
             self.application.apply(operation, context, &mut transaction)
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kumo_log::{EntryId, LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-/// Which entries of a removed member are `writer_revoked`. It affects unconfirmed entries only.
+/// Which entries of a removed member are rejected. It affects unconfirmed entries only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     /// The member's key.
@@ -14,6 +14,8 @@ pub struct Revocation {
     pub checkpoint_count: u64,
     /// The length of each of its logs that those checkpoints confirm.
     pub confirmed_lengths: BTreeMap<LogId, u64>,
+    /// The newest of those entries that were rejected. The member may lack the entries that caused that.
+    pub rejections: BTreeMap<EntryId, crate::OutcomeCode>,
 }
 
 impl Revocation {

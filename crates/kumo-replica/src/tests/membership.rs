@@ -151,6 +151,7 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             writer: get_keypair(writer).public_key(),
             checkpoint_count: 1,
             confirmed_lengths: Default::default(),
+            rejections: Default::default(),
         };
         let signed = SignedRevocation::sign(&Fixture::new(signer).env, revocation);
         let bytes = kumo_log::codec::encode(&Comparison::Revocation(signed));

@@ -123,6 +123,7 @@ impl Checker {
         let mut model = self.get_model(latest)?.clone();
         check_rows(confirmed, &model)?;
         model.revocation = self.check_revocation(latest, allowance.key)?;
+        self.check_rejections(latest, &mut model)?;
         let mut items = Vec::new();
         while let position = latest.confirmed_length() + items.len() as u64
             && position < latest.length()
@@ -260,6 +261,26 @@ impl Checker {
             "a view applies {revocation:?}, expected the lengths {expected_lengths:?}"
         );
         Ok(Some((key, chain.clone())))
+    }
+
+    /// Each rejection in the revocation of `view` is the confirmed outcome of an entry of that key. `model` gets them.
+    fn check_rejections(&self, view: &ViewReader, model: &mut Model) -> Result<(), Violation> {
+        let Some(revocation) = view.revocation() else {
+            return Ok(());
+        };
+        for (&id, code) in &revocation.rejections {
+            let outcome = code.decode(view.application());
+            let is_confirmed =
+                revocation.is_earlier_entry(id) && self.confirmed.contains(&(id, outcome));
+            let reason = (outcome.reason().filter(|_| is_confirmed)).ok_or_else(|| {
+                violation!(
+                    IdenticalViews,
+                    "a revocation gives {id} the outcome {outcome:?}, which is not confirmed"
+                )
+            })?;
+            model.replay.insert_rejection(id, reason);
+        }
+        Ok(())
     }
 
     fn check_heads_hash(&mut self, view: &ViewReader, hash: Hash) -> Result<(), Violation> {

@@ -318,18 +318,25 @@ fn a_power_loss_takes_back_no_revocation_that_a_device_has_shown() -> TestResult
 }
 
 #[test]
-#[should_panic(expected = "the rejected write is shown as applied")]
-fn known_issue_a_removed_device_misses_a_rejection_that_precedes_its_removal() {
-    let mut cluster = start_with_stock(0).unwrap();
-    let write = confirm_issues_without_receipt(&mut cluster, &[0, TABLET], 100).unwrap();
-    confirm_roles(&mut cluster, 0, &[(TABLET, &[])]).unwrap();
+fn a_removed_device_shows_a_rejection_that_precedes_its_removal() -> TestResult {
+    let mut cluster = start_with_stock(0)?;
+    let write = confirm_issues_without_receipt(&mut cluster, &[0, TABLET], 100)?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
     cluster.heal_network();
-    run_seconds(&mut cluster, 30).unwrap();
-    assert!(!get_outcome(&cluster, 0, write).is_applied());
-    assert!(
-        !get_outcome(&cluster, TABLET, write).is_applied(),
-        "the rejected write is shown as applied"
-    );
+    run_seconds(&mut cluster, 30)?;
+    let expected = get_outcome(&cluster, 0, write);
+    assert_eq!(expected.reason().unwrap().name(), "insufficient_stock");
+    assert_eq!(get_outcome(&cluster, TABLET, write), expected);
+
+    cluster.isolate_nodes(&[TABLET]);
+    restart_node(&mut cluster, TABLET, true)?;
+    assert_eq!(get_outcome(&cluster, TABLET, write), expected);
+
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[Role::Writer])])?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(get_outcome(&cluster, TABLET, write), expected);
+    assert_eq!(sum_stock(&cluster, TABLET, "north"), 0);
+    Ok(())
 }
 
 /// Stops node 3 before it learns that its write is confirmed. A snapshot then passes that write and `roles`.

@@ -162,9 +162,13 @@ impl Executor {
         let is_revoked = context.writer.is_revoked
             && (self.revocation.as_ref())
                 .is_none_or(|revocation| !revocation.is_earlier_entry(context.id));
-        let outcome = match is_revoked {
-            true => Outcome::Rejected(Reason::WRITER_REVOKED),
-            false => self.application.apply(operation, context, &mut transaction),
+        let rejection = (self.revocation.as_ref())
+            .filter(|_| context.writer.is_revoked)
+            .and_then(|revocation| revocation.rejections.get(&context.id))
+            .and_then(|code| code.decode(&*self.application).reason());
+        let outcome = match is_revoked.then_some(Reason::WRITER_REVOKED).or(rejection) {
+            Some(reason) => Outcome::Rejected(reason),
+            None => self.application.apply(operation, context, &mut transaction),
         };
         let outcome = transaction.finish(outcome)?;
         if !outcome.is_applied() {
