@@ -66,7 +66,6 @@ decisions at most 1,000 operations. These bounds come from reading; the worst ca
   decisions. Quantities and flags must be equal in both orders. On the final rules, the 100,000 seeds from 12,000,000 passed:
   240,000 conflicts, 35,000 guaranteed issues and 804,000 comparisons of an unflagged row with its shelf. Six of seven earlier runs of that size had found 1 to 6
   violations, so more seeds will probably find more. Seed 11,034,404 still fails: a retry ends another handoff of its name, and books a false loss on flagged rows.
-  `known_issue_a_retry_that_ends_another_handoff_books_a_loss` shows it.
 - `merges.rs` and `ambiguities.rs` pin the result for each bug. Three model testers found about 30 more cases than the model had: `bugs/goods-*`, `raise-*` and `shelves-*`.
   The model still lacks some of their kinds, such as mistyped routes and retries across the raise.
 - The `ledger_operations` fuzz target, with forged, concurrent and legacy entries, ran 530,000 inputs without a failure, before the last fixes.

@@ -36,3 +36,11 @@ Rejected options:
 - **A general repair of a false loss** needs a new operation. Version 4 removes the two known causes whose records show the right handoff.
 - **"Corrections give the same stock in any order."** This holds on flagged rows too, and the goods model checks it, except for conflicts of version 1 that
   share a handoff's name. Version 1 stored neither the offer that an acceptance meant nor an index of rejected offers, so the rules learn of a candidate only when it is corrected.
+
+## Evidence
+
+The goods model passed the 101,000 seeds from 25,000,000: 242,000 conflicts, 36,000 guaranteed issues and 809,000 comparisons of an unflagged row with its shelf.
+It also passed 15,000 seeds with a raise from version 3. Earlier runs found three wrong lists of handoffs, receipts or losses after a retry, and no wrong stock row.
+
+Sequential seed 27,000,627 has a needless flag: a restored device counts before it has its lost first attempt, and that duplicate merges after the count.
+The duplicate is concurrent with the count, so the flag was left.
