@@ -260,7 +260,7 @@ impl LocalWriter {
             storage.record_log_start();
             // The reply to a held change waits for the view, through which later writes follow it.
             if !storage.graph().tail().is_held(end) {
-                self.own_ends.record_staged_change(end);
+                self.own_ends.record_staged_change(end, checkpoint_count);
             }
         }
         Ok(EntryId { log, index })

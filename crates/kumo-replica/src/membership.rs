@@ -79,6 +79,8 @@ struct AppendedChange {
     entry: EntryId,
     /// The storage sequence number of its append.
     sequence: u64,
+    /// The checkpoints that the entry follows.
+    checkpoint_count: u64,
 }
 
 #[derive(Debug)]
@@ -331,6 +333,7 @@ impl MembershipChanges {
                         request: id,
                         entry,
                         sequence: storage.sequence(),
+                        checkpoint_count: storage.checkpoint_count(),
                     };
                     self.appended_changes.push(appended);
                 }
@@ -357,7 +360,7 @@ impl MembershipChanges {
     }
 
     /// Answers each appended change once the view has it, since a later write follows only that view.
-    /// A staged entry is in no view, so it is answered at once.
+    /// A staged entry is in no view, so it waits only for the checkpoints that it follows.
     fn answer_appended_changes(
         &mut self,
         storage: &ChainStorage,
@@ -367,10 +370,15 @@ impl MembershipChanges {
         for appended in std::mem::take(&mut self.appended_changes) {
             let (id, first) = (appended.request, appended.entry);
             let is_held = storage.graph().get_held_length(&first.log) > first.index;
-            let is_in_view = view.get_published_log_length(&first.log) > Some(first.index);
+            let is_view_current = match is_held {
+                true => view.get_published_log_length(&first.log) > Some(first.index),
+                false => (view.read(kumo_view::ViewKind::Latest)).is_some_and(|reader| {
+                    reader.chain().checkpoint_count() >= appended.checkpoint_count
+                }),
+            };
             let accepts_writes = storage.stop_cause().is_none()
                 && view.get_status().unsupported_rules_version.is_none();
-            if is_held && !is_in_view && accepts_writes {
+            if !is_view_current && accepts_writes {
                 self.appended_changes.push(appended);
                 continue;
             }

@@ -50,9 +50,11 @@ impl OwnEnds {
         self.staged_writes.iter_ends(checkpoint_count)
     }
 
-    /// Records a membership change that follows all ends, and is not held.
-    pub fn record_staged_change(&mut self, end: Head) {
-        self.staged_writes.replace_ends(end, u64::MAX);
+    /// Records a membership change that follows all ends, and is not held. A view with fewer than
+    /// `checkpoint_count` checkpoints may precede the cause of that, and would show a write that follows it as held.
+    pub fn record_staged_change(&mut self, end: Head, checkpoint_count: u64) {
+        self.staged_writes
+            .require_withdrawn_head(end, checkpoint_count);
     }
 
     /// Returns the view's target: the held entries of `snapshot`, and this node's staged writes.

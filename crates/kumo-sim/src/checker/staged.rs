@@ -15,6 +15,8 @@ pub(crate) struct StagedAllowance<'a> {
     pub needs_repair: bool,
     /// Its stored entries, for the membership changes that its view omits.
     pub tail: Option<TailSnapshot>,
+    /// Its acknowledged membership changes, which leave `tail` once confirmed, possibly before its view has them.
+    pub saved_changes: Vec<EntryId>,
     pub branches: &'a StoredBranches,
 }
 
@@ -62,6 +64,13 @@ impl StagedAllowance<'_> {
 
     /// Whether `head` ends at a stored membership change of this node. A view omits one that is staged.
     fn is_own_change(&self, head: Head) -> bool {
+        let id = EntryId {
+            log: head.log,
+            index: head.length - 1,
+        };
+        if self.saved_changes.contains(&id) {
+            return true;
+        }
         self.tail.as_ref().is_some_and(|tail| {
             let is_change = match tail.load_slice(&head.log, head.length - 1..head.length) {
                 Ok(slice) => slice.is_some_and(|slice| {

@@ -236,6 +236,16 @@ impl Cluster {
             has_lost_data: has_staged_writes && (state.is_damaged || state.is_copy),
             tail: (self.get_storage(node).and_then(|storage| storage.graph()))
                 .map(|graph| graph.snapshot()),
+            saved_changes: (self.checker.ledger.writes.iter())
+                .filter_map(|write| match (&write.request, &write.state) {
+                    (kumo_replica::Request::ChangeMembership(..), crate::WriteState::Saved(id))
+                        if write.node == node =>
+                    {
+                        Some(*id)
+                    }
+                    _ => None,
+                })
+                .collect(),
             branches: &state.branches,
         };
         let result = self

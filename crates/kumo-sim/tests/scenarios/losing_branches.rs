@@ -214,3 +214,51 @@ fn a_refetched_own_write_that_follows_a_losing_branch_stays_in_the_view() -> Tes
     assert!(is_staged_in_view(&cluster, restored, dependent));
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_write_on_a_view_from_before_a_discard_names_no_staged_change() -> TestResult {
+    let (mut cluster, admin, honest) = (start_cluster(3, 3)?, 4, 5);
+    confirm_roles(&mut cluster, 0, &[(admin, ADMIN_ROLES)])?;
+    cluster.converge()?;
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[admin, honest, clone]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, DEVICE)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        [admin, honest].map(|node| find_receipt(cluster, node, losing).is_some()) == [true; 2]
+    })?;
+    run_seconds(&mut cluster, 30)?;
+    cluster.set_view_delay(admin, Duration::from_secs(40));
+    save_operations(&mut cluster, honest, &[PUT])?;
+    run_seconds(&mut cluster, 2)?;
+    for node in [DEVICE, clone, honest] {
+        cluster.stop_node(node, false);
+    }
+    cluster.heal_network();
+    // The hubs answer the admin's probe, but get no proof with which to close the log.
+    cluster.stall_bulk_lane(admin);
+    cluster.run_until(TIMEOUT, |cluster| {
+        (get_status(cluster, admin).problems.concat()).contains("close a forked log")
+    })?;
+    let change = cluster.change_membership(admin, Vec::new())?;
+    run_seconds(&mut cluster, 2)?;
+    save_operations(&mut cluster, admin, &[PUT])?;
+    let view = read_view(&cluster, admin);
+    assert!(!view.has_staged_writes());
+    let items = view.read_history(view.length() - 1, 1).unwrap();
+    assert!(
+        (items[0].entry().heads).all(|head| view.get_log_length(&head.log) >= head.length),
+        "the view has a held write without its dependency"
+    );
+
+    cluster.set_view_delay(admin, Duration::ZERO);
+    let state = wait_for_reply(&mut cluster, change)?;
+    assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+    cluster.set_clock_offset(admin, -3_600_000);
+    let later_write = save_operations(&mut cluster, admin, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    let get_position = |write| find_receipt(&cluster, 0, write).unwrap().position;
+    assert!(get_position(change) < get_position(later_write));
+    Ok(())
+}
