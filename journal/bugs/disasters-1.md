@@ -10,3 +10,4 @@
 - **Test:** `a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_hub`.
 - **Cost:** The device still waits for one pack, and for up to four if only devices wrote them. A hub's entry that was
   unconfirmed in a backup can be on both chains, and then ends the comparison early.
+- **Result:** The tester's script passes. The remaining wait has no fix, since a pack is the least that 0.1.0 sends of its chain.

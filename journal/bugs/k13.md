@@ -17,5 +17,9 @@
   and offers a snapshot only if they fit (`a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1`, and a run
   with that release's binary). This cannot work if the relay runs an earlier release, or was enrolled after the device's
   last checkpoint: 0.1.0 tells a non-member nothing, and looks like a new device.
+- **Failed attempt:** For the relay that was enrolled later, a pruned node offered no snapshot to a 0.1.0 peer that reports
+  no checkpoint. With one chain and that relay as its only peer, a 0.1.0 device then neither caught up nor uploaded its write
+  in 70 s, against 0.3 s before. It learns that the relay is a member only through the snapshot, so nothing would end that
+  stall. That breaks an ordinary upgrade, and was not kept. An older relay runs no code that a fix could change.
 - **Report:** The relay recorded faults only for peers that compare chains, so it listed no problem for such a device.
   It now does. [disasters-1](disasters-1.md) has the cost of the comparison.

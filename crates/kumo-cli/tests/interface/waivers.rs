@@ -80,6 +80,40 @@ fn a_write_behind_a_damaged_one_is_detached_until_a_neighbour_supplies_that() {
     assert_eq!(put_value(&device, "intact-key").expect_ok()["id"], id);
 }
 
+#[test]
+#[should_panic(expected = "the write counts twice")]
+fn known_issue_a_write_that_is_entered_again_counts_twice_if_a_copy_turns_up() {
+    let mut hub = TestNode::start_founder();
+    let [mut neighbour, mut device] =
+        ["neighbour", "device"].map(|name| hub.start_member(name, &["writer"]));
+    neighbour.wait_for_same_view(&hub);
+    hub.kill();
+    assert!(device.terminate());
+    device.start(&["--site", "neighbour", "--peer", &neighbour.listen_address]);
+    device.wait_until_ready();
+    put_value(&device, "damaged-key").expect_ok();
+    device.write(build_receive("north", "rice", 10));
+    wait_until("the neighbour has both writes", || {
+        neighbour.get_quantities("")["north/rice/"] == 10
+    });
+    assert!(neighbour.terminate() && device.terminate());
+    damage_wal(&device, b"damaged-key");
+
+    hub.start(&["--site", "hub"]);
+    device.start(&["--site", "device", "--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    device.write_confirmed(&[build_receive("north", "rice", 10)]);
+    device.run_json(&["storage", "acknowledge-loss"]);
+    neighbour.start(&["--site", "neighbour", "--peer", &hub.listen_address]);
+    wait_for_key(&hub, "damaged-key");
+    neighbour.wait_for_same_view(&hub);
+    assert_eq!(
+        hub.get_quantities("")["north/rice/"],
+        10,
+        "the write counts twice"
+    );
+}
+
 /// Writes `key`, which is also the idempotency key.
 pub fn put_value(node: &TestNode, key: &str) -> Response {
     let request = node.build_request(reqwest::Method::POST, "/v1/operations");

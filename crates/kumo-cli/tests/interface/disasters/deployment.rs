@@ -117,23 +117,26 @@ fn the_recipe_for_15_hubs_confirms_with_8_of_them() {
         let mut hub =
             TestNode::initialize(&["--database", database, "--site", &name, "--peer", &peer]);
         let key = hub.identity["public_key"].as_str().unwrap().to_owned();
-        let mut arguments = vec!["member", "add", &key, "--name", &name, "--role", "writer"];
-        let run_until_confirmed = |arguments: &[&str]| {
-            wait_until(&format!("{arguments:?} succeeds"), || {
-                founder.run_command(arguments, b"").status.success()
-            })
-        };
-        founder.run_json(&arguments);
+        founder.run_json(&["member", "add", &key, "--name", &name, "--role", "writer"]);
         hub.start(&[]);
+        hubs.push(hub);
+    }
+    for (index, hub) in (1..).zip(&hubs) {
         if index % 4 == 0 {
-            write_offline_and_reconnect(&mut tablet, &hub);
+            write_offline_and_reconnect(&mut tablet, hub);
         }
-        arguments.extend(["--role", "confirmer"]);
+        let (key, name) = (
+            hub.identity["public_key"].as_str().unwrap(),
+            format!("hub-{index:02}"),
+        );
+        let mut arguments = vec!["member", "add", key, "--name", &name];
+        arguments.extend(["--role", "confirmer", "--role", "writer"]);
         if index == 14 {
             arguments.extend(["--role", "admin"]);
         }
-        run_until_confirmed(&arguments);
-        hubs.push(hub);
+        wait_until("the hub is promoted", || {
+            founder.run_command(&arguments, b"").status.success()
+        });
     }
     hubs.iter().for_each(wait_until_current);
     founder.kill();

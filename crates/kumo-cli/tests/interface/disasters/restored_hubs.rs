@@ -47,6 +47,38 @@ fn hubs_that_are_trusted_at_once_keep_the_checkpoints_of_a_linked_device() {
 }
 
 #[test]
+fn a_restored_hub_subscribes_to_a_device_that_is_ahead_without_delay() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.kill();
+    back_up_hub(&mut hub);
+    power_off(&mut hub);
+    restore_backup(&hub, "node");
+    start_node(&mut hub, "hub", &[]);
+    let identity = DataDirectory::new(tablet.data_directory()).read_identity();
+    let peer = MockPeer::connect(&identity.unwrap(), &hub);
+    let checkpoint_count = get_checkpoint_count(&hub) + 1;
+    peer.send_message(
+        Message::Status(Status {
+            checkpoint_count,
+            ..Status::default()
+        })
+        .encode(),
+    );
+    wait_until("the hub knows the device's checkpoint count", || {
+        get_status(&hub)["known_checkpoint_count"] == checkpoint_count
+    });
+    // The subscription is due after 300 ms, so even on a slow machine it precedes the answer to a later query.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let query_path = crate::formats::get_fixture_path("../format-2/messages/query");
+    peer.send_message(fs::read(query_path).unwrap().into());
+    let message = peer.receive_message(|message| {
+        matches!(message, Message::Subscribe { .. } | Message::Answer { .. })
+    });
+    assert!(matches!(message, Message::Subscribe { .. }), "{message:?}");
+}
+
+#[test]
 fn a_restored_hub_first_shows_the_view_of_a_device_that_was_enrolled_after_its_backup() {
     let mut hub = TestNode::start_founder();
     confirm_write(&hub, build_receive("north", "rice", 10));
