@@ -2,6 +2,7 @@
 
 - **Found by** a model tester.
 - **Cause:** such a relay forwards no query to a hub.
-- **Fix:** the error also says to upgrade the relay.
-- **Test:** `an_unanswered_query_of_the_releases_names_the_relay`.
-- **Cost:** the raise still needs an admin that is not behind such a relay.
+- **Fix:** without an answer, the command requests the raise anyway. That probes every hub for its rules version, and 0.1.0 forwards probes.
+  A first attempt only named the relay in the error, so the tester's script still failed.
+- **Test:** `an_admin_device_raises_the_rules_without_an_answer_to_its_query`.
+- **Cost:** the command takes 8 s there. The automatic raise needs the list of all members, so it still waits for the relay's upgrade, as it must.

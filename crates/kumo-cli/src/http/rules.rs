@@ -87,7 +87,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
         if node
             .read_view(ViewKind::Confirmed)
             .is_ok_and(|reader| can_raise_version(&node, reader.chain()))
-            && let Ok(members) = fetch_releases(&node).await
+            && let Ok(Some(members)) = fetch_releases(&node).await
             && !members.iter().any(MemberRelease::is_too_old)
         {
             let rules_version = Ledger.rules_version();
@@ -118,7 +118,8 @@ fn can_raise_version(node: &Node, chain: &kumo_chain::ChainState) -> bool {
 
 /// A hub that is too old for the rules would keep voting, and derive other effects from membership changes.
 async fn check_hub_releases(node: &Node) -> ApiResult<()> {
-    let mut members = fetch_releases(node).await?;
+    // The change itself asks every hub for its rules version, so it is safe without this list.
+    let mut members = fetch_releases(node).await?.unwrap_or_default();
     members.retain(|member| member.is_hub && member.is_too_old());
     if members.is_empty() {
         return Ok(());
@@ -131,16 +132,15 @@ async fn check_hub_releases(node: &Node) -> ApiResult<()> {
     Err(ApiError::new(StatusCode::CONFLICT, "old_hub", message))
 }
 
-/// Only a hub knows the whole fleet, so a device asks one.
-async fn fetch_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {
+/// Only a hub knows the whole fleet, so a device asks one. Behind a relay of release 0.1.0, there is no answer.
+async fn fetch_releases(node: &Node) -> ApiResult<Option<Vec<MemberRelease>>> {
     if node.get_status().await?.roles.contains(Role::Confirmer) {
-        return list_releases(node).await;
+        return list_releases(node).await.map(Some);
     }
-    let answer = node.query_hub(RELEASES_QUERY.into(), QUERY_TIMEOUT).await?.ok_or_else(|| {
-        let message = "no hub listed the members' releases; check this node's link, and upgrade its relay and every hub first";
-        ApiError::new(StatusCode::CONFLICT, "old_hub", message)
-    })?;
-    serde_json::from_slice(&answer).map_err(ApiError::internal)
+    let answer = node.query_hub(RELEASES_QUERY.into(), QUERY_TIMEOUT).await?;
+    answer
+        .map(|answer| serde_json::from_slice(&answer).map_err(ApiError::internal))
+        .transpose()
 }
 
 async fn list_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {

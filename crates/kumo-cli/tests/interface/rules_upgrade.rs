@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::corrections::correct_all_groups;
 use crate::formats::start_with_first_rules;
 use crate::mock_peer::MockPeer;
-use crate::support::{TestNode, wait_until};
+use crate::support::{TIMEOUT, TestNode, wait_until};
 
 const COMMAND: &str = "kumo rules upgrade";
 
@@ -139,13 +139,35 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
         .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
 }
 
-/// A relay of release 0.1.0 drops the query, with the same result as a missing link.
+/// A hub without the HTTP server answers no query, with the same result as a relay of release 0.1.0.
 #[test]
-fn an_unanswered_query_of_the_releases_names_the_relay() {
-    let hub = start_hub();
-    let laptop = hub.start_member("laptop", &["admin"]);
-    drop(hub);
-    laptop
-        .post("/v1/rules/upgrade", &json!({}))
-        .assert_error(409, "old_hub", "upgrade its relay");
+fn an_admin_device_raises_the_rules_without_an_answer_to_its_query() {
+    let mut hub = start_hub();
+    let mut laptop = hub.start_member("laptop", &["admin"]);
+    laptop.terminate();
+    hub.terminate();
+    let directory =
+        DataDirectory::new(hub.data_directory()).with_runtime_directory(hub.get_path("embedded"));
+    let mut options = kumo_node::NodeOptions::default();
+    options.settings.listen = "127.0.0.1:0".parse().ok();
+    options.settings.discovery = Some(false);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let node = runtime.block_on(async {
+        let node = kumo_node::Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
+        (node
+            .wait_for_view(Default::default(), TIMEOUT, |_| true)
+            .await)
+            .unwrap();
+        node.trust_disk().await.unwrap();
+        node
+    });
+    laptop.start(&["--peer", &node.listen_address().to_string()]);
+    wait_until("the laptop has a quorum", || {
+        laptop.get("/v1/status").body["quorum"] == true
+    });
+    let receipt = laptop
+        .post("/v1/rules/upgrade?timeout_ms=60000", &json!({}))
+        .expect_ok();
+    assert_eq!(receipt["status"], "confirmed");
+    runtime.block_on(node.shutdown()).unwrap();
 }
