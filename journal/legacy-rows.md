@@ -28,6 +28,19 @@ The input is explicit, and the nodes agree on it instead of on views. [The forma
 - Upgraded hubs give a raise to rules 2 no effect ([tombstones-4](bugs/tombstones-4.md)).
 - Any other node reports its view as unverified, signs no snapshot and supplies no outcomes. While connected, it refuses reads of the confirmed view.
 
+### Refusing instead of guessing
+
+Refusing every read of an unverified node would stop offline crews in every database that went through rules 2, although the rows
+rarely matter. A tombstone is read only by an entry that names its conflict, and no rule deletes one. So if every conflict that is named
+after the raise has a tombstone in the view, all outcomes and other rows are the same for every choice. `find_legacy_dependency` checks that.
+
+- From the first checkpoint that fails the check, a client's reader refuses rows and confirmed outcomes. The check runs within the read,
+  because a background job would leave a window after each checkpoint. Refusing the whole view was rejected: an admin needs it to
+  remove a dead hub whose report the choice waits for.
+- Hubs that all replayed choose by themselves only if the check passes. Otherwise they wait for a signed choice, a bundle or `acknowledge-loss`.
+- Devices and halted hubs export the rows that they showed. Refusing their exports was rejected, since those carry their writes.
+  Adopting a linked device's rows automatically was rejected, since any member could then decide confirmed outcomes.
+
 ## Checks
 
 `preview_tombstones.rs` runs on data that 0dcaae3 wrote. With real binaries and three hubs, the agreed outcome survived kills of all hubs, two
@@ -55,10 +68,9 @@ The checker's model has no rules 3, so the first two runs do not check rows and 
 ## Limits
 
 - If nodes had shown different outcomes, the minority's change.
-- An unverified node still serves its latest view, with its history and the replies to writes, and its confirmed view and receipts while offline.
-  Only its status says that they may differ.
-- A hub that is restored from an earlier release's bundle shows the assumed outcomes until a node with the choice connects. If it certifies a
-  snapshot first, they stay.
-- If no hub keeps its disk through the upgrade, which includes replacing every preview hub by a new member, and no snapshot followed the raise, no hub has the input, and they choose no tombstones. Devices
-  may have it, but may be absent for any time, so asking them was not tried. The test is
-  `known_issue_an_upgrade_that_keeps_no_hub_disk_changes_an_outcome_that_a_tombstone_decided`.
+- If no node keeps the preview's data, no fix exists: equal histories had different outcomes, depending on the release that applied
+  the first resolve. After `acknowledge-loss`, the outcomes are those without tombstones, until a node with the signed choice connects.
+- If hubs assumed no tombstones while none mattered, a later second decision of such a conflict follows that assumption. A device that
+  still runs the preview can show another outcome, and an earlier signed choice that returns before the next snapshot changes it.
+- The precheck and the tentative receipts of an unverified node use its rows.
+- A second decision of a conflict without goods has no tombstone either, so it causes the refusals needlessly.

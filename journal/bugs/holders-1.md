@@ -1,10 +1,12 @@
-# holders-1: a preview leader confirms the raise to rules 2 after most hubs are upgraded (open)
+# holders-1: a preview leader confirms the raise to rules 2 after most hubs are upgraded
 
 - **Found by** a model tester, on real processes.
 - **Symptom:** the upgraded hubs showed a confirmed count as rejected until the last hub's upgrade. If that hub was wiped, the count stayed rejected.
-- **Cause:** only an upgraded leader skips the raise. Followers accept both sets of effects.
-- **Not fixed.** A refusal by followers was considered, but not built. A checkpoint that a hub accepted before its upgrade may be
-  confirmed, and every later leader must propose it again, so a plain refusal could stop confirmation permanently. The manual no longer
-  claims the rejection, which is no fix.
-- **Left to try:** refuse that checkpoint only from a leader of an earlier release, and elect an upgraded one.
-- **Test:** `known_issue_a_leader_of_the_preview_raises_the_rules_to_version_2` shows the cause. The symptom needs the preview's binary.
+- **Cause:** only an upgraded leader skips the raise. The upgraded hubs had deleted their tombstones, showed outcomes without them, and
+  chose none once the last preview hub was wiped.
+- **Fix:** they [refuse what depends on the rows, and wait for them](../legacy-rows.md#refusing-instead-of-guessing).
+- **Rejected:** a refusal of the checkpoint by followers. A checkpoint that a hub accepted before its upgrade may be confirmed, and
+  every later leader must propose it again, so that could stop confirmation permanently. A preview majority needs no upgraded vote either.
+- **Tests:** `a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_history`,
+  `a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows`. They replace an expected failure that required the refusal of the checkpoint.
+- **Cost:** those hubs refuse reads of rows until the last hub is upgraded.

@@ -307,6 +307,7 @@ impl Node {
                     reader.chain().rules_version() <= reader.application().rules_version()
                 }
             })
+            .map(ViewReader::restrict_to_verified)
             .ok_or(NodeError::Request(RequestError::CatchingUp))
     }
 

@@ -69,6 +69,49 @@ fn has_unverified_view(node: &TestNode) -> bool {
 }
 
 #[track_caller]
+fn wait_for_counted_length(node: &TestNode) {
+    wait_until("the view has COUNTED_LENGTH entries", || {
+        node.get("/v1/digest").body["confirmed_length"].as_u64() >= Some(COUNTED_LENGTH as u64)
+    });
+}
+
+/// Returns the item of the count whose outcome the tombstone decided.
+fn find_count(history: &Value) -> &Value {
+    let mut items = history.as_array().unwrap().iter();
+    items
+        .rfind(|item| item["operation"]["type"] == "stock.count")
+        .unwrap()
+}
+
+/// Checks that `node` shows nothing that the tombstone in `history` may have decided.
+#[track_caller]
+fn assert_refuses_dependent_reads(node: &TestNode, history: &Value) {
+    let receipt_path = format!(
+        "/v1/operations/{}",
+        find_count(history)["id"].as_str().unwrap()
+    );
+    for path in [
+        "/v1/stock",
+        "/v1/stock?view=confirmed",
+        "/v1/conflicts",
+        "/v1/history",
+        &receipt_path,
+    ] {
+        let response = node.get(path);
+        assert_eq!(response.status, 503, "{path}: {}", response.body);
+    }
+}
+
+/// Waits until `hub` has every report, and checks that it has chosen no rows.
+#[track_caller]
+fn assert_waits_for_rows(hub: &TestNode) {
+    wait_until("the hub has evaluated the reports", || {
+        !has_unverified_view(hub) || get_problems(hub).to_string().contains("acknowledge-loss")
+    });
+    assert!(has_unverified_view(hub), "the hub has assumed other rows");
+}
+
+#[track_caller]
 fn wait_for_history(node: &TestNode, expected: &Value) {
     wait_until("the history has the expected items", || {
         get_history(node) == *expected
@@ -189,7 +232,11 @@ fn a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_h
         has_unverified_view(&tablet)
     });
     assert!(!has_unverified_view(&hub));
-    tablet.get("/v1/stock?view=confirmed").expect_ok();
+    wait_for_counted_length(&tablet);
+    assert_refuses_dependent_reads(&tablet, &get_history(&hub));
+    for path in ["/v1/members", "/v1/history?limit=20"] {
+        tablet.get(path).expect_ok();
+    }
     let operation = json!({"type": "kv.put", "key": "key", "value": 1});
     tablet.post("/v1/operations", &operation).expect_ok();
 
@@ -306,22 +353,30 @@ fn a_device_that_only_imports_bundles_gets_the_chosen_outcomes() {
 #[test]
 fn a_hub_that_is_restored_from_a_bundle_without_the_choice_regains_it_from_a_device() {
     let expected = read_counted_history();
-    let (mut hub, mut tablet) = start_nodes_with_choice();
-    tablet.terminate();
-    // An earlier release exports the same checkpoints, and nothing else.
-    let path = export_bundle(&hub);
-    remove_legacy_pages(&path);
-    restore_hub(&mut hub, &path);
-    wait_until("the hub has assumed other rows", || {
-        let digest = hub.get("/v1/digest?view=confirmed");
-        digest.status == 200
-            && digest.body["view_hash"] != COUNTED_VIEW_HASH
-            && !has_unverified_view(&hub)
-    });
-    tablet.start(&["--peer", &hub.listen_address]);
-    for node in [&hub, &tablet] {
-        wait_for_view_hash(node, COUNTED_VIEW_HASH);
-        wait_for_history(node, &expected);
+    for is_loss_acknowledged in [false, true] {
+        let (mut hub, mut tablet) = start_nodes_with_choice();
+        tablet.terminate();
+        // An earlier release exports the same checkpoints, and nothing else.
+        let path = export_bundle(&hub);
+        remove_legacy_pages(&path);
+        restore_hub(&mut hub, &path);
+        wait_for_counted_length(&hub);
+        assert_waits_for_rows(&hub);
+        assert_refuses_dependent_reads(&hub, &expected);
+        if is_loss_acknowledged {
+            hub.run_json(&["storage", "acknowledge-loss"]);
+            wait_until("the hub has assumed other rows", || {
+                let digest = hub.get("/v1/digest?view=confirmed");
+                digest.status == 200
+                    && digest.body["view_hash"] != COUNTED_VIEW_HASH
+                    && !has_unverified_view(&hub)
+            });
+        }
+        tablet.start(&["--peer", &hub.listen_address]);
+        for node in [&hub, &tablet] {
+            wait_for_view_hash(node, COUNTED_VIEW_HASH);
+            wait_for_history(node, &expected);
+        }
     }
 }
 
@@ -358,14 +413,8 @@ fn a_new_device_gets_the_choice_from_a_relay_without_a_hub() {
 fn a_fast_forward_keeps_no_outcome_of_an_unverified_view() {
     let mut hub = start_preview_node("counted", &[]);
     let mut tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
-    wait_until("the tablet has the history", || {
-        list_outcomes(&tablet).len() == COUNTED_LENGTH
-    });
-    let mut pairs = std::iter::zip(list_outcomes(&hub), list_outcomes(&tablet));
-    let position = pairs
-        .position(|(expected, actual)| expected != actual)
-        .unwrap();
-    let count = get_history(&hub)[position].take();
+    wait_for_counted_length(&tablet);
+    let count = find_count(&get_history(&hub)).clone();
     tablet.terminate();
     trust_disk(&mut hub);
     hub.write_until_snapshot();
@@ -425,51 +474,45 @@ fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
     hub.start(&[]);
     hub.run_json(&["bundle", "import", &path]);
     trust_disk(&mut hub);
-    let get_status_code = || hub.get("/v1/stock?view=confirmed").status;
+    let get_status_code = || hub.get("/v1/digest?view=confirmed").status;
     wait_until("the offline hub serves its view", || {
         get_status_code() == 200
     });
+    let history = read_counted_history();
+    assert_refuses_dependent_reads(&hub, &history);
     second.start(&["--peer", &hub.listen_address]);
     wait_until("the linked hub refuses its view", || {
         get_status_code() == 503
     });
-    let id = get_history(&hub)[COUNTED_LENGTH - 1]["id"].take();
-    let receipt = hub.get(&format!("/v1/operations/{}", id.as_str().unwrap()));
-    assert_eq!(receipt.status, 503, "{}", receipt.body);
+    assert_refuses_dependent_reads(&hub, &history);
     trust_disk(&mut second);
+    assert_waits_for_rows(&hub);
+    hub.run_json(&["storage", "acknowledge-loss"]);
+    wait_until("the second hub has the choice", || {
+        !has_unverified_view(&second)
+    });
     wait_until("the hubs have chosen", || {
         get_status_code() == 200 && !has_unverified_view(&hub)
     });
 }
 
-#[test]
-#[should_panic(expected = "an unverified device shows other confirmed outcomes")]
-fn known_issue_a_device_without_the_choice_shows_an_outcome_that_a_tombstone_decided() {
-    let hub = start_preview_node("counted", &[]);
-    let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
-    wait_until("the tablet has the history", || {
-        list_outcomes(&tablet).len() == COUNTED_LENGTH
-    });
-    assert_eq!(
-        list_outcomes(&tablet),
-        list_outcomes(&hub),
-        "an unverified device shows other confirmed outcomes"
-    );
-}
-
 /// A hub with a new disk has the history, but neither the preview's view nor its files.
 #[test]
-#[should_panic(expected = "the upgrade changed confirmed outcomes")]
-fn known_issue_an_upgrade_that_keeps_no_hub_disk_changes_an_outcome_that_a_tombstone_decided() {
-    let expected = list_outcomes(&start_preview_node("counted", &[]));
+fn a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows() {
+    let source = start_preview_node("counted", &[]);
+    let expected = get_history(&source);
+    let path = source.get_path("bundle.kumo").to_str().unwrap().to_owned();
+    source.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
+
     let mut hub = copy_preview_node("counted");
     std::fs::remove_dir_all(hub.data_directory().join("data/integrity")).unwrap();
     start_without_view(&mut hub);
     trust_disk(&mut hub);
-    wait_until("the hub has chosen", || !has_unverified_view(&hub));
-    assert_eq!(
-        list_outcomes(&hub),
-        expected,
-        "the upgrade changed confirmed outcomes"
-    );
+    assert_waits_for_rows(&hub);
+    assert_refuses_dependent_reads(&hub, &expected);
+    // Confirmation and membership changes continue.
+    enrol_device(&hub);
+    hub.run_json(&["bundle", "import", &path]);
+    wait_for_history(&hub, &expected);
+    wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
 }

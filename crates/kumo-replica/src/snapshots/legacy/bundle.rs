@@ -1,10 +1,13 @@
-//! Carrying a confirmer's choice of legacy rows in a bundle.
+//! Carrying the choice of legacy rows in a bundle, or else the exporter's own rows.
 
 use bytes::Bytes;
 use kumo_log::{Domain, codec};
-use kumo_view::find_legacy_end;
+use kumo_view::{ViewKind, find_legacy_end};
 
-use super::{LegacyAgreement, Record, reports::SignedPage};
+use super::{
+    LegacyAgreement, Record,
+    reports::{Provenance, Report, SignedPage},
+};
 use crate::{
     RequestError, environment::Environment, records::RecordKind,
     replication::bundle::to_invalid_record, storage::ChainStorage,
@@ -19,7 +22,7 @@ pub fn is_legacy_page(bytes: &[u8]) -> bool {
 }
 
 impl LegacyAgreement {
-    /// Refuses a confirmer's backup without the choice, since its restore could change confirmed outcomes.
+    /// Refuses a confirmer's backup without the choice, since the other confirmers may have shown other rows.
     pub fn check_backup(
         &self,
         storage: &ChainStorage,
@@ -38,24 +41,37 @@ impl LegacyAgreement {
         }
     }
 
-    /// Encodes the choice as batch records. There are none if it has no key, or no confirmer's signature.
+    /// Encodes the choice as batch records. Without a confirmer's signature, they have the rows of a verified view.
     pub fn export_pages(&self, storage: &ChainStorage, env: &Environment) -> Vec<Bytes> {
-        let (Record::Chosen(choice), Some(end_index)) =
-            (&self.record, find_legacy_end(storage.chain()))
-        else {
+        let table = self.view.application().get_legacy_table();
+        let (Some(table), Some(end_index)) = (table, find_legacy_end(storage.chain())) else {
             return Vec::new();
+        };
+        let pages = match &self.record {
+            Record::Chosen(choice) if choice.rows.is_empty() => Vec::new(),
+            Record::Chosen(choice) if storage.is_confirmer(&env.key()) => {
+                choice.build_report().sign_pages(env)
+            }
+            Record::Chosen(choice) if !choice.signed_pages.is_empty() => {
+                choice.signed_pages.clone()
+            }
+            // A hub that is restored from such a bundle waits for the rows.
+            _ if !self.has_valid_rows() => Vec::new(),
+            _ => {
+                // A device may have pruned the history that has the keys, so the importer selects them.
+                let rows = (self.view.read(ViewKind::Confirmed))
+                    .filter(|reader| reader.chain().checkpoint_count() >= end_index)
+                    .and_then(|reader| table.read_all_rows(&reader).ok());
+                rows.map_or_else(Vec::new, |rows| {
+                    let (provenance, rows) = (Provenance::Exported, rows.into());
+                    Report { provenance, rows }.sign_pages(env)
+                })
+            }
         };
         let encode_batch = |page: &SignedPage| {
             Bytes::from([BATCH_PREFIX, &codec::encode(&(end_index, page))].concat())
         };
-        if choice.rows.is_empty() {
-            Vec::new()
-        } else if storage.is_confirmer(&env.key()) {
-            let pages = choice.build_report().sign_pages(env);
-            pages.iter().map(encode_batch).collect()
-        } else {
-            choice.signed_pages.iter().map(encode_batch).collect()
-        }
+        pages.iter().map(encode_batch).collect()
     }
 
     /// Adds the batch record `bytes`, for which [`is_legacy_page`] holds, to the imported choice.
@@ -81,12 +97,20 @@ impl LegacyAgreement {
     /// Adopts the imported choice once the chain has the exporter's raise of the rules, and its signer as a confirmer.
     /// A call after each record precedes the view's next target, so that the view needs no replay.
     pub fn adopt_imported_choice(&mut self, storage: &ChainStorage) {
-        if (self.import.get_signer()).is_some_and(|signer| storage.is_confirmer(&signer))
-            && find_legacy_end(storage.chain()) == Some(self.imported_end_index)
+        let Some(signer) = (self.import.get_signer())
+            .filter(|_| find_legacy_end(storage.chain()) == Some(self.imported_end_index))
+        else {
+            return;
+        };
+        if storage.is_confirmer(&signer)
             && let Some(choice) = self.import.build_choice()
         {
             self.import = Default::default();
             self.handle_signed_choice(choice);
+        } else if storage.chain().membership().get_member(&signer).is_some()
+            && let Some(rows) = self.import.get_rows()
+        {
+            self.imported_rows = Some(rows);
         }
     }
 }

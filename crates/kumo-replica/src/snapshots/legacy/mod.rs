@@ -1,7 +1,8 @@
 //! Agreeing on the [legacy rows](LegacyRows) of a database whose rules went from version 1 to version 2.
 //!
 //! Until there is a choice, a node keeps the rows that it showed under its previous release. The confirmers choose
-//! once, from the rows that they showed, unless a certified snapshot has them.
+//! once, from the rows that they showed, unless a certified snapshot has them. If none of them has any, and a
+//! confirmed entry may have read one, they wait for a bundle with the rows, or for the operator.
 //! Every node stores that choice with a confirmer's signature, passes it on, and replays if its view lacks it.
 
 mod bundle;
@@ -94,14 +95,30 @@ pub(crate) enum LegacyJobOutput {
     Comparison(LegacyRows),
     /// The history that a replay needs is readable.
     Replayable,
+    /// Whether a confirmed entry may have read a row that the view lacks.
+    Dependency(bool),
+}
+
+/// Whether confirmers that have only replayed rows may choose those.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Assumption {
+    /// That is checked once the view has this checkpoint count.
+    Unchecked(u64),
+    /// It may change confirmed outcomes.
+    Refused,
+    Allowed,
 }
 
 fn select_certified_rows(rows: LegacyRows, keys: Vec<Vec<u8>>) -> LegacyJobOutput {
+    LegacyJobOutput::CertifiedRows(select_rows(&rows, keys))
+}
+
+fn select_rows(rows: &LegacyRows, keys: Vec<Vec<u8>>) -> LegacyRows {
     let select_row = |key: Vec<u8>| {
         let value = rows.get(&key).cloned().flatten();
         (key, value)
     };
-    LegacyJobOutput::CertifiedRows(keys.into_iter().map(select_row).collect())
+    keys.into_iter().map(select_row).collect()
 }
 
 pub(crate) struct LegacyAgreement {
@@ -112,6 +129,12 @@ pub(crate) struct LegacyAgreement {
     /// The pages from a bundle, and the checkpoint count at which the exporter's chain reached rules version 2.
     import: Download,
     imported_end_index: u64,
+    /// The rows of a bundle that no confirmer signed, until `own_rows` has the keys to select.
+    imported_rows: Option<Arc<LegacyRows>>,
+    /// That selection, which this node reports instead of its replayed rows.
+    exported_rows: Option<Arc<LegacyRows>>,
+    /// `None` unless every confirmer has reported replayed rows.
+    assumption: Option<Assumption>,
     is_job_running: bool,
     /// Whether the running job began before the last adoption.
     is_job_obsolete: bool,
@@ -157,7 +180,7 @@ impl LegacyAgreement {
             Record::Inherited { is_preview } => LegacyInput::Inherited { is_preview },
             Record::Chosen(ref choice) => LegacyInput::Rows(Arc::new(choice.rows.clone())),
         });
-        Self {
+        let agreement = Self {
             view: view.clone(),
             has_chosen_rows: match &record {
                 Record::Chosen(choice) => Some(choice.is_in_view),
@@ -168,6 +191,9 @@ impl LegacyAgreement {
             reports: Reports::default(),
             import: Download::default(),
             imported_end_index: 0,
+            imported_rows: None,
+            exported_rows: None,
+            assumption: None,
             is_job_running: false,
             is_job_obsolete: false,
             retry_at: Duration::ZERO,
@@ -183,7 +209,9 @@ impl LegacyAgreement {
             is_choice_certified: false,
             is_active: false,
             unverified_count: 0,
-        }
+        };
+        view.set_lacks_legacy_rows(!agreement.has_valid_rows());
+        agreement
     }
 
     /// Whether the view has the chosen rows, or else those that this node or a majority of confirmers showed.
@@ -220,6 +248,10 @@ impl LegacyAgreement {
     pub fn describe_problem(&self) -> Option<String> {
         let remedy = match self.record {
             Record::Chosen(_) => "it is being recomputed",
+            _ if self.assumption == Some(Assumption::Refused) => {
+                "no hub has the preview's data, so upgrade a device that has, and import its bundle here; if there is none, \
+                 run `kumo storage acknowledge-loss`, which can change confirmed outcomes, and count the rows that had conflicts"
+            }
             _ => {
                 "upgrade every hub, keeping its data, and connect this node or import a new bundle of a hub"
             }
@@ -228,6 +260,13 @@ impl LegacyAgreement {
             "the confirmed view may differ from that of the hubs, because the 0.2.0 preview may have resolved conflicts \
              under rules_version 1; {remedy}"
         ))
+    }
+
+    /// Lets the confirmers choose replayed rows, if [`Self::describe_problem`] offers that.
+    pub fn acknowledge_loss(&mut self) {
+        if self.assumption == Some(Assumption::Refused) {
+            self.assumption = Some(Assumption::Allowed);
+        }
     }
 
     pub fn advance(
@@ -251,6 +290,11 @@ impl LegacyAgreement {
                 && (self.view.read(ViewKind::Confirmed))
                     .is_some_and(|reader| reader.chain().checkpoint_count() >= snapshot_count);
             self.is_choice_certified = catalog.get_newest_count() > end_index;
+            if self.own_rows.is_some()
+                && let Some(rows) = self.imported_rows.take()
+            {
+                self.exported_rows = Some(Arc::new(select_rows(&rows, self.scanned_keys.clone())));
+            }
             match &self.record {
                 Record::Chosen(choice) if choice.is_provable(storage, env) => {
                     self.reports = Reports::default()
@@ -287,6 +331,7 @@ impl LegacyAgreement {
         if self.is_view_unverified() {
             self.unverified_count = storage.checkpoint_count();
         }
+        self.view.set_lacks_legacy_rows(!self.has_valid_rows());
         self.view
             .set_legacy_state(self.compute_state(storage, peers, env));
     }
@@ -323,7 +368,10 @@ impl LegacyAgreement {
             Record::Chosen(choice) => return Some(choice.build_report()),
             _ if self.is_choice_certified => return None,
             Record::Inherited { .. } => (Provenance::Inherited, self.own_rows.clone()?),
-            Record::Replayed => (Provenance::Replayed, self.own_rows.clone()?),
+            Record::Replayed => match self.exported_rows.clone() {
+                Some(rows) => (Provenance::Exported, rows),
+                None => (Provenance::Replayed, self.own_rows.clone()?),
+            },
         };
         Some(Report { provenance, rows })
     }
@@ -364,7 +412,7 @@ impl LegacyAgreement {
     }
 
     fn find_choice(
-        &self,
+        &mut self,
         storage: &ChainStorage,
         peers: &Peers,
         env: &Environment,
@@ -384,7 +432,25 @@ impl LegacyAgreement {
         });
         let reports = Vec::from_iter(reports);
         let rows = choose_rows(&reports, keys.len())?;
-        let is_assumed = (reports.iter()).all(|report| report.provenance == Provenance::Replayed);
+        let is_assumed = (reports.iter()).all(|report| {
+            matches!(
+                report.provenance,
+                Provenance::Replayed | Provenance::Exported
+            )
+        });
+        if (reports.iter()).all(|report| report.provenance == Provenance::Replayed) {
+            let checkpoint_count = (peers.iter())
+                .filter(|(_, peer)| storage.is_confirmer(&peer.key) && !peer.is_diverged())
+                .map(|(_, peer)| peer.checkpoint_count())
+                .fold(storage.checkpoint_count(), u64::max);
+            if *self
+                .assumption
+                .get_or_insert(Assumption::Unchecked(checkpoint_count))
+                != Assumption::Allowed
+            {
+                return None;
+            }
+        }
         Some(Choice::new((*rows).clone(), is_assumed))
     }
 
@@ -509,6 +575,14 @@ impl LegacyAgreement {
                     table.read_rows(&reader, keys).map(LegacyJobOutput::Rows)
                 });
             }
+            _ if matches!(self.assumption, Some(Assumption::Unchecked(count)) if reader.chain().checkpoint_count() >= count) =>
+            {
+                self.start_job(env, move || {
+                    Ok(LegacyJobOutput::Dependency(
+                        reader.find_legacy_dependency()?.is_some(),
+                    ))
+                });
+            }
             _ => {}
         }
     }
@@ -571,6 +645,8 @@ impl LegacyAgreement {
                     (choice.is_in_view, self.has_chosen_rows) = (is_equal, Some(is_equal));
                 }
             }
+            Ok(LegacyJobOutput::Dependency(true)) => self.assumption = Some(Assumption::Refused),
+            Ok(LegacyJobOutput::Dependency(false)) => self.assumption = Some(Assumption::Allowed),
             Ok(LegacyJobOutput::Replayable) => {
                 (self.is_replay_due, self.has_replayed) = (true, true)
             }

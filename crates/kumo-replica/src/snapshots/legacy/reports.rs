@@ -38,6 +38,8 @@ pub(super) enum Provenance {
     Chosen,
     /// The confirmers have chosen them, although none had inherited any.
     Assumed,
+    /// A member that showed them has put them in a bundle.
+    Exported,
 }
 
 /// An encoded [`Page`], as a confirmer signed it in an outcome reply.
@@ -155,6 +157,10 @@ impl Download {
         Some(self.pages.first()?.signer)
     }
 
+    pub fn get_rows(&self) -> Option<Arc<LegacyRows>> {
+        Some(self.report.as_ref()?.rows.clone())
+    }
+
     /// Returns the choice that the complete report states, if it states one.
     pub fn build_choice(&self) -> Option<Choice> {
         let Report { provenance, rows } = self.report.as_ref()?;
@@ -264,10 +270,21 @@ impl Reports {
 pub(super) fn choose_rows(reports: &[&Report], confirmer_count: usize) -> Option<Arc<LegacyRows>> {
     let rank_report = |report: &&Report| {
         let equal = reports.iter().filter(|other| other.rows == report.rows);
-        let inherited = (equal.clone()).filter(|other| other.provenance == Provenance::Inherited);
-        (inherited.count(), equal.count(), report.rows.clone())
+        let [inherited_count, exported_count] =
+            [Provenance::Inherited, Provenance::Exported].map(|provenance| {
+                equal
+                    .clone()
+                    .filter(|other| other.provenance == provenance)
+                    .count()
+            });
+        (
+            inherited_count,
+            exported_count,
+            equal.count(),
+            report.rows.clone(),
+        )
     };
-    let (inherited_count, _, rows) = reports.iter().map(rank_report).max()?;
+    let (inherited_count, .., rows) = reports.iter().map(rank_report).max()?;
     (2 * inherited_count > confirmer_count || reports.len() == confirmer_count).then_some(rows)
 }
 
@@ -289,6 +306,22 @@ mod tests {
         let chosen = choose_rows(&[&replayed, &inherited, &replayed], 3);
         assert_eq!(chosen, Some(inherited.rows));
         assert_eq!(choose_rows(&[&replayed; 3], 3), Some(replayed.rows));
+    }
+
+    #[test]
+    fn exported_rows_rank_between_replayed_and_inherited_ones() {
+        let replayed = build_report(Replayed, None);
+        let exported = build_report(Exported, Some(vec![2]));
+        let inherited = build_report(Inherited, Some(vec![1]));
+        assert_eq!(choose_rows(&[&exported, &exported], 3), None);
+        assert_eq!(
+            choose_rows(&[&exported, &exported, &inherited], 3),
+            Some(inherited.rows)
+        );
+        assert_eq!(
+            choose_rows(&[&replayed, &replayed, &exported], 3),
+            Some(exported.rows)
+        );
     }
 
     #[test]
