@@ -227,6 +227,46 @@ async fn a_node_with_older_rules_refuses_reads_of_the_latest_view() {
     assert!(device.read_view(ViewKind::Latest).is_err());
 }
 
+#[tokio::test]
+async fn a_new_device_gets_a_view_behind_a_relay_that_is_too_old_to_have_one() {
+    let ((root, hub, _), timeout) = (start_versioned_hub().await, Duration::from_secs(60));
+    confirm_change(&hub, Change::SetRulesVersion(2)).await;
+    let start_member = async |name: &str, rules_version, peer: &Node| {
+        let directory = create_directory(&root, name);
+        let invitation = hub.create_invitation(name, [Role::Writer].into(), 10 * timeout);
+        (invitation
+            .unwrap()
+            .join_database(&directory, create_settings())
+            .await)
+            .unwrap();
+        let options = kumo_node::NodeOptions {
+            settings: Settings {
+                site: Some("camp".to_owned()),
+                peers: vec![format!("camp={}", peer.listen_address())],
+                configured_peers_only: Some(true),
+                ..create_settings()
+            },
+            ..Default::default()
+        };
+        // The stored settings have the hub's address.
+        std::fs::write(root.path().join(name).join("kumo.toml"), "").unwrap();
+        Node::start(&directory, VersionedApplication(rules_version), options).unwrap()
+    };
+    let relay = start_member("relay", 1, &hub).await;
+    let tablet = start_member("tablet", 2, &relay).await;
+    let reader = tablet.wait_for_view(ViewKind::Latest, timeout, |_| true);
+    assert_eq!(
+        reader
+            .await
+            .expect("the tablet has no view")
+            .rules_version(),
+        2
+    );
+    assert!(relay.read_view(ViewKind::Confirmed).is_err());
+    let peers = tablet.get_status().await.unwrap().peers;
+    assert!(peers.iter().all(|peer| peer.key == relay.public_key()));
+}
+
 /// Only an admin that runs the 0.2.0 preview requests that version, whose devices would then differ from the hubs.
 #[tokio::test]
 async fn only_the_ledger_rejects_a_raise_to_rules_version_2() {

@@ -88,6 +88,8 @@ pub(crate) enum Transition {
 
 #[derive(Debug)]
 pub(crate) struct Readiness {
+    /// What a ready hub has reported through a relay that is not ready.
+    pub hub_checkpoint_count: Option<u64>,
     state: State,
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
@@ -109,6 +111,7 @@ impl Readiness {
             },
             previous_confirmed_length,
             unfinished_import_count: 0,
+            hub_checkpoint_count: None,
             entries: EntryRestoration::Complete,
             started_at: now,
             chain_changed_at: now,
@@ -216,7 +219,11 @@ impl Readiness {
             .is_some_and(|deadline| now >= deadline);
         let (state, transition) = match &mut self.state {
             State::CatchingUp(target) => {
-                let target_count = target.update_count(observation.ready_peer_checkpoint_count)?;
+                let target_count = target.update_count(
+                    observation
+                        .ready_peer_checkpoint_count
+                        .or(self.hub_checkpoint_count),
+                )?;
                 (observation.is_member && size.checkpoint_count >= target_count)
                     .then_some((State::Writable, Transition::BecameWritable))?
             }

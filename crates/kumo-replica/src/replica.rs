@@ -453,15 +453,23 @@ impl Replica {
                 self.writer.update_view_target(storage, &self.group_commit)
             }
             (Step::UpdateGuarantees, Running(storage)) => self.writer.update_guarantees(storage),
-            (Step::UpdateReadiness, Running(storage)) => advance_readiness(
-                self.confirmation.get_role(env),
-                storage,
-                peers,
-                self.replicator.exchange(),
-                &self.view,
-                &mut self.readiness,
-                env,
-            ),
+            (Step::UpdateReadiness, Running(storage)) => {
+                if !self.readiness.has_view() {
+                    self.readiness.hub_checkpoint_count = self
+                        .snapshots
+                        .hub_chain_length
+                        .poll_checkpoint_count(peers, env);
+                }
+                advance_readiness(
+                    self.confirmation.get_role(env),
+                    storage,
+                    peers,
+                    self.replicator.exchange(),
+                    &self.view,
+                    &mut self.readiness,
+                    env,
+                )
+            }
             (Step::UpdateLinks, Running(storage)) => self.links.advance(
                 self.confirmation.get_role(env),
                 storage,
@@ -926,6 +934,7 @@ impl Replica {
             (Request::GetStatus, _) => Reply::Status(Box::new(self.get_status())),
             (Request::AcknowledgeLoss, _) => {
                 self.storage.acknowledge_losses()?;
+                self.snapshots.legacy_mut().acknowledge_loss();
                 return Ok(Some(Reply::Done));
             }
             (Request::QueryHub(query), _) => {

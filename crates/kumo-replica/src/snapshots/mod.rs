@@ -9,6 +9,7 @@ pub(crate) mod catalog;
 pub(crate) mod certification;
 pub(crate) mod disclosure;
 pub(crate) mod download;
+pub(crate) mod hub_chain_length;
 pub(crate) mod installation;
 mod legacy;
 pub(crate) mod outcomes;
@@ -46,6 +47,7 @@ use crate::{
         certification::Certification,
         disclosure::{list_disclosable, select_offers},
         download::Downloader,
+        hub_chain_length::{HubChainLength, encode_length_reply, parse_length_request},
         installation::Installation,
         legacy::{LegacyAgreement, LegacyJobOutput, parse_page_request},
         outcomes::{OutcomeJobOutput, OutcomeRepair, send_outcome_reply, send_signed_reply},
@@ -135,6 +137,7 @@ pub(crate) struct SnapshotManager {
     pruning: Pruning,
     screening: Screening,
     legacy: LegacyAgreement,
+    pub hub_chain_length: HubChainLength,
 }
 
 impl SnapshotManager {
@@ -157,6 +160,7 @@ impl SnapshotManager {
             pruning: Pruning::default(),
             screening: Screening::default(),
             legacy: LegacyAgreement::open(storage, view),
+            hub_chain_length: HubChainLength::default(),
             catalog,
         }
     }
@@ -518,6 +522,14 @@ impl SnapshotManager {
                     };
                     send_outcome_reply(peers, link, reply);
                 }
+                None if storage.is_confirmer(&env.key())
+                    && let Some(id) = parse_length_request(&ranges) =>
+                {
+                    if !peers.local_status().is_catching_up {
+                        let reply = encode_length_reply(id, storage.checkpoint_count());
+                        send_signed_reply(peers, env, link, return_path, reply);
+                    }
+                }
                 // The requester would store outcomes that may be wrong. It asks again, or another confirmer.
                 None if storage.is_confirmer(&env.key()) && self.legacy.is_view_unverified() => {}
                 _ => self.outcome_repair.handle_outcome_request(
@@ -536,7 +548,8 @@ impl SnapshotManager {
                     env,
                     message,
                     list_snapshots,
-                ) {
+                ) && !self.hub_chain_length.handle_reply(&page.bytes)
+                {
                     self.legacy.handle_reply(link, page);
                 }
             }
