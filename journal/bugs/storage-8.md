@@ -3,7 +3,8 @@
 - **Found by** a model tester. A write took 3 to 5 s during a merge of 2 million entries, on a device whose clock was an hour behind.
 - **Cause.** Each own write is ordered before the merge, so the view executes the merge again, finally while it holds the write lock.
 - **Test.** `known_issue_a_write_with_a_slow_clock_waits_for_a_whole_merge` counts the executions during one hold of that lock.
-  It replaces a script that measured latency, and also requires that the merge is published while the writes continue.
+  `known_issues/manual/storage/write_waits_for_merge.py` measures the latency on real processes, by hand.
+  The test also requires that the merge is published while the writes continue.
   Its first version summed all holds, and so wrongly rejected the second attempt.
 
 ## Attempts

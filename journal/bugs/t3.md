@@ -3,8 +3,13 @@
 - **Found by** the project's records (96b7e04, c92baaf).
 - **Cause.** The exemption applied to all nodes, and took the set of staged entries from the view under test.
 - **Fix.** `checker/staged.rs` derives that set from the entries' own dependencies. An entry may lack one only if its node wrote
-  it and has lost data, or if it follows an open log of a forked key. [K18](k18.md) says why those cases remain.
-- **Test.** Every simulator run.
-- **Seen since.** Seed 1000000600601 failed this check on 77dd1f8. A forked copy lost its only checkpoint to damage, and then
-  showed an entry that waits for the losing branch. It was not established whether the node or the check is wrong.
-  Seed 1000700474 fails it too, with no damage, just after a forked copy learns of its fork.
+  it and has lost data, or if the dependency is within a losing branch that this node has stored. The checker records each
+  node's branches with their hashes, and a branch has lost only if the view's own chain contradicts it. Other writers' entries
+  have a fixed rank. [K18](k18.md) says why the first rule, with no exemption, was wrong: it hid saved issues.
+- **The fault check.** A corruption no longer excuses a node for ever, but only until a write of its running process is confirmed.
+- **Tests.** Every simulator run, and `corruption_excuses_a_missing_dependency_only_until_a_later_write_is_confirmed`.
+- **Damage.** In seed 1000000600601, damage took the checkpoint that had discarded a branch, and left the record of that. The node
+  was right, so until its repair any checkpoint may contradict its branch.
+- **Wrong first attempt.** Only the branches in a node's graph were recorded, and 2 of 1,000 seeds failed. A batch is stored whole,
+  so the WAL can have a losing run that the graph never took. A restart cannot tell it from one that was shown, and keeps its
+  dependants. The checker now reads those runs from a copy of the disk.

@@ -3,9 +3,11 @@
 - **Found by** the project's records (7378460).
 - **Fix.** The old workload and its limits on disk use run again, beside the newer one:
   `a_device_that_returns_to_large_backlogs_prunes_so_that_its_disk_does_not_grow`.
-- **Not restored.** The old test also required that the device never fast-forwards. A hub rightly sends changed rows over a link
+- **Replaced.** The old test also required that the device never fast-forwards. A hub rightly sends changed rows over a link
   that it measures as slow, which happened in 1 of 10 runs on a loaded machine. The simulator's
   `a_device_that_replays_large_backlogs_prunes_each_of_them` forces the replay, and requires pruning within 10 s.
+- **On real processes.** `a_device_that_replays_large_backlogs_prunes_so_that_its_disk_does_not_grow` has the old workload, the old
+  limits and the old count of fast-forwards. It delivers each backlog as a bundle, so no measurement of the link decides the replay.
 - **Wrong first attempt.** That scenario first wrote 200 requests of 4 entries per round, and failed. Each request adds a row, so
   the backlog stayed below the threshold of twice the view's size, and the device pruned only at its timer, as designed.
-- **Cost.** One more test on real processes, of 50 to 90 s on a loaded machine.
+- **Cost.** Two more tests on real processes, of 50 to 130 s on a loaded machine.

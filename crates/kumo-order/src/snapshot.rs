@@ -88,6 +88,18 @@ impl TailSnapshot {
         self.get_lengths(log).held
     }
 
+    /// The held end of each log of `writer` that has an unconfirmed, held entry.
+    pub fn iter_writer_ends(&self, writer: PublicKey) -> impl Iterator<Item = Head> {
+        self.iter_tails()
+            .filter(move |tail| {
+                tail.header.writer == writer && tail.lengths.held > tail.lengths.confirmed
+            })
+            .map(|tail| Head {
+                log: tail.id,
+                length: tail.lengths.held,
+            })
+    }
+
     /// The entry bytes of the runs that have the unconfirmed `indexes` of the log in `slot`. It loads nothing.
     pub fn count_run_bytes(&self, slot: LogSlot, indexes: Range<u64>) -> u64 {
         let mut start = indexes.start;

@@ -205,6 +205,22 @@ impl ViewReader {
         self.published.base.revocation.as_deref()
     }
 
+    /// [`Self::revocation`], if the view has an unconfirmed entry that it rejects. Otherwise it changes no outcome.
+    pub fn find_effective_revocation(&self) -> Option<&crate::Revocation> {
+        self.revocation().filter(|revocation| {
+            (self.published.tail.iter_writer_ends(revocation.writer)).any(|end| {
+                let (log, index) = (end.log, end.length - 1);
+                let last = EntryId { log, index };
+                let first = EntryId {
+                    log,
+                    index: self.chain().get_log_length(&log).min(index),
+                };
+                !revocation.is_earlier_entry(last)
+                    || revocation.rejections.range(first..=last).next().is_some()
+            })
+        })
+    }
+
     /// The state after the view's checkpoints.
     pub fn chain(&self) -> &ChainState {
         self.published.chain()

@@ -161,7 +161,10 @@ pub async fn get_digest(State(state): State<ApiState>, parameters: Parameters) -
             Ok(Digest {
                 order_hash: digest.order_hash.to_string(),
                 view_hash: digest.view_hash.to_string(),
-                heads_hash: match (reader.compute_heads_hash()?, reader.revocation()) {
+                heads_hash: match (
+                    reader.compute_heads_hash()?,
+                    reader.find_effective_revocation(),
+                ) {
                     // Equal hashes promise equal views, and a removed node's revocation changes its view.
                     (hash, Some(revocation)) => kumo_log::Hash::compute(
                         "kumo revoked heads 1",

@@ -428,11 +428,15 @@ mod tests {
     }
 
     fn count_stock_rows(file: &str) -> Result<usize> {
+        Ok(read_stock_rows(file)?.len())
+    }
+
+    fn read_stock_rows(file: &str) -> Result<Vec<Row>> {
         let schema = Schema {
             required: &["site", "item", "quantity"],
             optional: &["lot", "note"],
         };
-        Ok(read_rows(file.as_bytes(), &schema, &OPTIONS)?.rows.len())
+        Ok(read_rows(file.as_bytes(), &schema, &OPTIONS)?.rows)
     }
 
     #[test]
@@ -512,6 +516,31 @@ mod tests {
         ] {
             let message = count_rows(column, cells).unwrap_err().to_string();
             assert!(message.contains("may be one quantity"), "{message}");
+        }
+    }
+
+    #[test]
+    fn a_note_that_starts_with_a_number_keeps_its_cells_or_names_a_correction_that_does() {
+        let read_cells = |first_row, cells: &str| {
+            let file = format!("site,item,quantity,note\n{first_row}\nnorth,salt,{cells}\n");
+            let rows = read_stock_rows(&file)?;
+            anyhow::Ok(["quantity", "note"].map(|column| rows[1].get_cell(column).to_owned()))
+        };
+        for note in ["2 bags are torn", "12 boxes wet", "5 kilogrammes net"] {
+            let cells = format!("70,{note}");
+            let message = read_cells("north,rice,5", &cells).unwrap_err().to_string();
+            assert!(
+                message.starts_with(&format!("row 3: {cells} may be one quantity or two cells"))
+                    && message.ends_with("give every row 4 cells"),
+                "{message}"
+            );
+            for (first_row, cells) in [
+                ("north,rice,5,", cells),
+                ("north,rice,5", format!("70, {note}")),
+                ("north,rice,5", format!("70,\"{note}\"")),
+            ] {
+                assert_eq!(read_cells(first_row, &cells).unwrap(), ["70", note]);
+            }
         }
     }
 

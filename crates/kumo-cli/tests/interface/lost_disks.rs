@@ -137,20 +137,64 @@ fn a_founder_restored_from_before_the_other_hubs_does_not_resume_its_epoch() {
 
 #[test]
 fn three_restored_hubs_of_seven_do_not_resume_their_epoch_after_the_plan_was_raised() {
-    check_restore_of_three_hubs_of_seven(|hub| {
-        restore_backup(hub, "node");
-        // As on a new machine, only the inodes show the restore.
-        fs::remove_dir_all(hub.get_path("state")).unwrap();
-    });
+    check_restore_of_three_hubs_of_seven(restore_on_new_machine);
 }
 
 #[test]
 fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_after_the_plan_was_raised() {
-    check_restore_of_three_hubs_of_seven(|hub| {
-        restore_backup(hub, "node");
-        // As in an image of the volume or a backup of release 0.1.0, no inode shows the restore.
-        fs::remove_file(hub.data_directory().join("data/origin.inode")).unwrap();
-    });
+    check_restore_of_three_hubs_of_seven(roll_back_volume);
+}
+
+#[test]
+fn three_restored_hubs_of_seven_do_not_resume_their_epoch_without_a_plan() {
+    check_restore_after_unplanned_growth(restore_on_new_machine);
+}
+
+#[test]
+fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_without_a_plan() {
+    check_restore_after_unplanned_growth(roll_back_volume);
+}
+
+/// Only the inodes show the restore.
+fn restore_on_new_machine(hub: &TestNode) {
+    restore_backup(hub, "node");
+    fs::remove_dir_all(hub.get_path("state")).unwrap();
+}
+
+/// As in an image of the volume or a backup of release 0.1.0, no inode shows the restore.
+fn roll_back_volume(hub: &TestNode) {
+    restore_backup(hub, "node");
+    fs::remove_file(hub.data_directory().join("data/origin.inode")).unwrap();
+}
+
+/// Starts the hub `index`, with the earlier ones of `addresses` as its peers.
+fn start_indexed_hub(hub: &mut TestNode, index: usize, addresses: &[String]) {
+    let peers = addresses
+        .iter()
+        .take(index)
+        .flat_map(|address| ["--peer", address]);
+    let site = format!("hub-{index}");
+    hub.start(&Vec::from_iter(peers.chain(["--site", &site])));
+}
+
+fn check_restore_after_unplanned_growth(restore_disk: fn(&TestNode)) {
+    let founder = TestNode::start_founder();
+    let [second, third] = add_two_hubs(&founder);
+    let mut first_hubs = [founder, second, third];
+    let addresses = first_hubs.each_ref().map(|hub| hub.listen_address.clone());
+    first_hubs.iter_mut().for_each(power_off);
+    for (index, hub) in first_hubs.iter_mut().enumerate() {
+        back_up(hub, "node");
+        start_indexed_hub(hub, index, &addresses);
+    }
+    // Without a plan a reboot needs the operator too, but it must not count as a loss of data.
+    wait_for_explanation(&first_hubs[0], "(rebooted: hub, hub-1, hub-2)");
+    first_hubs[0].run_json(&["confirmer", "trust-disk", "hub", "hub-1"]);
+    first_hubs[0].wait_until_ready();
+    receive_rice(&first_hubs[0]);
+    assert_eq!(get_status(&first_hubs[0])["notices"], json!([]));
+    let later_hubs = add_hubs(&first_hubs[0], ["hub-3", "hub-4", "hub-5", "hub-6"], None);
+    check_restored_hubs_wait(first_hubs, later_hubs, restore_disk);
 }
 
 fn check_restore_of_three_hubs_of_seven(restore_disk: fn(&TestNode)) {
@@ -177,14 +221,7 @@ fn check_restore_after_growth(
     let [second, third] = add_hubs(&founder, ["hub-1", "hub-2"], configured_count);
     let mut first_hubs = [founder, second, third];
     let addresses = first_hubs.each_ref().map(|hub| hub.listen_address.clone());
-    let start_hub = |hub: &mut TestNode, index: usize| {
-        let peers = addresses
-            .iter()
-            .take(index)
-            .flat_map(|address| ["--peer", address]);
-        let site = format!("hub-{index}");
-        hub.start(&Vec::from_iter(peers.chain(["--site", &site])));
-    };
+    let start_hub = |hub: &mut TestNode, index| start_indexed_hub(hub, index, &addresses);
     first_hubs.iter_mut().for_each(power_off);
     for (index, hub) in first_hubs.iter_mut().enumerate() {
         back_up(hub, "node");
@@ -212,7 +249,17 @@ fn check_restore_after_growth(
             .run_text(&["status"], b"")
             .contains("planned_hubs = 7")
     );
+    check_restored_hubs_wait(first_hubs, later_hubs, restore_disk);
+}
 
+/// Restores `first_hubs` to before `later_hubs` were added. They must know of their loss, and wait for those.
+fn check_restored_hubs_wait(
+    mut first_hubs: [TestNode; 3],
+    mut later_hubs: [TestNode; 4],
+    restore_disk: fn(&TestNode),
+) {
+    let addresses = first_hubs.each_ref().map(|hub| hub.listen_address.clone());
+    let start_hub = |hub: &mut TestNode, index| start_indexed_hub(hub, index, &addresses);
     wait_until("the first hubs have recorded the growth", || {
         first_hubs.iter().all(|hub| {
             let mut files = fs::read_dir(hub.get_path("state/kumo"))
@@ -231,6 +278,7 @@ fn check_restore_after_growth(
         start_hub(hub, index);
     }
     assert_nothing_is_confirmed(&first_hubs[0]);
+    wait_for_explanation(&first_hubs[0], "lost data: hub, hub-1, hub-2");
     for (hub, index) in later_hubs.iter_mut().zip(3..) {
         start_hub(hub, index);
     }

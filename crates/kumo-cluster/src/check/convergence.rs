@@ -204,3 +204,65 @@ async fn fetch_range<T: DeserializeOwned>(
     ensure!(start >= range.end, "no hub serves {route} from {start}");
     Ok(items)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::check::recorder::NodeAddress;
+
+    /// Postpones the first `postponed_count` requests, each of which ends with `}`, and answers the others.
+    async fn serve_retries(listener: TcpListener, postponed_count: usize) {
+        for request_index in 0.. {
+            let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+            stream.read_until(b'}', &mut Vec::new()).await.unwrap();
+            let (status, body) = match request_index < postponed_count {
+                true => (
+                    503,
+                    serde_json::json!({"error": {"code": "catching_up", "message": MISSING_OUTCOME_TEXT}}),
+                ),
+                false => (
+                    200,
+                    serde_json::json!({"items": [], "next": null, "confirmed_length": 0, "length": 0}),
+                ),
+            };
+            let headers = "connection: close\r\nkumo-confirmed-length: 0\r\nkumo-length: 0";
+            let response = format!("HTTP/1.1 {status} \r\n{headers}\r\n\r\n{body}");
+            stream.write_all(response.as_bytes()).await.unwrap();
+            stream.shutdown().await.unwrap();
+            tokio::io::copy(&mut stream, &mut tokio::io::sink())
+                .await
+                .unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn postponed_retry_is_repeated_until_it_is_answered_or_fails_the_run() {
+        for (timeout, expected_results, failure_count) in [
+            (Duration::from_secs(600), &[false, false, true][..], 0),
+            (Duration::ZERO, &[false, false], 1),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let node = NodeAddress {
+                name: "device".into(),
+                api_url: format!("http://{}", listener.local_addr().unwrap()),
+                token: "token".into(),
+            };
+            tokio::spawn(serve_retries(listener, 2));
+            let recorder = Arc::new(Recorder::new(vec![node]).unwrap());
+            let (key, lines) = (0, vec!["{}".to_owned()]);
+            let http_request = recorder.build_write(0, key, &lines, "");
+            recorder.record.lock().writes.insert(key, lines);
+            let response = recorder.send_request(0, Request::Write { key }, false, http_request);
+            response.await.unwrap_err();
+
+            assert!(repeat_postponed_requests(&recorder, timeout).await.unwrap());
+            let record = recorder.record.lock();
+            let results = Vec::from_iter(record.events.iter().map(|event| event.response.is_ok()));
+            assert_eq!(results, expected_results);
+            assert_eq!(record.run_failures.len(), failure_count);
+        }
+    }
+}

@@ -300,6 +300,49 @@ fn a_removed_device_shows_exactly_its_later_writes_as_revoked_until_it_is_readmi
 }
 
 #[test]
+fn a_revocation_leaves_a_view_identical_until_the_device_writes_again() -> TestResult {
+    let mut cluster = start_with_stock(0)?;
+    confirm_issues_without_receipt(&mut cluster, &[TABLET], 1)?;
+    let expected_digest = read_view(&cluster, TABLET).digest();
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        read_view(cluster, TABLET).revocation().is_some()
+    })?;
+    assert_eq!(read_view(&cluster, TABLET).digest(), expected_digest);
+    assert_eq!(
+        read_view(&cluster, TABLET).find_effective_revocation(),
+        None
+    );
+    save_operations(&mut cluster, TABLET, &[PUT])?;
+    assert!(
+        read_view(&cluster, TABLET)
+            .find_effective_revocation()
+            .is_some()
+    );
+    Ok(())
+}
+
+#[test]
+fn a_revocation_with_an_earlier_rejection_in_the_view_is_effective() -> TestResult {
+    let mut cluster = start_with_stock(0)?;
+    let write = confirm_issues_without_receipt(&mut cluster, &[0, TABLET], 100)?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        !get_outcome(cluster, TABLET, write).is_applied()
+    })?;
+    assert!(
+        read_view(&cluster, TABLET)
+            .find_effective_revocation()
+            .is_some()
+    );
+    Ok(())
+}
+
+#[test]
 fn a_power_loss_takes_back_no_revocation_that_a_device_has_shown() -> TestResult {
     let mut cluster = start_with_stock(0)?;
     cluster.isolate_nodes(&[TABLET]);

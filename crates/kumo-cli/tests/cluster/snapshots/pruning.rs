@@ -1,5 +1,7 @@
 //! What devices and confirmers keep.
 
+use reqwest::Method;
+
 use super::{HUB, TestCluster, WIDE_KEY_COUNT, measure_directory};
 use crate::support::wait_until;
 
@@ -23,22 +25,42 @@ fn check_advised_position(test: &TestCluster, node: usize) {
 
 #[test]
 fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
-    assert_eq!(check_pruning(false), 1);
+    assert_eq!(check_pruning(false, |_, _| {}), 1);
 }
 
 /// A hub sends changed rows instead of a large backlog over a link that it measures as slow, as it may on a
 /// loaded machine. The device must prune after either.
 #[test]
 fn a_device_that_returns_to_large_backlogs_prunes_so_that_its_disk_does_not_grow() {
-    println!("fast-forward count: {}", check_pruning(true));
+    println!("fast-forward count: {}", check_pruning(true, |_, _| {}));
+}
+
+/// A bundle has only checkpoints, so the device replays each backlog whatever the speed of its link.
+#[test]
+fn a_device_that_replays_large_backlogs_prunes_so_that_its_disk_does_not_grow() {
+    assert_eq!(check_pruning(true, import_backlog), 1);
+}
+
+fn import_backlog(test: &TestCluster, device: usize) {
+    let count = test.get_count(device, "/checkpoint_count");
+    let [source, target] = [HUB, device].map(|node| test.cluster.get_client(node));
+    let export = source.build_request(Method::GET, format!("/v1/bundle?from_checkpoint={count}"));
+    let bundle = test.run_task(source.fetch_body(export));
+    test.run_task(
+        target.fetch_body(
+            target
+                .build_request(Method::POST, "/v1/bundle")
+                .body(bundle),
+        ),
+    );
 }
 
 /// One device is cut off until two more snapshots are certified, and replays. The other returns less often,
 /// and fast-forwards. A device that replays builds a snapshot per four rounds.
 ///
 /// Without `has_large_backlog`, the lagging device gets a round's bytes first, and misses only small entries.
-/// Returns its number of fast-forwards.
-fn check_pruning(has_large_backlog: bool) -> u64 {
+/// `prepare_return` runs before each of its returns. Returns its number of fast-forwards.
+fn check_pruning(has_large_backlog: bool, prepare_return: fn(&TestCluster, usize)) -> u64 {
     const LAGGING: usize = 1;
     const FAST_FORWARDING: usize = 2;
     const ROUNDS_PER_PERIOD: usize = 4;
@@ -68,6 +90,7 @@ fn check_pruning(has_large_backlog: bool) -> u64 {
             emulator.set_partition(&[vec![LAGGING], vec![FAST_FORWARDING]]);
             emulator.disconnect_partitioned();
             test.write_until_snapshot(2, KEY_COUNT, backlog_digit_count);
+            prepare_return(&test, LAGGING);
             emulator.set_partition(&[vec![FAST_FORWARDING]]);
             test.wait_for_same_view(LAGGING);
         }

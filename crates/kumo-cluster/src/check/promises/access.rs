@@ -11,6 +11,8 @@ pub(super) struct Removal {
     pub confirmed_length: u64,
     /// From the first request that may have removed it to the request that added it again.
     pub interval: Interval,
+    /// The position of the entry that added it again.
+    pub readmission_position: Option<u64>,
 }
 
 pub(super) fn check_removed_members(index: &Index<'_>, report: &mut Report) {
@@ -53,6 +55,7 @@ pub(super) fn list_removals(index: &Index<'_>, node: usize) -> Vec<Removal> {
         match (change["type"] == "member.remove", removals.last_mut()) {
             (false, Some(last)) if last_end.is_infinite() => {
                 last.interval.end = find_request_time(0.0);
+                last.readmission_position = Some(*position);
             }
             (true, _) if last_end.is_finite() => {
                 let mut lengths = record.checkpoints.iter().map(|item| item.confirmed_length);
@@ -60,6 +63,7 @@ pub(super) fn list_removals(index: &Index<'_>, node: usize) -> Vec<Removal> {
                 removals.push(Removal {
                     confirmed_length: lengths.find(|length| length > position).unwrap_or(u64::MAX),
                     interval: Interval { start, end },
+                    readmission_position: None,
                 });
             }
             _ => {}

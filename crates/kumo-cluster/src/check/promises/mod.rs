@@ -7,6 +7,7 @@ mod failures;
 mod monotonicity;
 mod order;
 mod report;
+mod revocations;
 mod stalls;
 #[cfg(test)]
 mod tests;

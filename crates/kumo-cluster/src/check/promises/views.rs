@@ -10,8 +10,8 @@ use kumo_view::reference::Replay;
 use kumo_view::{Application, Context, Reason, Writer};
 use serde_json::{Value, json};
 
-use super::{Index, Promise, Report, access, order};
-use crate::check::fault::{FaultKind, Interval};
+use super::{Index, Promise, Report, access, order, revocations};
+use crate::check::fault::FaultKind;
 use crate::check::record::{
     Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Record, Request,
 };
@@ -112,6 +112,8 @@ struct Checker<'a, 'b> {
     remaining_row_visits: usize,
     /// The unconfirmed tails that were read completely.
     tails: Vec<order::Segment<'a>>,
+    /// By node.
+    removals: Vec<Vec<access::Removal>>,
 }
 
 pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
@@ -129,6 +131,9 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
         model: Model::new(index.record),
         remaining_row_visits: INITIAL_ROW_VISITS,
         tails: Vec::new(),
+        removals: (0..index.record.nodes.len())
+            .map(|node| access::list_removals(index, node))
+            .collect(),
     };
     let (history, mut start) = (&index.record.history, 0);
     let ends = (index.record.checkpoints.iter()).map(|checkpoint| checkpoint.confirmed_length);
@@ -288,14 +293,9 @@ impl Checker<'_, '_> {
             self.report.add_count("tentative_orders_recomputed", 1);
             let anchors = entries.iter().filter(|entry| entry.weight.is_some());
             let writers = anchors.map(|entry| entry.writer.as_str());
-            let earlier = Interval {
-                start: 0.0,
-                ..event.interval
-            };
-            let is_corrupted =
-                index.has_fault(event.node, |kind| kind == FaultKind::Corruption, earlier);
             self.tails.push(order::Segment {
-                staged_writer: is_corrupted.then(|| index.record.nodes[event.node].as_str()),
+                staged_writer: may_lack_dependencies(index, event, start)
+                    .then(|| index.record.nodes[event.node].as_str()),
                 description: index.describe_event(event),
                 start,
                 confirmers: (writers.filter(|name| self.model.has_role(name, "confirmer")))
@@ -308,27 +308,71 @@ impl Checker<'_, '_> {
             self.report
                 .add_count("tentative_outcomes_replayed", entries.len());
             let name = &index.record.nodes[event.node];
-            // A removed node may know that its entries from the final position `revoked_from` on are revoked.
-            let find_difference = |revoked_from: u64| {
+            // A removed node may know that its entries after `removal` are revoked, and which earlier ones are rejected.
+            let find_difference = |removal: Option<&access::Removal>| {
                 let mut model = self.model.clone();
                 entries.iter().zip(tail).find(|(entry, seen)| {
-                    let is_revoked = entry.writer == *name && entry.position >= revoked_from;
+                    let removal = removal.filter(|_| entry.writer == *name);
+                    let is_revoked =
+                        removal.is_some_and(|removal| entry.position >= removal.confirmed_length);
+                    if removal.is_some()
+                        && !is_revoked
+                        && let Some(reason) = find_final_reason(entry)
+                    {
+                        model.replay.insert_rejection(entry.id, reason);
+                    }
                     !model.apply_entry(entry, is_revoked, seen.reason.as_deref())
                 })
             };
+            let removals = &self.removals[event.node];
             let is_explained = |removal: &access::Removal| {
-                removal.confirmed_length > start
-                    && removal.interval.start <= event.interval.end
-                    && find_difference(removal.confirmed_length).is_none()
+                revocations::may_apply_revocation(index, removal, event)
+                    && find_difference(Some(removal)).is_none()
             };
-            if let Some((_, seen)) = find_difference(u64::MAX)
-                && !access::list_removals(index, event.node)
-                    .iter()
-                    .any(is_explained)
+            let difference = find_difference(None).or_else(|| {
+                (removals.iter())
+                    .filter(|removal| revocations::must_apply_revocation(index, removal, event))
+                    .find_map(|removal| find_difference(Some(removal)))
+            });
+            if let Some((_, seen)) = difference
+                && !removals.iter().any(is_explained)
             {
                 let problem = format!("a plain replay gives another outcome than {seen:?}");
                 index.report_event(self.report, Promise::P4, &problem, event);
             }
         }
     }
+}
+
+fn find_final_reason(entry: &Entry) -> Option<Reason> {
+    let mut reasons = Ledger.reasons().iter().chain(&[
+        Reason::WRITER_REVOKED,
+        Reason::MALFORMED,
+        Reason::DUPLICATE,
+    ]);
+    reasons
+        .find(|reason| entry.reason.as_deref() == Some(reason.name()))
+        .copied()
+}
+
+/// Whether a corruption may have taken a dependency of the own writes that `event` shows. Each write follows all
+/// earlier ones of its node, so that ends once one of the running process is within `confirmed_length`.
+fn may_lack_dependencies(index: &Index<'_>, event: &Event, confirmed_length: u64) -> bool {
+    let restarts = Vec::from_iter(
+        (index.list_faults(event.node, FaultKind::ends_process))
+            .filter(|fault| fault.interval.start <= event.interval.end),
+    );
+    let started_at = (restarts.iter().map(|fault| fault.interval.end)).fold(0.0, f64::max);
+    let is_confirmed_write = |write: &&Event| {
+        matches!(write.request, Request::Write { key } if index.attempts[&key].iter().all(|attempt| attempt.interval.start > started_at))
+            && (write.get_entries().iter())
+                .filter_map(|receipt| index.find_entry(receipt.id))
+                .any(|entry| entry.position < confirmed_length)
+    };
+    restarts
+        .iter()
+        .any(|fault| fault.kind == FaultKind::Corruption)
+        && !index.events_by_node[event.node]
+            .iter()
+            .any(is_confirmed_write)
 }

@@ -77,38 +77,103 @@ fn entry_may_omit_only_the_changes_that_restate_the_membership() {
     assert_violates(Promise::P1, omit_role("writer"));
 }
 
+/// Removes `OTHER_HUB`, and confirms a later write of it, which is event 2.
+fn confirm_revoked_write(record: &mut Record) {
+    confirm_change(
+        record,
+        &json!({"type": "member.remove", "name": NAMES[OTHER_HUB]}),
+    );
+    let (id, operation) = (create_id(OTHER_HUB, 1), create_operation(2, 0));
+    record.writes.insert(2, vec![operation.to_string()]);
+    let mut entry = create_entry(id, 4, operation);
+    entry.reason = Some("writer_revoked".into());
+    record.history.push(entry);
+    record.checkpoints.push(Checkpoint {
+        confirmed_length: 5,
+        cuts: vec![[(id.log, 2)].into()],
+    });
+    record.add_success(
+        OTHER_HUB,
+        Request::Write { key: 2 },
+        [0, 2],
+        create_entries(&[(id, 1)]),
+    );
+}
+
+/// Adds a read in which `OTHER_HUB` shows its two entries, as revoked from `first_index` on.
+fn add_revoked_page(record: &mut Record, first_index: usize) {
+    let mut page = create_entries(&[0, 1].map(|index| (create_id(OTHER_HUB, index), index)));
+    if let Body::Entries(entries) = &mut page {
+        for seen in &mut entries[first_index..] {
+            seen.reason = Some("writer_revoked".into());
+        }
+    }
+    record.add_success(OTHER_HUB, Request::History, [0, 2], page);
+}
+
 #[test]
 fn removed_member_may_show_only_the_entries_after_its_removal_as_revoked() {
     let show_revoked_from = |first_index: usize| {
         move |record: &mut Record| {
-            confirm_change(
-                record,
-                &json!({"type": "member.remove", "name": NAMES[OTHER_HUB]}),
-            );
-            let (id, operation) = (create_id(OTHER_HUB, 1), create_operation(2, 0));
-            record.writes.insert(2, vec![operation.to_string()]);
-            let mut entry = create_entry(id, 4, operation);
-            entry.reason = Some("writer_revoked".into());
-            record.history.push(entry);
-            record.checkpoints.push(Checkpoint {
-                confirmed_length: 5,
-                cuts: vec![[(id.log, 2)].into()],
-            });
-            record.add_success(
-                OTHER_HUB,
-                Request::Write { key: 2 },
-                [0, 2],
-                create_entries(&[(id, 1)]),
-            );
-            let mut page = create_entries(&[(create_id(OTHER_HUB, 0), 0), (id, 1)]);
-            if let Body::Entries(entries) = &mut page {
-                for seen in &mut entries[first_index..] {
-                    seen.reason = Some("writer_revoked".into());
-                }
-            }
-            record.add_success(OTHER_HUB, Request::History, [0, 2], page);
+            confirm_revoked_write(record);
+            add_revoked_page(record, first_index);
         }
     };
     assert_passes(show_revoked_from(1));
     assert_violates(Promise::P4, show_revoked_from(0));
+}
+
+#[test]
+fn revocation_before_any_hub_has_the_removal_violates_p4() {
+    let show_later_length = |length| {
+        move |record: &mut Record| {
+            confirm_revoked_write(record);
+            add_revoked_page(record, 1);
+            record.add_digest(OTHER_HUB, [0; 2]);
+            record.add_digest(HUB, [length; 2]);
+        }
+    };
+    assert_passes(show_later_length(4));
+    assert_violates(Promise::P4, show_later_length(3));
+}
+
+#[test]
+fn revocation_outlasts_a_readmission_only_on_a_node_with_a_fault() {
+    let show_after_readmission = |kind| {
+        move |record: &mut Record| {
+            confirm_revoked_write(record);
+            let (id, changes) = (
+                create_id(HUB, 3),
+                vec![create_put(NAMES[OTHER_HUB], "writer")],
+            );
+            let mut entry = create_entry(id, 5, json!({"changes": changes}));
+            (entry.kind, entry.reason) = (EntryKind::Membership, None);
+            record.history.push(entry);
+            record.checkpoints.push(Checkpoint {
+                confirmed_length: 6,
+                cuts: vec![[(id.log, 4)].into()],
+            });
+            record.add_digest(HUB, [6; 2]);
+            record.add_fault(kind, 250.0, 390.0);
+            record.faults[0].nodes = vec![NAMES[OTHER_HUB].into()];
+            add_revoked_page(record, 1);
+        }
+    };
+    assert_passes(show_after_readmission(FaultKind::Partition));
+    assert_violates(Promise::P4, show_after_readmission(FaultKind::ClockJump));
+}
+
+#[test]
+fn only_a_disk_loss_takes_back_a_revocation() {
+    let show_plain_page_after = |kind| {
+        move |record: &mut Record| {
+            confirm_revoked_write(record);
+            add_revoked_page(record, 1);
+            record.add_fault(kind, 350.0, 351.0);
+            record.faults[0].nodes = vec![NAMES[OTHER_HUB].into()];
+            add_revoked_page(record, 2);
+        }
+    };
+    assert_passes(show_plain_page_after(FaultKind::Replacement));
+    assert_violates(Promise::P4, show_plain_page_after(FaultKind::PowerLoss));
 }

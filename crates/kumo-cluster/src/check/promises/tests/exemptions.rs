@@ -50,3 +50,28 @@ fn own_tail_that_lacks_a_dependency_is_counted() {
         record.add_success(HUB, Request::History, [0, 1], page);
     });
 }
+
+#[test]
+fn corruption_excuses_a_missing_dependency_only_until_a_later_write_is_confirmed() {
+    let corrupt_at = |start: f64| {
+        move |record: &mut Record| {
+            let (dependency, own) = (create_id(OTHER_HUB, 1), create_id(HUB, 2));
+            for (key, node, id) in [(2, OTHER_HUB, dependency), (3, HUB, own)] {
+                let operation = create_operation(key, 0);
+                record.writes.insert(key, vec![operation.to_string()]);
+                record.history.push(create_entry(id, key + 1, operation));
+                let receipt = create_entries(&[(id, key + 1)]);
+                record.add_success(node, Request::Write { key }, [3, 5], receipt);
+            }
+            record.history[4].heads = vec![(dependency.log, 2)];
+            record.checkpoints.push(Checkpoint {
+                confirmed_length: 5,
+                cuts: vec![[(dependency.log, 2), (own.log, 3)].into()],
+            });
+            record.add_fault(FaultKind::Corruption, start, start + 1.0);
+            record.add_success(HUB, Request::History, [3, 4], create_entries(&[(own, 3)]));
+        }
+    };
+    assert_passes(corrupt_at(350.0));
+    assert_violates(Promise::P4, corrupt_at(50.0));
+}
