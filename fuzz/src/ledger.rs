@@ -186,7 +186,7 @@ fn check_rows(replay: &Replay<'_>) {
     query::list_conflict_groups(
         replay,
         Ledger.rules_version(),
-        &query::EndedOffers::new(replay).unwrap(),
+        &query::EndedOffers::new(replay, Ledger.rules_version()).unwrap(),
         None,
         None,
         ALL,
