@@ -39,7 +39,7 @@ sync pending, which is why no simulation found it.
 | Blobs, backfilled history, identity, token, settings, bundles | A temporary file, its sync, a rename, the directory's sync. |
 | Snapshot | Each chunk is read back and synced, then the directory, then the manifest as a blob. |
 | Data directory | `init` syncs it and its parent, and each start syncs it again. If `init` also created the parent's ancestors, they are not synced. |
-| Address file, boot marker | No sync. Both are checksummed, and may be lost. |
+| Address file, boot marker | No sync. Both are checksummed, and may be lost. That was [wrong for the address file](bugs/outages-1.md). |
 
 ## Changes from 6f356e4 to 6247aba
 

@@ -1,6 +1,11 @@
 //! The signed address of each member, and the file in which they are remembered.
 
-use std::{collections::BTreeMap, fs, io, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, Write},
+    path::Path,
+};
 
 use kumo_log::{DatabaseId, DecodeError, Domain, Keypair, PublicKey, Signature, codec};
 use kumo_sync::topology::{Address, LinkId, MemberSet, SiteId};
@@ -191,11 +196,14 @@ impl AddressBook {
     }
 }
 
-/// Replaces the file at `path`. It is not synced: a damaged file only loses addresses.
+/// Replaces the file at `path` atomically and durably. It may have the only address of any current hub.
 pub(crate) fn write_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");
-    fs::write(&temporary_path, bytes)?;
-    fs::rename(temporary_path, path)
+    let mut file = fs::File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    kumo_platform::sync_directory(&path.with_file_name("."))
 }
 
 #[cfg(test)]
@@ -229,6 +237,29 @@ mod tests {
         book.merge(get_own_record(&old_book), LinkId(0), &MemberSet::default());
         let record = get_own_record(&book);
         assert_eq!((record.version, record.address.as_str()), (2, "a:1"));
+    }
+
+    #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+    #[test]
+    fn unsynced_content_does_not_replace_the_file() {
+        use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
+
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("addresses");
+        write_file(&path, b"old").unwrap();
+        let write_with_failing_sync = || {
+            let filter = SeccompFilter::new(
+                [(libc::SYS_fsync, Vec::new())].into(),
+                SeccompAction::Allow,
+                SeccompAction::Errno(libc::EIO as u32),
+                TargetArch::x86_64,
+            );
+            seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+            write_file(&path, b"new")
+        };
+        let result = std::thread::scope(|scope| scope.spawn(write_with_failing_sync).join());
+        assert_eq!(fs::read(&path).unwrap(), b"old");
+        assert_eq!(result.unwrap().unwrap_err().raw_os_error(), Some(libc::EIO));
     }
 
     #[test]

@@ -25,6 +25,8 @@ const MAX_RECORDS_PER_MESSAGE: usize = 32;
 const SEND_DELAY: Duration = Duration::from_millis(250);
 /// How long changes are collected before the file is written.
 const SAVE_DELAY: Duration = Duration::from_millis(250);
+/// The time from the start of a write of the file to the check of its result.
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The delay of the first message with records outside a link's scope, and the time between later ones.
 const BACKGROUND_DELAYS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 
@@ -64,6 +66,8 @@ pub(crate) struct Gossip {
     applied_sequence: u64,
     send_at: Option<Duration>,
     save_at: Option<Duration>,
+    /// When the result of the last write of the file is checked.
+    save_check_at: Option<Duration>,
     /// The earliest `background_at` of the peers.
     background_at: Option<Duration>,
 }
@@ -91,6 +95,7 @@ impl Gossip {
             applied_sequence: 0,
             send_at: None,
             save_at: None,
+            save_check_at: None,
             background_at: None,
         };
         gossip.apply_changes(Duration::ZERO, topology);
@@ -166,6 +171,7 @@ impl Gossip {
         self.send_at
             .into_iter()
             .chain(self.save_at)
+            .chain(self.save_check_at)
             .chain(self.background_at)
             .min()
     }
@@ -178,12 +184,13 @@ impl Gossip {
             == members.confirmers.len()
     }
 
-    /// Writes the file on another thread, and then calls `on_finished`.
-    pub fn save_file(&mut self, on_finished: impl FnOnce() + Send + 'static) {
-        self.save_at = None;
+    /// Writes the file on another thread, and then calls `on_finished`. A failed write is retried.
+    pub fn save_file(&mut self, now: Duration, on_finished: impl FnOnce() + Send + 'static) {
         let Some(path) = self.path.clone() else {
             return on_finished();
         };
+        self.save_at = None;
+        self.save_check_at = Some(now + SAVE_RETRY_DELAY);
         let (bytes, sequence) = (self.book.encode_file(), self.book.sequence());
         let saved_sequence = self.saved_sequence.clone();
         tokio::task::spawn_blocking(move || {
@@ -202,8 +209,15 @@ impl Gossip {
 
     /// Writes the file if that is due, and returns the messages that are due.
     pub fn handle_timeout(&mut self, now: Duration, members: &MemberSet) -> Vec<(LinkId, Bytes)> {
-        if self.save_at.is_some_and(|time| time <= now) {
-            self.save_file(|| {});
+        if self.save_check_at.take_if(|time| *time <= now).is_some() {
+            match self.saved_sequence.try_lock().map(|sequence| *sequence) {
+                None => self.save_check_at = Some(now + SAVE_RETRY_DELAY),
+                Some(sequence) if sequence < self.book.sequence() => self.save_at = Some(now),
+                Some(_) => {}
+            }
+        }
+        if self.save_at.take_if(|time| *time <= now).is_some() {
+            self.save_file(now, || {});
         }
         let mut output = Vec::new();
         if self.send_at.take_if(|time| *time <= now).is_some()

@@ -284,7 +284,7 @@ impl Engine {
             }
             Input::SaveAddresses(reply) => {
                 let has_confirmers = self.gossip.has_confirmer_records(self.topology.members());
-                self.gossip.save_file(move || {
+                self.gossip.save_file(self.started_at.elapsed(), move || {
                     reply.send(has_confirmers).ok();
                 });
             }

@@ -58,3 +58,23 @@ async fn remembered_addresses_connect_devices_with_no_hub() {
 
     assert_eq!(start_device(&[]).wait_for_link().await.1, get_key(1));
 }
+
+#[tokio::test]
+async fn a_failed_save_of_the_address_file_is_retried() {
+    let directory = tempfile::tempdir().unwrap();
+    let missing_directory = directory.path().join("data");
+    let path = missing_directory.join("addresses");
+    let hub = Node::start(create_config(0, "", &[]), create_members(1, 2));
+    let mut config = create_config(1, "", &[hub.address()]);
+    config.address_file = Some(path.clone());
+    let mut device = Node::start(config, create_members(1, 2));
+    device.wait_for_link().await;
+    while !device.transport.save_addresses().await {}
+
+    std::fs::create_dir(missing_directory).unwrap();
+    let address = hub.address().to_string();
+    wait_until(|| {
+        String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).contains(&address)
+    })
+    .await;
+}
