@@ -16,3 +16,15 @@
 - **Rejected:**
   - Signing the same indexes again, with empty entries in the gap, is a fork if a copy turns up.
   - Relying on `duplicate` covers only writes with an idempotency key.
+
+## A late copy reorders the node's own writes (open)
+
+- **Found by** a model, and reproduced in the simulator.
+- **Symptom:** the node's next write is confirmed with no waiver. If a copy of the destroyed entry then turns up, that entry and
+  the intact ones behind it are ordered after the newer write, and can overwrite it.
+- **Cause:** after a loss in the WAL, new writes follow only the attached part of the node's log.
+- **Failed attempts:** following the detached end of the last log changed nothing, probably since the record of that log was lost
+  with its first entry. With every detached own run as a dependency, the new write is no longer confirmed. A node cannot know
+  whether a copy exists, so one bad sector would hold all its later writes until an admin's waiver. That is the common case, and
+  was judged worse. A copy that follows the waiver is reordered all the same.
+- **Test:** `known_issue_a_late_copy_orders_the_writes_behind_a_damaged_one_after_later_ones`.

@@ -27,6 +27,19 @@ fn damage_log(
         assert_eq!(cluster.import_batch(node, batch)?, Ok(()));
         run_seconds(&mut cluster, 2)?;
     }
+    let patterns = damaged_indexes
+        .iter()
+        .map(|index| &batches[*index].bytes()[..]);
+    damage_wal(&mut cluster, node, patterns)?;
+    Ok((cluster, log.head().log, batches.into()))
+}
+
+/// Damages the first occurrence of each of `patterns` in the WAL of `node`, and starts it on a healed network.
+fn damage_wal<'a>(
+    cluster: &mut Cluster,
+    node: NodeId,
+    patterns: impl IntoIterator<Item = &'a [u8]>,
+) -> TestResult {
     let file_system = cluster.get_storage(node).unwrap().file_system().clone();
     cluster.stop_node(node, false);
     // This tells the checker that the disk is damaged.
@@ -37,7 +50,7 @@ fn damage_log(
         .unwrap();
     let mut content = vec![0; segment.length as usize];
     file.read_at(0, &mut content).unwrap();
-    for bytes in damaged_indexes.iter().map(|index| batches[*index].bytes()) {
+    for bytes in patterns {
         let offset = content
             .windows(bytes.len())
             .position(|window| window == bytes);
@@ -45,9 +58,9 @@ fn damage_log(
     }
     cluster.heal_network();
     cluster.start_node(node)?;
-    run_seconds(&mut cluster, 30)?;
+    run_seconds(cluster, 30)?;
     assert!(!cluster.get_storage(node).unwrap().list_losses().is_empty());
-    Ok((cluster, log.head().log, batches.into()))
+    Ok(())
 }
 
 /// Checks that the member `node` shows exactly [`OPERATIONS`] as confirmed, in order and with their ids in `log`.
@@ -129,5 +142,52 @@ fn known_issue_an_intact_write_behind_a_damaged_one_is_never_ordered() {
     assert!(
         (history.iter()).any(|item| item.bytes().ends_with(OPERATIONS[1].as_bytes())),
         "the intact write is not ordered"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a write precedes an intact entry that its node had shown")]
+fn known_issue_a_late_copy_orders_the_writes_behind_a_damaged_one_after_later_ones() {
+    let run_scenario = || -> Result<[u64; 2], Violation> {
+        let (mut cluster, neighbour) = (start_cluster(3, 2)?, 4);
+        cluster.isolate_nodes(&[DEVICE, neighbour]);
+        run_seconds(&mut cluster, 30)?;
+        save_operations(
+            &mut cluster,
+            DEVICE,
+            &[r#"{"type":"kv.put","key":"Zq7#xW","value":1}"#],
+        )?;
+        run_seconds(&mut cluster, 5)?;
+        cluster.stop_node(neighbour, false);
+        let intact_write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+        run_seconds(&mut cluster, 5)?;
+        damage_wal(&mut cluster, DEVICE, [&b"Zq7#xW"[..]])?;
+        // The checker would already reject a tracked write in the view that lacks the detached one.
+        let request = kumo_replica::Request::Write {
+            operations: vec![kumo_ledger::parse_operation(PUT.as_bytes()).unwrap()],
+            precheck: true,
+            idempotency: None,
+        };
+        let Ok(kumo_replica::Reply::Written { first, .. }) =
+            cluster.run_command(DEVICE, request)?
+        else {
+            panic!("the later write is not saved");
+        };
+        cluster.run_until(TIMEOUT, |cluster| {
+            cluster.chain().get_log_length(&first.log) > first.index
+        })?;
+        assert!(!cluster.is_confirmed(intact_write));
+        cluster.start_node(neighbour)?;
+        wait_until_confirmed(&mut cluster, intact_write)?;
+        run_seconds(&mut cluster, 5)?;
+        let receipts = [
+            find_receipt(&cluster, 0, intact_write),
+            read_view(&cluster, 0).get_receipt(first).unwrap(),
+        ];
+        Ok(receipts.map(|receipt| receipt.unwrap().position))
+    };
+    assert!(
+        run_scenario().unwrap().is_sorted(),
+        "a write precedes an intact entry that its node had shown"
     );
 }
