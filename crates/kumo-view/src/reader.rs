@@ -205,9 +205,11 @@ impl ViewReader {
         self.published.base.revocation.as_deref()
     }
 
-    /// [`Self::revocation`], if the view has an unconfirmed entry that it rejects. Otherwise it changes no outcome.
+    /// [`Self::revocation`], if the view has an unconfirmed entry that it rejects, or exempts from an earlier
+    /// loss of the role. Otherwise it changes no outcome.
     pub fn find_effective_revocation(&self) -> Option<&crate::Revocation> {
         self.revocation().filter(|revocation| {
+            let roles = self.chain().membership().get_roles(&revocation.writer);
             (self.published.tail.iter_writer_ends(revocation.writer)).any(|end| {
                 let (log, index) = (end.log, end.length - 1);
                 let last = EntryId { log, index };
@@ -215,7 +217,8 @@ impl ViewReader {
                     log,
                     index: self.chain().get_log_length(&log).min(index),
                 };
-                !revocation.is_earlier_entry(last)
+                !roles.contains(kumo_chain::Role::Writer)
+                    || !revocation.is_earlier_entry(last)
                     || revocation.rejections.range(first..=last).next().is_some()
             })
         })

@@ -524,7 +524,12 @@ impl ConfirmationDriver {
         };
         let is_recovery_saved = machine.is_ending_recovery() && self.unsaved_vote.is_none();
         let is_lost = machine.disk_state() == DiskState::Lost && !is_recovery_saved;
-        if let Err(error) = RecordKind::DataLoss.set_present(storage, is_lost) {
+        let mut result = RecordKind::DataLoss.set_present(storage, is_lost);
+        // After a start on a full disk, the storage would report the same loss to the next process.
+        if result.is_ok() {
+            result = storage.mark_loss_handled();
+        }
+        if let Err(error) = result {
             tracing::debug!("cannot update the record of a data loss: {error}");
         }
     }

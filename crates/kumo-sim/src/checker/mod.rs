@@ -280,6 +280,16 @@ impl Checker {
             })?;
             model.replay.insert_rejection(id, reason);
         }
+        // If the view's chain lacks the role, an earlier entry stays revoked unless it was confirmed otherwise.
+        if !(view.chain().membership().get_roles(&revocation.writer)).contains(Role::Writer) {
+            for &(id, outcome) in &self.confirmed {
+                if revocation.is_earlier_entry(id)
+                    && outcome.reason() == Some(Reason::WRITER_REVOKED)
+                {
+                    model.replay.insert_rejection(id, Reason::WRITER_REVOKED);
+                }
+            }
+        }
         Ok(())
     }
 

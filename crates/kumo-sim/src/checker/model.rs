@@ -92,9 +92,11 @@ impl Model {
     pub fn apply_entry(&mut self, entry: &ModelEntry) -> Result<Outcome, Violation> {
         let count = self.chain.checkpoint_count();
         let mut writer = Writer::from_membership(self.chain.membership(), entry.writer, count);
-        writer.is_revoked |= self.revocation.as_ref().is_some_and(|(key, chain)| {
-            *key == entry.writer && entry.id.index >= chain.get_log_length(&entry.id.log)
-        });
+        // The key may have regained its role between this state and the revocation.
+        if let Some((_, chain)) = (self.revocation.as_ref()).filter(|(key, _)| *key == entry.writer)
+        {
+            writer.is_revoked = entry.id.index >= chain.get_log_length(&entry.id.log);
+        }
         let outcome = self.replay.apply_entry(entry.id, &writer, &entry.bytes);
         outcome.map_err(|error| violation!(Robustness, "cannot replay {}: {error}", entry.id))
     }

@@ -1,7 +1,7 @@
 //! A node whose disk is full.
 
 use kumo_log::{Hash, LogWriter};
-use kumo_replica::RequestError;
+use kumo_replica::{ConfirmerState, RequestError};
 use kumo_sim::{Cluster, NodeId};
 
 use crate::support::*;
@@ -143,6 +143,40 @@ fn the_recipes_for_a_failing_disk_keep_the_writes_of_a_pruned_device() -> TestRe
         );
         confirm_write(&mut cluster, node)?;
         wait_until_confirmed(&mut cluster, offline_write)?;
+    }
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_hub_that_found_a_loss_on_a_full_disk_stays_current_after_its_recovery() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    let get_state = |cluster: &Cluster| get_status(cluster, HUB).confirmer_state;
+    confirm_write(&mut cluster, HUB)?;
+    // Without a recovery, the loss must outlast the restart.
+    for (can_recover, expected) in [
+        (false, ConfirmerState::Recovering),
+        (true, ConfirmerState::Current),
+    ] {
+        cluster.delete_file(HUB, "integrity/synced-end");
+        cluster.isolate_nodes(&[HUB]);
+        // The least space with which the hub starts.
+        let mut free_bytes = 0;
+        while cluster.get_status(HUB).is_none() {
+            cluster.set_free_bytes(HUB, Some(free_bytes));
+            cluster.start_node(HUB)?;
+            free_bytes += 10;
+        }
+        cluster.set_free_bytes(HUB, None);
+        run_seconds(&mut cluster, 40)?;
+        if can_recover {
+            cluster.converge()?;
+            cluster.isolate_nodes(&[HUB]);
+        }
+        cluster.stop_node(HUB, false);
+        cluster.start_node(HUB)?;
+        run_seconds(&mut cluster, 10)?;
+        assert_eq!(get_state(&cluster), Some(expected));
+        cluster.converge()?;
     }
     finish_scenario(&mut cluster)
 }

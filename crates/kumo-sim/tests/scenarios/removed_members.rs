@@ -343,6 +343,41 @@ fn a_revocation_with_an_earlier_rejection_in_the_view_is_effective() -> TestResu
 }
 
 #[test]
+fn a_removed_device_shows_a_write_that_was_applied_between_two_losses_of_its_role() -> TestResult {
+    let mut cluster = start_with_stock(0)?;
+    cluster.stall_bulk_lane(TABLET);
+    let write = save_operations(&mut cluster, TABLET, &[PUT])?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[Role::Reader])])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_outcome(cluster, TABLET, write) == REVOKED
+    })?;
+    (0..TABLET).for_each(|node| cluster.block_direction(node, TABLET));
+    run_seconds(&mut cluster, 10)?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[Role::Writer])])?;
+    cluster.heal_network();
+    (0..TABLET).for_each(|node| cluster.stall_bulk_lane(node));
+    run_seconds(&mut cluster, 5)?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[TABLET]);
+    run_seconds(&mut cluster, 40)?;
+    assert!(cluster.is_confirmed(write));
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+    run_seconds(&mut cluster, 5)?;
+    assert_eq!(get_outcome(&cluster, TABLET, write), REVOKED);
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30)?;
+    for node in [0, TABLET] {
+        assert_eq!(get_outcome(&cluster, node, write), Outcome::Applied);
+    }
+    assert!(
+        read_view(&cluster, TABLET)
+            .find_effective_revocation()
+            .is_some()
+    );
+    Ok(())
+}
+
+#[test]
 fn a_power_loss_takes_back_no_revocation_that_a_device_has_shown() -> TestResult {
     let mut cluster = start_with_stock(0)?;
     cluster.isolate_nodes(&[TABLET]);
