@@ -102,6 +102,16 @@ fn create_disk(files: &Files) -> MemoryFileSystem {
     disk
 }
 
+/// Whether `damaged_files` differ from `files` outside the snapshot, and the storage finds that it may have lost a
+/// vote or a checkpoint.
+fn has_lost_synced_state(files: &Files, damaged_files: &Files) -> bool {
+    let disk = std::sync::Arc::new(create_disk(damaged_files));
+    let storage = kumo_store::Storage::open(disk, crate::network::STORAGE_CONFIG).unwrap();
+    storage.recovery_report().has_lost_state()
+        && (files.iter())
+            .any(|file| !file.0.starts_with("snapshot/") && !damaged_files.contains(file))
+}
+
 /// The first byte selects a node. Its files are damaged, and it must start and converge, both with two
 /// confirmers and with three.
 pub fn check_storage(mut input: &[u8]) {
@@ -116,7 +126,10 @@ pub fn check_storage(mut input: &[u8]) {
         let mut network = Network::new(confirmer_count, disks, 100);
         (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
         // A confirmer recovers without an operator only if the others are a majority.
-        if confirmer_count == 2 && node != DEVICE && damaged_files != files[node] {
+        if confirmer_count == 2
+            && node != DEVICE
+            && has_lost_synced_state(&files[node], &damaged_files)
+        {
             network.trust_disks_on_request();
         }
         network.assert_converges();
