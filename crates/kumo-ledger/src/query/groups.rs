@@ -14,6 +14,7 @@ use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
+use crate::prefix::Prefix;
 use crate::rows::{Balance, Table, decode_key};
 use crate::rules::{apply_correction, preview_exact_correction};
 use crate::{MAX_LIST_LENGTH, ParseError, parse_operation};
@@ -157,10 +158,11 @@ pub fn build_group_operations(
 /// Sorts by id, and puts last the acceptances and cancellations whose offer is not in their own log.
 /// The order matters only for an offer without a shipment record: one that was rejected under rules
 /// version 1, is by a revoked writer, or whose record newer ones have replaced.
+/// Those that identify their offer go first instead, so that it never opens and needs no alias.
 fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
     group.sort_by_key(|record| record.id);
     let mut offers = BTreeSet::new();
-    let (mut records, deferred): (Vec<_>, Vec<_>) = group.into_iter().partition(|record| {
+    let (records, deferred): (Vec<_>, Vec<_>) = group.into_iter().partition(|record| {
         let mut follows_own_offers = true;
         let _ = visit_operations::<false, Malformed>(&record.operation, |operation, _| {
             match operation {
@@ -176,8 +178,10 @@ fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
         });
         follows_own_offers
     });
-    records.extend(deferred);
-    records
+    let (exact, legacy): (Vec<_>, Vec<_>) = deferred
+        .into_iter()
+        .partition(|record| Prefix::is_next(&record.operation));
+    exact.into_iter().chain(records).chain(legacy).collect()
 }
 
 fn preview_correction(

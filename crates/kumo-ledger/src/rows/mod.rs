@@ -30,6 +30,8 @@ pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    /// By stock key, from version 4 on: the last `observed_quantity` that an applied count found wrong.
+    CorrectedQuantity = b'C',
     /// By the identity of a rejected legacy acceptance or cancellation: the offer that it means.
     LegacyMatch = b'a',
     /// By a hash of a rejected acceptance by content: the offer that it means.

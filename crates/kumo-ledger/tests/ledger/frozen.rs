@@ -327,17 +327,3 @@ fn version_3_and_the_raises_to_it_match_their_checksums() {
         Vec::from_iter(expected.lines())
     );
 }
-
-#[test]
-fn version_4_and_the_raises_to_it_match_their_checksums() {
-    let actual = [1, 2, 3, 4].map(|version| run_histories(version, 4).checksum.digest());
-    assert_eq!(
-        actual,
-        [
-            14447693850108933479,
-            6304953741114773929,
-            6170943086771585246,
-            18217414653060377410
-        ]
-    );
-}

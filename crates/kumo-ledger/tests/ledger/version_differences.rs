@@ -422,3 +422,71 @@ fn resent_legacy_bytes_get_the_outcome_that_their_writer_saw() {
     });
     assert_eq!(first, second);
 }
+
+#[test]
+fn count_of_a_balance_that_another_count_has_corrected_is_concurrent() {
+    let count = build_stock("count", json!({"counted": 70, "observed_quantity": 100}));
+    let write_count = |rules_version| {
+        create_hub(rules_version, std::slice::from_ref(&count))
+            .try_write(&count)
+            .err()
+    };
+    assert_eq!([3, 4].map(write_count), [None, Some("concurrent_count")]);
+    let hub = create_hub(4, &[count.clone(), build_receipt(30), count]);
+    assert_eq!(hub.format_stock(), ["north rice 70"]);
+}
+
+#[test]
+fn conflict_of_a_forged_acceptance_without_a_source_can_be_closed() {
+    let state = [&[0x4e, 25, 0, 0, 0, 1, 1][..], &[7; 16], &[0; 4]].concat();
+    for operation_type in ["conflict.resolve", "conflict.correct"] {
+        let close_conflict = |rules_version| {
+            let mut view = View::new();
+            view.rules_version = rules_version;
+            let mut entry = view.sign("ana", build_cancellation());
+            entry.bytes = [
+                &state[..],
+                b"\x0e\0\x44\x01W\x3c\0\x40\x04camp\x41\x04rice\x30\x01",
+            ]
+            .concat();
+            view.merge(&entry);
+            let outcome = view.write(
+                "ana",
+                json!({"type": operation_type, "id": entry.id.to_string()}),
+            );
+            (
+                outcome,
+                query::list_conflicts(&view.replay, None, None, ALL)
+                    .unwrap()
+                    .items
+                    .len(),
+            )
+        };
+        assert_eq!(
+            [3, 4].map(close_conflict),
+            [("malformed", 1), ("applied", 0)]
+        );
+    }
+}
+
+#[test]
+fn group_with_more_trips_of_one_waybill_than_aliases_is_corrected() {
+    const TRIP_COUNT: u64 = 1010;
+    let mut field = create_hub(4, &[build_receipt(TRIP_COUNT - 100)]);
+    let mut hub = field.clone();
+    hub.write(build_issue(TRIP_COUNT));
+    hub.confirm_order();
+    for _ in 0..TRIP_COUNT {
+        for (name, operation) in [
+            ("depot", build_offer(1)),
+            ("camp", build_acceptance("h", 1)),
+        ] {
+            field.name = name;
+            field.write(operation);
+        }
+    }
+    hub.pull_entries(&field);
+    hub.correct_group(&hub.list_conflicts()[0].id);
+    assert_eq!(hub.format_stock(), ["north rice 0?", "south rice 1010"]);
+    assert!(hub.list_conflicts().is_empty() && hub.list_handoffs().is_empty());
+}

@@ -117,7 +117,10 @@ impl ExactExecutor<'_, '_> {
                 .read_open_offer(name)?
                 .filter(|_| report.mode == Mode::Normal));
         };
-        let route = observed.get_route().ok_or(Reason::MALFORMED)?;
+        let Some(route) = observed.get_route() else {
+            // Only a forged entry lacks it. An error would also reject every decision on its conflict.
+            return ensure(self.base.is_version_4, Reason::MALFORMED).map(|()| None);
+        };
         let name = report.get_offer_name(name);
         let row = self.read_offer(id)?;
         // Only forged fields name an offer of another waybill.

@@ -65,6 +65,12 @@ impl ExactExecutor<'_, '_> {
             ..row.history
         };
         push_count(&mut row, report);
+        if self.base.is_version_4 && count.counted != observed_quantity {
+            let slot = self
+                .base
+                .resolve_row(Table::CorrectedQuantity, &count.stock.names());
+            self.write_record(slot, &observed_quantity);
+        }
         let mut value = Vec::new();
         write_entry_id(&mut value, self.base.id);
         self.base.transaction.put(count_slot, &value);

@@ -276,10 +276,18 @@ impl ExactExecutor<'_, '_> {
         if count.observed_quantity.is_none() {
             write_integer(output, tag::BALANCE, row.balance.quantity);
         }
+        // A client that still shows the balance that a count has corrected did not see that count.
+        let slot = self
+            .base
+            .resolve_row(Table::CorrectedQuantity, &count.stock.names());
+        let has_missed_count = self.read_record::<u64>(slot)?.is_some_and(|quantity| {
+            count.observed_quantity == Some(quantity) && quantity != row.balance.quantity
+        });
         let slot = self
             .base
             .resolve_row(Table::LastCount, &count.stock.names());
         if count.observed_count_id.is_none()
+            && !has_missed_count
             && let Some(id) = self.base.read_count_id(slot)?
         {
             write_entry_id(output, id);
