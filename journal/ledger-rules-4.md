@@ -42,5 +42,7 @@ Rejected options:
 The goods model passed the 101,000 seeds from 25,000,000: 242,000 conflicts, 36,000 guaranteed issues and 809,000 comparisons of an unflagged row with its shelf.
 It also passed 15,000 seeds with a raise from version 3. Earlier runs found three wrong lists of handoffs, receipts or losses after a retry, and no wrong stock row.
 
+A later run from 30,000,000 found [two more violations](bugs/goods-model-seeds.md), so further seeds will probably find others.
+
 Sequential seed 27,000,627 has a needless flag: a restored device counts before it has its lost first attempt, and that duplicate merges after the count.
 The duplicate is concurrent with the count, so the flag was left.

@@ -10,5 +10,8 @@ New seeds found them. They are fixed in [rules version 4](../ledger-rules-4.md).
   A first fix only removed the loss if the right handoff had ended already. Seed 22,031,627 then had a truck without a handoff.
 - **Seed 22,013,945** showed that this can remove a true loss. The loss now stays if an acceptance by content has booked it. Otherwise a short delivery that equals the
   other handoff's whole load has the same records, and the more probable case wins. Both routes are flagged.
+- **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods
+  with no flag. Such a conflict now puts the open or next handoff of its name in doubt. One that was rejected before the raise does not.
+- **Seed 30,085,047 is open** and not traced: after a raise, with reused waybills, a flagged quantity depends on the order of corrections.
 - **Tests.** `seeds_that_fail_under_version_3_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
   `retry_that_ends_another_handoff_books_no_loss`.

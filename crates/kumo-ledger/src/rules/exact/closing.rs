@@ -355,6 +355,16 @@ impl ExactExecutor<'_, '_> {
                 self.record_rejected_acceptance(buffer.decode_offer()?.compute_identity())?;
             }
             self.record_waybill_step(buffer.decode_offer()?.get_waybill(), report)?;
+        } else if self.base.is_version_4 && report.is_legacy() && report.observed.handoff.is_some()
+        {
+            // Version 2 ended the handoff that its writer saw, so its goods may be those of the name's next one.
+            match self.read_open_offer(name)? {
+                Some(open) => self.mark_in_doubt(open.decode_offer()?.get_waybill())?,
+                None => {
+                    let slot = self.base.resolve_row(Table::RefusedAcceptance, &[name]);
+                    self.base.transaction.put(slot, &[]);
+                }
+            }
         }
         Ok(())
     }

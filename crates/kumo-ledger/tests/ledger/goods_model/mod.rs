@@ -164,7 +164,7 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
 #[test]
 fn regression_seeds_have_no_violation() {
     for seed in [
-        11_034_404, 13_002_701, 14_053_636, 14_060_020, 22_013_945, 22_031_627,
+        11_034_404, 13_002_701, 14_053_636, 14_060_020, 22_013_945, 22_031_627, 30_054_337,
     ] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
         assert!(
@@ -212,5 +212,12 @@ fn corrections_commute_after_legacy_reuse_except_on_flagged_rows_of_version_1() 
 fn known_issue_corrections_depend_on_their_order_after_reuse_under_version_1() {
     let features = [select_features(342), vec![Upgrade, LegacyReuse]].concat();
     let result = World::new(342, features).run_history(&mut Coverage::default());
+    assert!(RULES_VERSION == 2 || matches!(result, Err(Violation::OrderDependence(..))));
+}
+
+#[test]
+fn known_issue_corrections_of_a_legacy_backlog_with_a_reused_waybill_depend_on_their_order() {
+    let seed = 30_085_047;
+    let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
     assert!(RULES_VERSION == 2 || matches!(result, Err(Violation::OrderDependence(..))));
 }
