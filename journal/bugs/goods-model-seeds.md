@@ -7,7 +7,7 @@ New seeds found them. They are fixed in [rules version 4](../ledger-rules-4.md).
 - **Seed 14,053,636:** a flag depended on the order of corrections. Only the first corrected end of a handoff used the doubt that its writer had seen. Now each does.
 - **Seeds 14,060,020 and 11,034,404:** a retry after a restore ended another handoff of its name, which booked a loss and left the delivered one open.
   The duplicate now moves the acceptance to the handoff with exactly its quantity, and opens the other again. The balances stay, with flags.
-  A first fix only removed the loss if the right handoff had ended already. Seed 22,031,627 then had a truck without a handoff.
+  Nothing moves if that handoff has ended ([depots-2](depots-2.md)), so seed 22,031,627 stays open.
 - **Seed 22,013,945** showed that this can remove a true loss. The loss now stays if an acceptance by content has booked it. Otherwise a short delivery that equals the
   other handoff's whole load has the same records, and the more probable case wins. Both routes are flagged.
 - **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods

@@ -490,3 +490,74 @@ fn group_with_more_trips_of_one_waybill_than_aliases_is_corrected() {
     assert_eq!(hub.format_stock(), ["north rice 0?", "south rice 1010"]);
     assert!(hub.list_conflicts().is_empty() && hub.list_handoffs().is_empty());
 }
+
+#[test]
+fn late_offer_of_a_refused_acceptance_stays_in_doubt() {
+    let mut hub = create_doubt(4);
+    hub.write_with_options(build_content_acceptance(20), UNCHECKED)
+        .unwrap();
+    count_site(&mut hub, "north", 50);
+    count_site(&mut hub, "south", 50);
+    write_trip(&mut hub, 20);
+    assert_eq!(hub.format_stock(), ["north rice 30?", "south rice 70?"]);
+}
+
+#[test]
+fn refused_offer_and_refused_acceptance_flag_the_destination() {
+    for indexes in [[0, 1], [1, 0]] {
+        assert_books(
+            ["north rice 100?", "north rice 100?, south rice 0?"],
+            |rules_version| {
+                let (mut hub, operations) = (
+                    create_hub(rules_version, &[]),
+                    [build_offer(140), build_acceptance("h", 140)],
+                );
+                for index in indexes {
+                    hub.write_with_options(&operations[index], UNCHECKED)
+                        .unwrap();
+                }
+                hub
+            },
+        );
+    }
+}
+
+#[test]
+fn corrected_offer_leaves_a_delivery_that_equals_the_cancelled_load() {
+    assert_books(
+        ["north rice 60?, south rice 10?, transit 30"; 2],
+        |rules_version| {
+            let mut hub = create_hub(rules_version, &[build_offer(10), build_cancellation()]);
+            let mut depot = hub.create_peer("depot", 1);
+            let id = depot.write(build_batch([build_task(), build_offer(30)]));
+            hub.write(build_batch([build_task(), build_content_acceptance(10)]));
+            hub.pull_entries(&depot);
+            hub.correct_conflict(id);
+            hub
+        },
+    );
+}
+
+#[test]
+fn retry_that_saw_an_ended_handoff_keeps_a_true_loss() {
+    assert_books(
+        ["north rice 93?, south rice 4?, loss 3"; 2],
+        |rules_version| {
+            let mut hub = create_hub(rules_version, &[build_offer(2)]);
+            let mut restored = hub.create_peer("tablet", 2);
+            restored.incarnation = 1;
+            hub.write(build_batch([build_acceptance("h", 2), build_offer(5)]));
+            for mut device in [hub.create_peer("tablet", 1), restored] {
+                let options = WriteOptions {
+                    skips_precheck: false,
+                    idempotency_key: Some(7),
+                };
+                device
+                    .write_with_options(build_acceptance("h", 2), options)
+                    .unwrap();
+                hub.pull_entries(&device);
+            }
+            hub
+        },
+    );
+}

@@ -73,6 +73,7 @@ impl ExactExecutor<'_, '_> {
             self.request_legacy_recounts(name, report)?;
         }
         let Some(buffer) = buffer else {
+            self.mark_open_offer(name, report)?;
             return ensure(report.mode == Mode::Correction, NOT_FOUND);
         };
         let offer = buffer.decode_offer()?;
@@ -385,7 +386,7 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
-            self.mark_in_doubt(waybill)?;
+            self.mark_missing_offers(waybill, 1)?;
             if let ContentMatch::Offer(id) = self.take_content_match(waybill, report)? {
                 self.check_cancellation(id, waybill.route)?;
             }
@@ -413,6 +414,19 @@ impl ExactExecutor<'_, '_> {
                     self.check_cancellation(offer.compute_identity(), offer.handoff.route)?
                 }
             }
+        } else {
+            self.mark_open_offer(name, report)?;
+        }
+        Ok(())
+    }
+
+    /// The goods of a legacy `report` whose offer left no row may be those of the open handoff of `name`.
+    fn mark_open_offer(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
+        if self.base.is_version_4
+            && report.is_legacy()
+            && let Some(open) = self.read_open_offer(name)?
+        {
+            self.mark_in_doubt(open.decode_offer()?.get_waybill())?;
         }
         Ok(())
     }

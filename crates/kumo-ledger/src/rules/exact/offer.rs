@@ -105,8 +105,8 @@ impl ExactExecutor<'_, '_> {
             let is_open = self.base.transaction.get(slot).is_some()
                 || self.read_offer(offer.compute_identity())?.is_open();
             ensure(!is_open, ALREADY_EXISTS)?;
-            self.remove_counted_receipts(offer, report)?;
             self.update_doubt_for_offer(waybill, report)?;
+            self.remove_counted_receipts(offer, report)?;
             delivery = self.take_misassigned_delivery(waybill, report)?;
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
             self.record_waybill_step(waybill, report)?;

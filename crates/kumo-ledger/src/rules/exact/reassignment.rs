@@ -59,6 +59,10 @@ impl ExactExecutor<'_, '_> {
             .read_offer(id)?
             .delivery
             .filter(|delivery| delivery.is_by_content);
+        let cancelled_quantity = self.read_offer(id)?.quantity;
+        let delivery = delivery.filter(|delivery| {
+            delivery.quantity != cancelled_quantity || delivery.quantity == offer.handoff.quantity
+        });
         if delivery.is_none() || self.read_reassignment(id)?.1.has_rejected_acceptance {
             return Ok(None);
         }
@@ -100,8 +104,11 @@ impl ExactExecutor<'_, '_> {
             self.read_waybill(intended.get_waybill())?,
         );
         let intended_row = self.read_offer(id)?;
+        // A restored device may list a handoff that ended long ago.
+        if intended_row.has_ended() {
+            return Ok(());
+        }
         if (waybill.open_offers.contains(&id) || self.find_rejected_offer(&waybill)? == Some(id))
-            && !intended_row.has_ended()
             && intended_row.quantity == intended.handoff.quantity
         {
             self.update_waybill(intended.get_waybill(), |waybill| {

@@ -37,6 +37,14 @@ impl ExactExecutor<'_, '_> {
                         None => executor.record_refused_name(name, report),
                     }
                 }
+                Operation::OfferHandoff(name, transfer) if executor.base.is_version_4 => {
+                    let offer = executor.build_offer(name, &transfer, report);
+                    let slot = executor.base.resolve_row(Table::NamedOffer, &[name]);
+                    if executor.base.transaction.get(slot).is_none() {
+                        executor.index_offer_name(offer);
+                    }
+                    executor.check_refused_name(offer.get_waybill(), report)
+                }
                 Operation::CancelHandoff(name) if report.observed.handoff.is_none() => {
                     executor.record_refused_name(name, report)
                 }
@@ -71,7 +79,7 @@ impl ExactExecutor<'_, '_> {
 
     fn record_refused_acceptance(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
         self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)?;
-        self.mark_in_doubt(waybill)?;
+        self.mark_missing_offers(waybill, report.observed.handoff.is_none().into())?;
         let row = self.read_waybill(waybill)?;
         // The cancellations of an earlier version may be in no waybill row.
         let has_cancellation = row.cancelled_offer.is_some()

@@ -1,0 +1,7 @@
+# depots-3: a corrected offer takes another truck's delivery
+
+A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
+
+- **Cause.** The copy ignored quantities.
+- **Fix.** A delivery that equals only the cancelled offer stays.
+- **Test.** `corrected_offer_leaves_a_delivery_that_equals_the_cancelled_load`.
