@@ -561,3 +561,19 @@ fn retry_that_saw_an_ended_handoff_keeps_a_true_loss() {
         },
     );
 }
+
+#[test]
+fn waybill_whose_doubt_has_ended_counts_as_reused() {
+    let mut hub = create_hub(4, &[]);
+    hub.write_with_options(build_offer(140), UNCHECKED).unwrap();
+    count_site(&mut hub, "north", 200);
+    count_site(&mut hub, "south", 0);
+    let mut tablet = hub.create_peer("tablet", -1);
+    tablet.write(build_content_acceptance(140));
+    hub.write(build_offer(140));
+    hub.confirm_order();
+    let id = hub.write(build_acceptance("h", 140));
+    hub.pull_entries(&tablet);
+    hub.correct_conflict(id);
+    assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 140?"]);
+}

@@ -21,12 +21,18 @@ struct DoubtRow {
     last_counts: [Identity; 2],
     /// The removed early receipts, less the offers since. Their own offers may still be written.
     missing_offer_count: u64,
+    /// Whether a doubt has ended. The waybill may then have had shipments without an offer row.
+    has_ended: bool,
 }
 
 impl ExactExecutor<'_, '_> {
     fn read_doubt(&mut self, waybill: Waybill<'_>) -> Verdict<(Slot, Option<DoubtRow>)> {
         let slot = self.resolve_record(Table::Doubt, Identity::from_value(&waybill.list_names()));
         Ok((slot, self.read_record(slot)?))
+    }
+
+    pub(super) fn has_ended_doubt(&mut self, waybill: Waybill<'_>) -> Verdict<bool> {
+        Ok(self.read_doubt(waybill)?.1.is_some_and(|row| row.has_ended))
     }
 
     fn read_last_counts(&mut self, route: Route<'_>) -> [Identity; 2] {
@@ -99,7 +105,8 @@ impl ExactExecutor<'_, '_> {
             return Ok(());
         };
         if self.identify_settled_doubt(waybill)? == Some(report.get_state().destination_counts) {
-            self.base.transaction.delete(slot);
+            doubt.has_ended = true;
+            self.write_record(slot, &doubt);
             return self.update_waybill(waybill, |row| row.may_hide_delivery = false);
         }
         doubt.missing_offer_count = doubt.missing_offer_count.saturating_sub(1);

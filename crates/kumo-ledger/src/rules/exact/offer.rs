@@ -385,7 +385,7 @@ impl ExactExecutor<'_, '_> {
 
     pub(super) fn request_recounts_if_reused(&mut self, waybill: Waybill<'_>) -> Verdict {
         match self.read_waybill(waybill)?.offer_count {
-            ..2 => Ok(()),
+            ..2 if !self.has_ended_doubt(waybill)? => Ok(()),
             _ => self.request_waybill_recounts(waybill),
         }
     }
