@@ -79,7 +79,7 @@ impl SignedRevocation {
 pub(crate) struct Revocations {
     /// This node's revocation, which its view applies.
     own: Option<SignedRevocation>,
-    /// This node's checkpoint count when it received or restored `own`.
+    /// This node's checkpoint count when it received or restored `own`, or a peer last reported its removal.
     count_at_receipt: u64,
     /// Whether storage refused the last change of `own`, and when to repeat that write.
     is_record_stale: bool,
@@ -125,12 +125,14 @@ impl Revocations {
         let reports_removal = |peer: &Peer| {
             !peer.is_diverged() && peer.status.is_some_and(|status| status.is_receiver_removed)
         };
+        if self.own.is_some() && peers.iter().any(|(_, peer)| reports_removal(peer)) {
+            self.count_at_receipt = storage.checkpoint_count();
+        }
         // A quorum is reported to members only. The hubs may have left the chain that removed this node.
         let is_obsolete = |own: &SignedRevocation| {
             !own.is_applicable(storage, env)
                 || (storage.checkpoint_count() > self.count_at_receipt
-                    && peers.local_status().quorum_distance.is_some()
-                    && !peers.iter().any(|(_, peer)| reports_removal(peer)))
+                    && peers.local_status().quorum_distance.is_some())
         };
         if self.own.as_ref().is_some_and(is_obsolete) {
             self.query_times.clear();

@@ -275,6 +275,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// Whether a new write of `node` may need a waiver. Only the WAL can have had the only copy of a dependency.
+    fn follows_lost_entries(&mut self, node: NodeId) -> bool {
+        let replica = &self.get_process(node).replica;
+        replica.has_staged_writes() && !replica.storage().list_losses().is_empty()
+    }
+
     fn submit_write(
         &mut self,
         node: NodeId,
@@ -282,10 +288,7 @@ impl Cluster {
         entry_count: usize,
     ) -> Result<WriteId, Violation> {
         let write = WriteId(self.checker.ledger.writes.len());
-        // Only the WAL can have had the only copy of a dependency.
-        let replica = &self.get_process(node).replica;
-        let follows_lost_entries =
-            replica.has_staged_writes() && !replica.storage().list_losses().is_empty();
+        let follows_lost_entries = self.follows_lost_entries(node);
         self.checker.ledger.writes.push(Write {
             node,
             request,
@@ -318,11 +321,13 @@ impl Cluster {
     }
 
     fn send_request(&mut self, write: WriteId) -> Result<(), Violation> {
+        let follows_lost_entries = self.follows_lost_entries(self.checker.ledger.get(write).node);
         let record = &mut self.checker.ledger.writes[write.0];
         let (node, request) = (record.node, record.request.clone());
         let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
         record.is_first_attempt = previous_state == WriteState::Pending;
         if previous_state == WriteState::Unknown {
+            record.may_be_lost |= follows_lost_entries;
             record.is_forked |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
             record.is_expected_on_disk &= !self.nodes[node].is_forked;
