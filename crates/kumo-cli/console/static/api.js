@@ -48,6 +48,7 @@
  * @property {number | null} unconfirmed_count
  * @property {Merge | null} merge
  * @typedef {object} Status
+ * @property {string} public_key
  * @property {string | null} name
  * @property {string[]} roles
  * @property {string} state
@@ -67,7 +68,7 @@
 const TOKEN_KEY = "kumo.token";
 export const MAX_PAGE_LIMIT = 10_000;
 const READ_TIMEOUT_MS = 30_000;
-const WRITE_TIMEOUT_MS = 10_000;
+export const WRITE_TIMEOUT_MS = 10_000;
 
 /** An error response of the API. */
 export class ApiError extends Error {

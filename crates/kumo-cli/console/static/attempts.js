@@ -2,19 +2,44 @@
 //
 // While an attempt's result is unknown, the next write reuses its idempotency key, from any dialog or tab.
 // The node saves one request per key, so that write's response also decides the result of the attempt.
+// A key has no effect on another member, and a wiped or restored node has only its history.
 
-/** @import {Receipt} from "./api.js" */
-import { ApiError, generateName, postJson } from "./api.js";
+/** @import {HistoryItem, Receipt, Status} from "./api.js" */
+import { ApiError, generateName, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
 import { recordWrite } from "./receipts.js";
 import { describeNotes } from "./text.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
- * @typedef {WriteRequest & {key: string, dialogId: string}} Attempt
+ * @typedef {Pick<Status, "public_key" | "name" | "length">} NodeState
+ * @typedef {WriteRequest & {key: string, dialogId: string, node?: NodeState}} Attempt `node` precedes the first request.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
 const RESULTS_KEY = "kumo.results";
+
+/** From the last status response. @type {NodeState | undefined} */
+let currentNode;
+
+/** Returns whether another member has answered than before. @param {Status} status */
+export function recordStatus({ public_key, name, length }) {
+  const isOtherMember = public_key !== currentNode?.public_key;
+  currentNode = { public_key, name, length };
+  return isOtherMember;
+}
+
+export function getCurrentNode() {
+  return currentNode;
+}
+
+export async function refreshCurrentNode() {
+  recordStatus(await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)));
+}
+
+/** @param {Attempt} attempt */
+export function isOfCurrentNode(attempt) {
+  return attempt.node?.public_key === currentNode?.public_key;
+}
 
 /** Another request has the idempotency key, so this one is not saved. */
 export class SupersededError extends Error {
@@ -40,9 +65,9 @@ export function addResult(message) {
   localStorage.setItem(RESULTS_KEY, JSON.stringify([...new Set([...listResults(), message])]));
 }
 
-/** @param {string} message */
-function removeResult(message) {
-  localStorage.setItem(RESULTS_KEY, JSON.stringify(listResults().filter((other) => other !== message)));
+/** @param {string} prefix */
+function removeResults(prefix) {
+  localStorage.setItem(RESULTS_KEY, JSON.stringify(listResults().filter((message) => !message.startsWith(prefix))));
 }
 
 /** Includes the notes, which may be all that distinguishes two attempts. @param {Attempt} attempt */
@@ -56,7 +81,7 @@ export function clearResults() {
 }
 
 export function selectIdempotencyKey() {
-  return listAttempts()[0]?.key ?? generateName();
+  return listAttempts().find(isOfCurrentNode)?.key ?? generateName();
 }
 
 /** @param {(attempt: Attempt) => boolean} predicate */
@@ -69,6 +94,57 @@ function isSameRequest(first, second) {
   return (
     first.key === second.key && first.path === second.path && JSON.stringify(first.body) === JSON.stringify(second.body)
   );
+}
+
+/** @param {Attempt} attempt */
+export function discardAttempt(attempt) {
+  removeAttempts((other) => isSameRequest(other, attempt));
+}
+
+/** Ignores what the node may normalize in a name. @param {Attempt} attempt @param {HistoryItem} entry */
+function mayBeEntryOf({ body }, { operation }) {
+  if (!body.type) return operation?.operations?.[0]?.type.startsWith("conflict.");
+  const foldValue = (/** @type {unknown} */ value) =>
+    String(value ?? "")
+      .normalize("NFKD")
+      .replace(/[^\p{L}\p{N}]/gu, "")
+      .toLowerCase();
+  return ["type", "site", "from", "to", "item", "quantity", "counted", "task", "handoff"].every(
+    (name) => !(name in body) || foldValue(body[name]) === foldValue(operation?.[name]),
+  );
+}
+
+/**
+ * Whether history may have `attempt`, although the node has saved `receipt` under its key.
+ *
+ * @param {Attempt} attempt
+ * @param {Receipt} [receipt] Its log is of one process, which has lost no key.
+ */
+async function mayBeInHistory(attempt, receipt) {
+  if (!attempt.node?.name) return true;
+  // An entry follows the whole view that it was written on.
+  const query = { writer: attempt.node.name, from: attempt.node.length, limit: MAX_PAGE_LIMIT };
+  const isCandidate = (/** @type {HistoryItem} */ entry) =>
+    entry.id.split(":")[0] !== receipt?.id.split(":")[0] && mayBeEntryOf(attempt, entry);
+  return getJson("/v1/history", query, AbortSignal.timeout(WRITE_TIMEOUT_MS)).then(
+    ({ items, next }) => next !== null || items.some(isCandidate),
+    () => true,
+  );
+}
+
+/**
+ * Adds the result of `attempt`, whose key another request has.
+ *
+ * @param {Attempt} attempt
+ * @param {string} unsavedMessage The result if `attempt` is not in history. An empty one is not added.
+ * @param {Receipt} [receipt] That of the other request.
+ */
+export async function reportSupersededAttempt(attempt, unsavedMessage, receipt) {
+  if (await mayBeInHistory(attempt, receipt)) {
+    addResult(`Possibly saved: ${describeAttempt(attempt)}. Check History before you enter it again.`);
+  } else if (unsavedMessage) {
+    addResult(`${unsavedMessage} If this device was wiped or restored meanwhile, check History after its next merge.`);
+  }
 }
 
 /** Whether `attempt` equals one of another dialog whose result is unknown. @param {Attempt} attempt */
@@ -100,13 +176,17 @@ async function postAttempt(attempt, dialogId) {
   const receipt = receipts.find(({ reason }) => reason) ?? receipts.at(-1);
   if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
   recordWrite(attempt.description, receipt, attempt.body);
-  removeResult(`Not saved: ${describeAttempt(attempt)}.`);
+  removeResults(`Not saved: ${describeAttempt(attempt)}.`);
   for (const other of listAttempts()) {
-    if (other.key !== attempt.key || other.dialogId === dialogId) continue;
+    if (other.key !== attempt.key) continue;
     const [saved, earlier] = [attempt, other].map(describeAttempt);
-    if (isSameRequest(other, attempt)) addResult(`Saved once: ${earlier}.`);
-    else if (other.description !== attempt.description) addResult(`Not saved: ${earlier}.`);
-    else addResult(`Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`);
+    if (!isSameRequest(other, attempt)) {
+      const message =
+        other.description === attempt.description
+          ? `Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`
+          : `Not saved: ${earlier}.`;
+      await reportSupersededAttempt(other, other.dialogId === dialogId ? "" : message, receipt);
+    } else if (other.dialogId !== dialogId) addResult(`Saved once: ${earlier}.`);
   }
   removeAttempts(({ key }) => key === attempt.key);
   return true;

@@ -2,6 +2,7 @@
 
 /** @import {Status} from "./api.js" */
 import { getJson, saveToken } from "./api.js";
+import { recordStatus } from "./attempts.js";
 import { renderConflicts } from "./conflicts.js";
 import { createActions, createButton, createElement, getElement, readForm, setKey } from "./dom.js";
 import { renderFleet } from "./fleet.js";
@@ -173,6 +174,7 @@ const refreshStatus = serializeCalls(async () => {
     /** @type {Status} */
     const response = await getJson("/v1/status").finally(() => clearTimeout(staleTimer));
     status = response;
+    if (recordStatus(response)) showAttempts();
     await redrawPage(() => showStatus(response));
   } catch (error) {
     status = null;

@@ -8,11 +8,16 @@ import {
   addResult,
   clearResults,
   describeAttempt,
+  discardAttempt,
+  getCurrentNode,
   isFinalRefusal,
+  isOfCurrentNode,
   isRefusal,
   isRetryOfOtherDialog,
   listAttempts,
   listResults,
+  refreshCurrentNode,
+  reportSupersededAttempt,
   SupersededError,
   selectIdempotencyKey,
   sendAttempt,
@@ -41,15 +46,22 @@ export function setWriteListener(listener) {
 /** @param {Attempt} attempt */
 async function retryAttempt(attempt) {
   try {
-    await sendAttempt({ ...attempt, dialogId: "" });
+    await refreshCurrentNode();
+    if (isOfCurrentNode(attempt)) await sendAttempt({ ...attempt, dialogId: "" });
   } catch (error) {
-    if (error instanceof SupersededError) addResult(`Not saved: ${describeAttempt(attempt)}.`);
-    else if (isRefusal(error) && isFinalRefusal(error)) {
+    if (error instanceof SupersededError) {
+      await reportSupersededAttempt(attempt, `Not saved: ${describeAttempt(attempt)}.`);
+    } else if (isRefusal(error) && isFinalRefusal(error)) {
       addResult(`Not saved: ${describeAttempt(attempt)}: ${describeReason(error.code, attempt.body, error.message)}.`);
     }
   }
   await showAttempts();
   await refreshPage();
+}
+
+/** @param {Attempt} attempt */
+function describeAttemptOfOtherNode(attempt) {
+  return `Result unknown: ${describeAttempt(attempt)}. It was sent to another device, ${isolateName(attempt.node?.name ?? "which has no name")}. Check History before you enter it again.`;
 }
 
 /** Lists the writes whose result is unknown, and the results that no dialog has reported. */
@@ -71,10 +83,15 @@ export function showAttempts() {
     return showAttempts();
   };
   return redrawPage(() => {
-    const lines = listAttempts().map((attempt) =>
-      createLine(`Result unknown: ${describeAttempt(attempt)}. A retry does not save it twice.`, "Retry", () =>
-        retryAttempt(attempt),
-      ),
+    const lines = (getCurrentNode() ? listAttempts() : []).map((attempt) =>
+      isOfCurrentNode(attempt)
+        ? createLine(`Result unknown: ${describeAttempt(attempt)}. A retry does not save it twice.`, "Retry", () =>
+            retryAttempt(attempt),
+          )
+        : createLine(describeAttemptOfOtherNode(attempt), "Dismiss", () => {
+            discardAttempt(attempt);
+            return showAttempts();
+          }),
     );
     if (listResults().length > 0) lines.push(createLine(listResults().join(" "), "Dismiss", dismissResults));
     patchChildren(container, lines);
@@ -149,9 +166,10 @@ class WriteDialog {
     /** @type {Attempt | undefined} */
     let attempt;
     try {
-      if (!(await this.#checkNames(values)) || !(await this.#checkWarning(values)) || this.#isDismissed) return;
+      if (!(await this.#checkNames(values)) || !(await this.#checkWarning(values))) return;
+      if (!(await this.#checkNode()) || this.#isDismissed) return;
       const key = this.#attempts[0]?.key ?? selectIdempotencyKey();
-      attempt = { ...this.#write.buildRequest(values, key), key, dialogId: this.#id };
+      attempt = { ...this.#write.buildRequest(values, key), key, dialogId: this.#id, node: getCurrentNode() };
       const mayBeSecondWrite = this.#write.fields.length > 0 && isRetryOfOtherDialog(attempt);
       await sendAttempt(attempt, this.#attempts);
       if (this.#isDismissed) addResult(`Saved once: ${describeAttempt(attempt)}.`);
@@ -165,6 +183,14 @@ class WriteDialog {
     }
     this.#dialog.remove();
     await refreshPage();
+  }
+
+  /** Returns whether the dialog's earlier attempts were sent to the member that answers now. */
+  async #checkNode() {
+    if (this.#attempts.length > 0 || listAttempts().length > 0) await refreshCurrentNode();
+    const attempt = this.#attempts.find((other) => !isOfCurrentNode(other));
+    if (attempt && !this.#isDismissed) this.showDialog(describeAttemptOfOtherNode(attempt));
+    return !attempt;
   }
 
   /** Only the user knows whether `attempt` was a retry or a second, equal write. @param {Attempt} attempt */

@@ -92,13 +92,55 @@ for (const [name, dismissDialog] of Object.entries(DISMISSALS)) {
   });
 }
 
-test("a retry after a wipe is shown as saved once", async () => {
-  await interruptWrite(() => issueRice("10"));
+async function wipeDevice() {
   await waitForConvergence();
   await device.stop();
   rmSync(`${device.dataDirectory}/data`, { recursive: true });
   await restartDevice();
   await waitForConvergence();
+}
+
+test("a different write after a wipe does not report the saved one as unsaved", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await findButton(page, "Cancel").tap();
+  await wipeDevice();
+  await issueRice("3");
+  await waitForWrite("Issue 3");
+  await waitForBanner("Possibly saved: Issue 10");
+  assert.doesNotMatch(await page.locator("#attempts").innerText(), /Not saved/);
+  assert.deepEqual(device.listStock(), ["north/rice: 87"]);
+});
+
+test("an edited write after a wipe reports the first attempt", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await wipeDevice();
+  await saveAgain({ quantity: "3" });
+  await waitForBanner("Possibly saved: Issue 10");
+});
+
+test("a write is not retried on another member at the same address", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await waitForConvergence();
+  await Promise.all([device.stop(), hub.stop()]);
+  hub.apiAddress = device.apiAddress;
+  await hub.start();
+  // Only the fragment changes, so the dialog stays open.
+  await page.goto(hub.runCommand(["console"]).url);
+  await saveAgain();
+  await waitForAlert("sent to another device");
+  await page.reload();
+  await waitForBanner("sent to another device");
+  assert.equal(await findButton(page, "Retry").count(), 0);
+  await issueRice("3");
+  await waitForWrite("Issue 3");
+  await findButton(page, "Dismiss").tap();
+  await page.locator("#attempts:empty").waitFor({ state: "attached" });
+  assert.deepEqual(hub.listStock(), ["north/rice: 87"]);
+});
+
+test("a retry after a wipe is shown as saved once", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await wipeDevice();
   await saveAgain();
   await waitForWrite("saved once, by an earlier attempt");
   assert.deepEqual(device.listStock(), ["north/rice: 90"]);
