@@ -1,6 +1,7 @@
 //! What the ledger derives from history instead of from rows.
 
 mod competitors;
+mod scope;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,8 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 pub use self::competitors::CompetitorFilter;
+use self::scope::HandoffStep;
+pub use self::scope::ReplayScope;
 use crate::Ledger;
 use crate::entry_keys::declare_entry_keys;
 use crate::json::normalize_name;
@@ -20,8 +23,17 @@ use crate::operation::{
     visit_operations,
 };
 use crate::overlay::RowOverlay;
-use crate::rows::{Balance, Handoff, Table, decode_key};
+use crate::rows::{Balance, Handoff, NAME_SEPARATOR, Table, decode_key, get_base_name};
 use crate::rules::{Executor, declare_keys, find_marker, is_marker_key};
+
+/// The tables in which rules version 3 and later keep an ended handoff.
+const ENDED_HANDOFF_TABLES: [Table; 5] = [
+    Table::Offer,
+    Table::Waybill,
+    Table::OfferedRoutes,
+    Table::NamedOffer,
+    Table::RequestedEnd,
+];
 
 /// One change of an item's stock at a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -102,13 +114,13 @@ fn is_marker_mutation(mutation: &Mutation<'_>) -> bool {
 /// Follows one item at one site through history, with running balances.
 ///
 /// What a count or a correction changes depends on the rows, so the card runs the rules again on the
-/// entries that concern its item, and on all handoffs, whose names the items share. If that
-/// [may not suffice](Self::needs_site_entries), the caller starts again [with more](Self::with_site_entries).
+/// entries that concern its item. If those [may not suffice](Self::needs_wider_scope), the caller starts again
+/// [with more](Self::build_wider_scope).
 pub struct StockCard<'a> {
     /// The rows before the first entry. At the beginning of history there are none.
     base: Option<&'a dyn Rows>,
     failure: Option<ViewError>,
-    has_site_entries: bool,
+    scope: ReplayScope,
     depends_on_revision: bool,
     /// The import markers of the rejected entries that name the card's stock.
     marker_keys: BTreeSet<Vec<u8>>,
@@ -127,7 +139,7 @@ impl<'a> StockCard<'a> {
         Self {
             base: None,
             failure: None,
-            has_site_entries: false,
+            scope: ReplayScope::default(),
             depends_on_revision: false,
             marker_keys: BTreeSet::new(),
             has_read_absent_marker: false,
@@ -137,6 +149,7 @@ impl<'a> StockCard<'a> {
             lot_rows: BTreeMap::new(),
             rows: BTreeMap::new(),
         }
+        .with_scope(ReplayScope::default())
     }
 
     /// Starts the card after the entries that gave `rows`. [`finish`](Self::finish) must follow.
@@ -157,18 +170,26 @@ impl<'a> StockCard<'a> {
         Ok(card)
     }
 
-    /// With `true`, the card also takes every entry that names stock at its site, or an import marker.
-    pub fn with_site_entries(self, has_site_entries: bool) -> Self {
-        Self {
-            has_site_entries,
-            ..self
-        }
+    /// Makes the card take the entries of `scope`.
+    pub fn with_scope(self, mut scope: ReplayScope) -> Self {
+        scope.items.insert(self.item.clone().into_bytes());
+        Self { scope, ..self }
+    }
+
+    /// Whether the movements may depend on entries that the card has skipped.
+    pub fn needs_wider_scope(&self) -> bool {
+        self.scope.is_extended || self.needs_site_entries()
+    }
+
+    /// Returns the scope with which to start again, or `None` if this card has taken all entries.
+    pub fn build_wider_scope(&self) -> Option<ReplayScope> {
+        self.scope.build_next(self.needs_site_entries())
     }
 
     /// Whether the movements are invalid without the site's other entries. Those decide if a row has a
     /// revision, which an adjustment in a resolving batch compares, and may have created a conflict's import marker.
     pub fn needs_site_entries(&self) -> bool {
-        (self.depends_on_revision || self.has_read_absent_marker) && !self.has_site_entries
+        (self.depends_on_revision || self.has_read_absent_marker) && !self.scope.has_site_entries
     }
 
     /// Whether each lot's balance equals its quantity in `rows`.
@@ -192,20 +213,55 @@ impl<'a> StockCard<'a> {
         self.failure.map_or(Ok(()), Err)
     }
 
-    /// The item, as operations spell it.
-    pub fn item(&self) -> &str {
-        &self.item
+    /// Lists the items whose [`CardScope`] includes every relevant entry, unless any item's may be relevant.
+    pub fn list_items(&self) -> Option<impl Iterator<Item = &[u8]>> {
+        (!self.scope.has_site_entries).then(|| self.scope.items.iter().map(Vec::as_slice))
     }
 
-    /// Whether the card needs the entry with `operation`.
+    /// Returns the number of rows that the card holds in memory.
+    pub fn count_rows(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Whether the card needs the next entry, which has `operation`.
     pub fn is_relevant(&self, operation: &[u8]) -> bool {
         match get_card_scope(operation) {
             CardScope::Items(items) => {
-                items.contains(&self.item.as_bytes())
-                    || (self.has_site_entries && self.names_site_or_marker(operation))
+                items.iter().any(|item| self.scope.has_item(item))
+                    || (self.scope.has_site_entries && self.names_site_or_marker(operation))
             }
-            CardScope::AllItems => true,
+            CardScope::AllItems => {
+                let mut is_relevant = false;
+                // A malformed entry has no such scope.
+                let _ = visit_operations::<false, Malformed>(operation, |operation, observed| {
+                    is_relevant |= HandoffStep::from_operation(operation, observed)
+                        .is_none_or(|step| self.needs_step(step));
+                    Ok(())
+                });
+                is_relevant
+            }
         }
+    }
+
+    /// Whether `step` may be on a route from or to the card's stock.
+    fn is_own_step(&self, step: HandoffStep<'_>) -> bool {
+        step.route.is_none_or(|route| {
+            route.source.item == self.item.as_bytes()
+                && [route.source.site, route.to].contains(&self.site.as_bytes())
+        })
+    }
+
+    /// Another route's step is needed if it may change a row that the card has, such as one of an earlier version.
+    fn needs_step(&self, step: HandoffStep<'_>) -> bool {
+        let has_row = |table: Table, name| {
+            self.rows
+                .get(&table.encode_key(&[name]))
+                .is_some_and(Option::is_some)
+        };
+        self.is_own_step(step)
+            || self.scope.has_handoff_name(step.name)
+            || has_row(Table::Handoff, step.name)
+            || has_row(Table::Shipments, get_base_name(step.name))
     }
 
     fn names_site_or_marker(&self, operation: &[u8]) -> bool {
@@ -222,7 +278,14 @@ impl<'a> StockCard<'a> {
     pub fn record_operation(&mut self, context: &Context<'_>, bytes: &[u8]) -> Vec<Movement> {
         let prefix = self.encode_prefix();
         let writes = RefCell::new(Vec::new());
+        let handoff_keys = RefCell::new(Vec::new());
         let record_write = |key: &[u8], value: Option<&[u8]>| {
+            if ENDED_HANDOFF_TABLES
+                .iter()
+                .any(|&table| table as u8 == key[0])
+            {
+                handoff_keys.borrow_mut().push(key.to_vec());
+            }
             writes
                 .borrow_mut()
                 .extend(decode_lot_row(&prefix, key, value));
@@ -236,7 +299,8 @@ impl<'a> StockCard<'a> {
             _ => list_resolved_ids(bytes),
         };
         let (mut movements, mut keys) = (Vec::new(), KeyList::default());
-        let mut operation_index = 0;
+        let (mut operation_index, mut ended_keys) = (0, BTreeSet::new());
+        let (is_version_3, mut has_decision) = (context.rules_version() >= 3, false);
         // An applied entry is well formed.
         let _ = executor.visit_resolution(
             bytes,
@@ -249,14 +313,37 @@ impl<'a> StockCard<'a> {
                     self.depends_on_revision |=
                         Table::Stock.encode_key(&stock.names()).starts_with(&prefix);
                 }
+                let mut is_ended = false;
+                has_decision |= operation.is_decision();
                 // An operation on rows that the card does not keep may fail.
                 if let Operation::Transact(conditions, mutations) = operation {
                     executor.next_slot += conditions.len();
                     for mutation in mutations {
                         let _ = executor.mutate_value(mutation);
                     }
+                } else if let Some(handoff) =
+                    HandoffStep::from_operation(operation, observed).filter(|_| is_version_3)
+                {
+                    if self.needs_step(handoff) {
+                        // The base may have an early receipt for an offer.
+                        let is_independent = step(executor).is_ok()
+                            && handoff.has_instance
+                            && self.is_own_step(handoff)
+                            && self.base.is_none();
+                        if !is_independent {
+                            self.scope.add_handoff_name(handoff.name);
+                        }
+                    }
+                    is_ended =
+                        operation.is_handoff_end() && !self.scope.has_handoff_name(handoff.name);
                 } else {
                     let _ = step(executor);
+                }
+                for key in handoff_keys.take() {
+                    match is_ended {
+                        true => ended_keys.insert(key),
+                        false => ended_keys.remove(&key),
+                    };
                 }
                 declare_keys(operation, &mut keys);
                 executor.next_slot = keys.len();
@@ -272,6 +359,12 @@ impl<'a> StockCard<'a> {
                 Ok(())
             },
         );
+        for key in ended_keys.iter().filter(|_| self.base.is_none()) {
+            overlay.rows.remove(key);
+        }
+        if is_version_3 && has_decision {
+            self.scope.add_handoffs(&overlay.keys);
+        }
         self.end_entry(overlay);
         movements
     }
@@ -291,6 +384,9 @@ impl<'a> StockCard<'a> {
                 .rows
                 .insert(Conflict::encode_key(context.id).to_vec(), Some(value));
         }
+        if context.rules_version() >= 3 {
+            self.scope.add_handoffs(&overlay.keys);
+        }
         self.end_entry(overlay);
     }
 
@@ -309,6 +405,12 @@ impl<'a> StockCard<'a> {
     /// Keeps the rows that later relevant entries need.
     fn end_entry(&mut self, overlay: RowOverlay<'_>) {
         self.rows = overlay.rows;
+        // The counts of its destination decide whether an offer matches an early receipt.
+        let is_early_receipt =
+            |key: &Vec<u8>| key[0] == Table::Shipments as u8 && key.contains(&NAME_SEPARATOR);
+        if overlay.keys.iter().any(is_early_receipt) {
+            self.scope.add_items(&overlay.keys);
+        }
         self.has_read_absent_marker |= overlay.keys.iter().any(|key| {
             self.marker_keys.contains(key) && self.rows.get(key).is_none_or(Option::is_none)
         });
@@ -320,7 +422,8 @@ impl<'a> StockCard<'a> {
             let is_table = |tables: &[Table]| tables.iter().any(|&table| table as u8 == key[0]);
             let is_other_item = is_table(&[Table::Stock, Table::Loss, Table::LastCount])
                 && decode_key(&key).is_ok_and(|[site, item, _]| {
-                    item != self.item && !(self.has_site_entries && site == self.site)
+                    !(self.scope.has_item(item.as_bytes())
+                        || (self.scope.has_site_entries && site == self.site))
                 });
             if is_other_item
                 || (is_table(&[Table::Task, Table::Value]) && !is_marker_key(&key))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use kumo_ledger::audit::{Movement, StockCard};
+use kumo_ledger::audit::{Movement, ReplayScope, StockCard};
 use kumo_ledger::query::{
     self, ConflictGroupItem, ConflictItem, GroupAction, HandoffItem, StockItem,
 };
@@ -354,14 +354,20 @@ impl Device {
     }
 
     /// Returns the sum of the changes on the stock card. Checks that the card has the same lines after each of
-    /// up to 16 confirmed prefixes.
+    /// up to 16 confirmed prefixes, and in a replay of all entries.
     pub fn compute_card_balance(&self, site: &str, item: &str) -> i64 {
-        let expected = self.list_movements(StockCard::new(site, item), 0);
+        let (expected, _) = self.replay_card(|| StockCard::new(site, item), 0);
+        let mut full_card = StockCard::new(site, item).with_scope(ReplayScope::with_all_entries());
+        assert_eq!(
+            self.list_movements(&mut full_card, 0),
+            expected,
+            "{site} {item}"
+        );
         let mut confirmed = Replay::new(&Ledger);
         for (position, (entry, writer, _)) in self.order.iter().enumerate() {
             if position % (1 + self.order.len() / 16) == 0 {
-                let card = StockCard::resume(site, item, &confirmed).unwrap();
-                let actual = self.list_movements(card, position);
+                let start_card = || StockCard::resume(site, item, &confirmed).unwrap();
+                let (actual, _) = self.replay_card(start_card, position);
                 for (actual, expected) in actual.iter().zip(&expected[position..]) {
                     assert_eq!(actual, expected, "{site} {item} from {position}");
                 }
@@ -372,8 +378,25 @@ impl Device {
         expected.concat().iter().map(|line| line.change).sum()
     }
 
+    /// Widens the scope only while the card asks for it. Returns its movements and its final row count.
+    pub fn replay_card<'a>(
+        &self,
+        start_card: impl Fn() -> StockCard<'a>,
+        start: usize,
+    ) -> (Vec<Vec<Movement>>, usize) {
+        let mut card = start_card();
+        loop {
+            let result = (self.list_movements(&mut card, start), card.count_rows());
+            if !card.needs_wider_scope() {
+                card.finish().unwrap();
+                return result;
+            }
+            card = start_card().with_scope(card.build_wider_scope().unwrap());
+        }
+    }
+
     /// Returns the movements of each entry from the position `start` on.
-    fn list_movements(&self, mut card: StockCard<'_>, start: usize) -> Vec<Vec<Movement>> {
+    fn list_movements(&self, card: &mut StockCard<'_>, start: usize) -> Vec<Vec<Movement>> {
         let mut movements = vec![Vec::new(); self.order.len() - start];
         for (index, (entry, writer, outcome)) in self.order[start..].iter().enumerate() {
             let id = entry.id;
@@ -385,7 +408,6 @@ impl Device {
                 None => movements[index] = card.record_operation(&context, &entry.bytes),
             }
         }
-        card.finish().unwrap();
         movements
     }
 }

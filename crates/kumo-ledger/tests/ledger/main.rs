@@ -20,6 +20,7 @@ mod refusal_check;
 mod resolutions;
 mod spellings;
 mod stock;
+mod stock_cards;
 mod tasks;
 mod values;
 mod version_differences;

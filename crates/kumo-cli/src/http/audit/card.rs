@@ -1,7 +1,9 @@
 //! Computes one page of a stock card. Its cursor is a count of lines.
 
+use std::ops::Range;
+
 use axum::http::StatusCode;
-use kumo_ledger::audit::{Movement, StockCard};
+use kumo_ledger::audit::{Movement, ReplayScope, StockCard};
 use kumo_node::Node;
 use kumo_view::{Context, Rows, ViewError, ViewReader, Writer};
 use serde::{Deserialize, Serialize};
@@ -9,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
-use super::card_index::{CardEntry, CardIndex, SEGMENT_LENGTH, scan_entries};
+use super::card_index::{CardEntry, CardIndex, SEGMENT_LENGTH, visit_history};
 use super::page::PartialPage;
 use crate::http::entry_json::get_writer_name;
 use crate::http::error::{ApiError, ApiResult};
@@ -63,28 +65,25 @@ impl CardSearch {
             &mut page,
             cancellation,
             start_card,
-            |card, page, has_site_entries| {
+            |card, page| {
                 for start in (0..end).step_by(SEGMENT_LENGTH as usize) {
                     if page.is_full || card.needs_site_entries() || cancellation.is_cancelled() {
                         break;
                     }
-                    let is_relevant = |operation: &[u8]| card.is_relevant(operation);
-                    let indexed_entries = (!has_site_entries)
-                        .then(|| index.read_segment(start / SEGMENT_LENGTH, card.item()));
-                    let entries = match indexed_entries.flatten() {
-                        Some(mut entries) => {
-                            entries.retain(|entry| {
-                                entry.position < end && is_relevant(&entry.operation)
-                            });
-                            entries
-                        }
-                        None => scan_entries(
-                            reader,
-                            start..end.min(start + SEGMENT_LENGTH),
-                            is_relevant,
-                        )?,
+                    let segment = start / SEGMENT_LENGTH;
+                    let Some(entries) = card
+                        .list_items()
+                        .and_then(|items| index.read_segment(segment, items))
+                    else {
+                        let positions = start..end.min(start + SEGMENT_LENGTH);
+                        self.replay_history(reader, card, &raise_positions, positions, page)?;
+                        continue;
                     };
-                    self.replay_entries(reader, card, &raise_positions, &entries, page)?;
+                    for entry in entries {
+                        if entry.position < end && card.is_relevant(&entry.operation) {
+                            self.replay_entry(reader, card, &raise_positions, &entry, page)?;
+                        }
+                    }
                 }
                 Ok(())
             },
@@ -131,7 +130,7 @@ impl CardSearch {
             page,
             cancellation,
             start_card,
-            |card, page, _| {
+            |card, page| {
                 for start in
                     (reader.confirmed_length()..reader.length()).step_by(SEGMENT_LENGTH as usize)
                 {
@@ -139,16 +138,14 @@ impl CardSearch {
                         break;
                     }
                     let positions = start..reader.length().min(start + SEGMENT_LENGTH);
-                    let entries =
-                        scan_entries(reader, positions, |operation| card.is_relevant(operation))?;
-                    self.replay_entries(reader, card, &raise_positions, &entries, page)?;
+                    self.replay_history(reader, card, &raise_positions, positions, page)?;
                 }
                 Ok(())
             },
         )
     }
 
-    /// Continues `page` by `replay` of the item's entries or, if those do not suffice, of the site's too. It fails
+    /// Continues `page` by `replay` of the item's entries or, if those do not suffice, of a wider scope. It fails
     /// if the last balances differ from `final_rows`.
     fn run_replay<'a>(
         &self,
@@ -156,21 +153,20 @@ impl CardSearch {
         page: &mut PartialPage,
         cancellation: &CancellationToken,
         start_card: impl Fn() -> Result<StockCard<'a>, ViewError>,
-        replay: impl Fn(&mut StockCard<'a>, &mut PartialPage, bool) -> Result<(), ViewError>,
+        replay: impl Fn(&mut StockCard<'a>, &mut PartialPage) -> Result<(), ViewError>,
     ) -> Result<(), ViewError> {
-        for has_site_entries in [false, true] {
-            let (mut card, mut candidate) = (
-                start_card()?.with_site_entries(has_site_entries),
-                page.clone(),
-            );
-            replay(&mut card, &mut candidate, has_site_entries)?;
+        let mut next_scope = Some(ReplayScope::default());
+        while let Some(scope) = next_scope {
+            let (mut card, mut candidate) = (start_card()?.with_scope(scope), page.clone());
+            replay(&mut card, &mut candidate)?;
             let is_valid = match final_rows {
-                _ if card.needs_site_entries() => false,
+                _ if card.needs_wider_scope() => false,
                 Some(rows) if !candidate.is_full && !cancellation.is_cancelled() => {
                     card.matches_rows(rows)?
                 }
                 _ => true,
             };
+            next_scope = card.build_wider_scope();
             card.finish()?;
             if is_valid {
                 *page = candidate;
@@ -183,51 +179,68 @@ impl CardSearch {
         )))
     }
 
-    fn replay_entries(
+    fn replay_history(
         &self,
         reader: &ViewReader,
         card: &mut StockCard<'_>,
         raise_positions: &[u64],
-        entries: &[CardEntry],
+        positions: Range<u64>,
         page: &mut PartialPage,
     ) -> Result<(), ViewError> {
-        for entry in entries {
-            let writer = &Writer {
-                key: entry.writer,
-                name: get_writer_name(reader, &entry.writer),
-                // The view has checked the writer's roles.
-                is_admin: true,
-                is_revoked: false,
-                rules_version: 1 + raise_positions
-                    .partition_point(|&position| position <= entry.position)
-                    as u32,
-            };
-            let context = Context {
-                id: entry.id,
-                writer,
-            };
-            if !entry.is_applied {
-                if let Some(reason) = reader
-                    .get_receipt(entry.id)?
-                    .and_then(|receipt| receipt.outcome.reason())
-                {
-                    card.record_rejection(&context, &entry.operation, reason);
-                }
+        visit_history(reader, positions, |item| {
+            match CardEntry::from_item(item, |operation| card.is_relevant(operation)) {
+                Some(entry) => self.replay_entry(reader, card, raise_positions, &entry, page),
+                None => Ok(()),
+            }
+        })
+    }
+
+    fn replay_entry(
+        &self,
+        reader: &ViewReader,
+        card: &mut StockCard<'_>,
+        raise_positions: &[u64],
+        entry: &CardEntry,
+        page: &mut PartialPage,
+    ) -> Result<(), ViewError> {
+        if page.is_full {
+            return Ok(());
+        }
+        let writer = &Writer {
+            key: entry.writer,
+            name: get_writer_name(reader, &entry.writer),
+            // The view has checked the writer's roles.
+            is_admin: true,
+            is_revoked: false,
+            rules_version: 1 + raise_positions
+                .partition_point(|&position| position <= entry.position)
+                as u32,
+        };
+        let context = Context {
+            id: entry.id,
+            writer,
+        };
+        if !entry.is_applied {
+            if let Some(reason) = reader
+                .get_receipt(entry.id)?
+                .and_then(|receipt| receipt.outcome.reason())
+            {
+                card.record_rejection(&context, &entry.operation, reason);
+            }
+            return Ok(());
+        }
+        for movement in card.record_operation(&context, &entry.operation) {
+            if page.cursor < self.skipped_count {
+                page.cursor += 1;
                 continue;
             }
-            for movement in card.record_operation(&context, &entry.operation) {
-                if page.cursor < self.skipped_count {
-                    page.cursor += 1;
-                    continue;
-                }
-                page.push_item(
-                    self.limit,
-                    format_line(reader, entry, writer, movement),
-                    page.cursor + 1,
-                );
-                if page.is_full {
-                    return Ok(());
-                }
+            page.push_item(
+                self.limit,
+                format_line(reader, entry, writer, movement),
+                page.cursor + 1,
+            );
+            if page.is_full {
+                break;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! It is derived data: no file is synced, and a missing or damaged one is built again from history.
 //! `docs/formats/storage.md` has the layout.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -35,15 +36,23 @@ pub struct CardEntry {
 }
 
 impl CardEntry {
-    fn new(item: &HistoryItem, operation: &[u8]) -> Self {
-        Self {
+    /// Returns `item` if it is such an operation, and `is_relevant`.
+    pub fn from_item(item: &HistoryItem, is_relevant: impl Fn(&[u8]) -> bool) -> Option<Self> {
+        let Payload::Operation {
+            bytes,
+            writer_applied,
+        } = item.entry().payload
+        else {
+            return None;
+        };
+        ((writer_applied || item.outcome.is_applied()) && is_relevant(bytes)).then(|| Self {
             position: item.position,
             writer: item.writer,
             id: item.id,
             timestamp_ms: item.entry().timestamp_ms,
             is_applied: item.outcome.is_applied(),
-            operation: Bytes::copy_from_slice(operation),
-        }
+            operation: Bytes::copy_from_slice(bytes),
+        })
     }
 }
 
@@ -70,15 +79,7 @@ pub fn scan_entries(
 ) -> Result<Vec<CardEntry>, ViewError> {
     let mut entries = Vec::new();
     visit_history(reader, positions, |item| {
-        if let Payload::Operation {
-            bytes,
-            writer_applied,
-        } = item.entry().payload
-            && (writer_applied || item.outcome.is_applied())
-            && is_relevant(bytes)
-        {
-            entries.push(CardEntry::new(item, bytes));
-        }
+        entries.extend(CardEntry::from_item(item, &is_relevant));
         Ok(())
     })?;
     Ok(entries)
@@ -89,11 +90,18 @@ pub struct CardIndex {
 }
 
 impl CardIndex {
-    /// Returns, in order, a superset of the entries of `segment` that concern `item`, if its file is intact.
-    pub fn read_segment(&self, segment: u64, item: &str) -> Option<Vec<CardEntry>> {
+    /// Returns, in order, a superset of the entries of `segment` that concern `items`, if its file is intact.
+    pub fn read_segment<'a>(
+        &self,
+        segment: u64,
+        items: impl Iterator<Item = &'a [u8]>,
+    ) -> Option<Vec<CardEntry>> {
         let path = self.get_path(segment);
         let mut file = File::open(&path).ok()?;
-        let entries = read_buckets(&mut file, [compute_bucket(item.as_bytes()), SHARED_BUCKET]);
+        let entries = read_buckets(
+            &mut file,
+            items.map(compute_bucket).chain([SHARED_BUCKET]).collect(),
+        );
         entries.inspect_err(|_| drop(fs::remove_file(&path))).ok()
     }
 
@@ -147,7 +155,7 @@ fn compute_bucket(item: &[u8]) -> usize {
     (xxhash_rust::xxh3::xxh3_64(item) % ITEM_BUCKET_COUNT as u64) as usize
 }
 
-fn read_buckets(file: &mut File, indexes: [usize; 2]) -> anyhow::Result<Vec<CardEntry>> {
+fn read_buckets(file: &mut File, indexes: BTreeSet<usize>) -> anyhow::Result<Vec<CardEntry>> {
     let mut header = [0; HEADER_BYTES];
     file.read_exact(&mut header)?;
     let mut entries = Vec::new();
@@ -168,5 +176,6 @@ fn read_buckets(file: &mut File, indexes: [usize; 2]) -> anyhow::Result<Vec<Card
         entries.extend(bucket);
     }
     entries.sort_by_key(|entry| entry.position);
+    entries.dedup_by_key(|entry| entry.position);
     Ok(entries)
 }
