@@ -259,3 +259,26 @@ fn searches_continue_into_unconfirmed_entries() {
     let export = device.run_text(&["history", "--writer", "tablet", "--csv"], b"");
     assert_eq!(export.lines().count(), 7, "{export}");
 }
+
+#[test]
+fn the_card_index_has_one_copy_of_a_batch_with_many_items() {
+    const LINE_COUNT: u64 = 300;
+    let hub = TestNode::start_founder();
+    let operations = Vec::from_iter((0..LINE_COUNT).map(|index| {
+        let mut operation = build_receive("a", &format!("item-{index}"), index + 1);
+        let hashes =
+            (0..32).map(|seed| xxhash_rust::xxh3::xxh3_128_with_seed(&index.to_le_bytes(), seed));
+        operation["note"] = String::from_iter(hashes.map(|hash| format!("{hash:032x}"))).into();
+        operation
+    }));
+    hub.write_confirmed(&[json!({"type": "batch", "operations": operations})]);
+    hub.write_until_snapshot();
+    let path = hub.data_directory().join("data/card-index/00000000.v2");
+    wait_until("the hub has indexed its history", || path.exists());
+    let byte_count = path.metadata().unwrap().len();
+    assert!(byte_count < 4 << 20, "the file has {byte_count} bytes");
+    assert_eq!(
+        hub.get_items("/v1/stock-card?site=a&item=item-7")[0]["balance"],
+        8
+    );
+}

@@ -21,6 +21,10 @@ pub const SEGMENT_LENGTH: u64 = 65_536;
 const ITEM_BUCKET_COUNT: usize = 63;
 /// The index of the bucket with the entries that may concern any item.
 const SHARED_BUCKET: usize = ITEM_BUCKET_COUNT;
+/// An entry whose items have more buckets is stored once, in the shared bucket.
+const MAX_COPY_COUNT: usize = 8;
+/// A segment whose buckets would have more bytes of operations gets an empty file, and cards read its history.
+const MAX_SEGMENT_BYTES: usize = 64 << 20;
 const HEADER_BYTES: usize = 8 * (ITEM_BUCKET_COUNT + 1);
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -98,6 +102,9 @@ impl CardIndex {
     ) -> Option<Vec<CardEntry>> {
         let path = self.get_path(segment);
         let mut file = File::open(&path).ok()?;
+        if file.metadata().ok()?.len() == 0 {
+            return None;
+        }
         let entries = read_buckets(
             &mut file,
             items.map(compute_bucket).chain([SHARED_BUCKET]).collect(),
@@ -111,30 +118,16 @@ impl CardIndex {
 
     /// Writes the file of `segment`, which must be confirmed in `reader`.
     pub fn build_segment(&self, reader: &ViewReader, segment: u64) -> anyhow::Result<()> {
-        let start = segment * SEGMENT_LENGTH;
-        let entries = scan_entries(reader, start..start + SEGMENT_LENGTH, |operation| {
-            !get_card_scope(operation).is_empty()
+        let (start, mut builder) = (segment * SEGMENT_LENGTH, SegmentBuilder::default());
+        visit_history(reader, start..start + SEGMENT_LENGTH, |item| {
+            if let Some(entry) =
+                CardEntry::from_item(item, |operation| !get_card_scope(operation).is_empty())
+            {
+                builder.push_entry(entry);
+            }
+            Ok(())
         })?;
-        let mut buckets = vec![Vec::new(); ITEM_BUCKET_COUNT + 1];
-        for entry in &entries {
-            let mut indexes = match get_card_scope(&entry.operation) {
-                CardScope::AllItems => vec![SHARED_BUCKET],
-                CardScope::Items(items) => items.into_iter().map(compute_bucket).collect(),
-            };
-            indexes.sort_unstable();
-            indexes.dedup();
-            indexes
-                .into_iter()
-                .for_each(|index| buckets[index].push(entry));
-        }
-        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
-        compressor.include_checksum(true)?;
-        let mut bytes = vec![0; HEADER_BYTES];
-        for (index, bucket) in buckets.iter().enumerate() {
-            let offset = (bytes.len() as u64).to_le_bytes();
-            bytes.as_chunks_mut().0[index] = offset;
-            bytes.extend(compressor.compress(&codec::encode(&(index as u64, bucket)))?);
-        }
+        let bytes = builder.encode_file()?;
         let temporary_path = self.directory.join("building");
         fs::create_dir_all(&self.directory)?;
         for version in 1..FORMAT_VERSION {
@@ -148,6 +141,53 @@ impl CardIndex {
     fn get_path(&self, segment: u64) -> PathBuf {
         self.directory
             .join(format!("{segment:08}.v{FORMAT_VERSION}"))
+    }
+}
+
+#[derive(Default)]
+struct SegmentBuilder {
+    /// Each entry with the bit mask of its buckets.
+    entries: Vec<(CardEntry, u64)>,
+    byte_count: usize,
+}
+
+impl SegmentBuilder {
+    fn push_entry(&mut self, entry: CardEntry) {
+        let mut mask: u64 = match get_card_scope(&entry.operation) {
+            CardScope::AllItems => 1 << SHARED_BUCKET,
+            CardScope::Items(items) => items
+                .into_iter()
+                .fold(0, |mask, item| mask | 1 << compute_bucket(item)),
+        };
+        if mask.count_ones() as usize > MAX_COPY_COUNT {
+            mask = 1 << SHARED_BUCKET;
+        }
+        self.byte_count = self
+            .byte_count
+            .saturating_add(entry.operation.len() * mask.count_ones() as usize);
+        if self.byte_count <= MAX_SEGMENT_BYTES {
+            self.entries.push((entry, mask));
+        }
+    }
+
+    fn encode_file(&self) -> io::Result<Vec<u8>> {
+        if self.byte_count > MAX_SEGMENT_BYTES {
+            return Ok(Vec::new());
+        }
+        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+        compressor.include_checksum(true)?;
+        let mut bytes = vec![0; HEADER_BYTES];
+        for index in 0..=SHARED_BUCKET {
+            let entries = self
+                .entries
+                .iter()
+                .filter(|(_, mask)| mask & 1 << index != 0);
+            let bucket = Vec::from_iter(entries.map(|(entry, _)| entry));
+            let offset = (bytes.len() as u64).to_le_bytes();
+            bytes.as_chunks_mut().0[index] = offset;
+            bytes.extend(compressor.compress(&codec::encode(&(index as u64, bucket)))?);
+        }
+        Ok(bytes)
     }
 }
 
@@ -178,4 +218,38 @@ fn read_buckets(file: &mut File, indexes: BTreeSet<usize>) -> anyhow::Result<Vec
     entries.sort_by_key(|entry| entry.position);
     entries.dedup_by_key(|entry| entry.position);
     Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_above_the_byte_limit_has_an_empty_file_that_reads_keep() {
+        let operation = serde_json::json!({"type": "stock.receive", "site": "a", "item": "rice", "quantity": 1, "note": "n".repeat(1024)});
+        let operation =
+            Bytes::from(kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap());
+        let mut builder = SegmentBuilder::default();
+        for position in 0..SEGMENT_LENGTH {
+            builder.push_entry(CardEntry {
+                position,
+                writer: PublicKey::default(),
+                id: EntryId {
+                    log: Default::default(),
+                    index: position,
+                },
+                timestamp_ms: 0,
+                is_applied: true,
+                operation: operation.clone(),
+            });
+        }
+        assert!(builder.entries.len() * operation.len() <= MAX_SEGMENT_BYTES);
+        let directory = tempfile::tempdir().unwrap();
+        let index = CardIndex {
+            directory: directory.path().into(),
+        };
+        fs::write(index.get_path(0), builder.encode_file().unwrap()).unwrap();
+        assert!(index.read_segment(0, [&b"rice"[..]].into_iter()).is_none());
+        assert!(index.has_segment(0));
+    }
 }
