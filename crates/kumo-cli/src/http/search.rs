@@ -118,6 +118,7 @@ pub fn search_list<T: Searchable>(
         let after = cursor.as_deref();
         let read_step = |limit| list(PageRequest { after, limit });
         let step = read_step(STEP_ROW_COUNT)?;
+        let has_reached_byte_limit = step.items.len() < STEP_ROW_COUNT;
         // Items with equal keys share a page, so it may end after the item that reaches `limit`.
         let mut page_end_index = 0;
         let indexed_items = step.items.into_iter().enumerate();
@@ -132,8 +133,11 @@ pub fn search_list<T: Searchable>(
                 (page_end_index, next) = (last_step.items.len(), last_step.next);
             }
         }
-        if step.next.is_none() {
-            return Ok(Page { items, next: None });
+        if step.next.is_none() || (has_reached_byte_limit && !items.is_empty()) {
+            return Ok(Page {
+                items,
+                next: step.next,
+            });
         }
         cursor = step.next;
     }

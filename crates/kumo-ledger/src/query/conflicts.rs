@@ -8,7 +8,7 @@ use kumo_view::{Conflict, Rows, ViewError};
 
 use super::items::{ConflictItem, ConflictTaskItem, GoodsItem};
 use super::matches_filter;
-use super::page::{Page, PageBuilder, PageRequest, QueryError};
+use super::page::{Page, PageBuilder, PageRequest, QueryError, count_json_bytes};
 use super::waybills::find_legacy_source;
 use crate::goods::GoodsMovement;
 use crate::json::normalize_name;
@@ -33,7 +33,10 @@ pub fn list_conflicts(
             return ControlFlow::Continue(());
         }
         match describe_conflict(rows, &conflict) {
-            Ok(item) => page.push(item, conflict.operation.len(), || conflict.id.to_string()),
+            Ok(item) => {
+                let byte_count = count_json_bytes(&item);
+                page.push(item, byte_count, || conflict.id.to_string())
+            }
             Err(error) => {
                 result = Err(error);
                 ControlFlow::Break(())

@@ -11,7 +11,7 @@ use super::ended_offers::EndedOffers;
 use super::grouping::{ConflictRecord, read_groups};
 use super::items::{ConflictGroupItem, OtherChangeItem, StockChangeItem};
 use super::other_changes::list_other_changes;
-use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
+use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, count_json_bytes};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
 use crate::prefix::Prefix;
@@ -66,8 +66,9 @@ pub fn list_conflict_groups(
         let (mut conflicts, mut byte_count) = (Vec::new(), 0);
         for record in group.iter().take(MAX_LISTED_CONFLICT_COUNT) {
             if byte_count < MAX_PAGE_BYTES {
-                conflicts.push(describe_conflict(rows, &record.as_conflict())?);
-                byte_count += record.operation.len();
+                let conflict = describe_conflict(rows, &record.as_conflict())?;
+                byte_count += count_json_bytes(&conflict);
+                conflicts.push(conflict);
             }
         }
         let writers: BTreeSet<_> = group.iter().map(|record| &record.writer).collect();
@@ -87,6 +88,7 @@ pub fn list_conflict_groups(
             ended_offers,
             &sort_for_correction(group),
         )?;
+        let byte_count = count_json_bytes(&item);
         if page.push(item, byte_count, || id.to_string()).is_break() {
             break;
         }

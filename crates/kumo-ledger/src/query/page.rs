@@ -62,6 +62,13 @@ pub(super) fn decode_cursor(table: u8, request: PageRequest<'_>) -> Result<Vec<u
     }
 }
 
+/// Returns the size of `item` in a response.
+pub(super) fn count_json_bytes(item: &impl Serialize) -> usize {
+    serde_json::to_vec(item)
+        .expect("a list item has only string keys")
+        .len()
+}
+
 pub(super) struct PageBuilder<T> {
     pub(super) page: Page<T>,
     limit: usize,

@@ -3,7 +3,7 @@
 use kumo_ledger::query::{self, MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use serde_json::json;
 
-use super::fixture::{ALL, View, build_stock};
+use super::fixture::{ALL, View, build_batch, build_stock};
 
 /// In ascending order. Several are prefixes of others, or contain the bytes that keys reserve.
 const NAMES: [&str; 6] = ["a", "a\0", "a\0b", "a\u{1}", "é", "\u{10ffff}"];
@@ -155,6 +155,28 @@ fn large_values_end_a_page_early() {
         (page.items.len(), page.next.is_some()),
         (MAX_PAGE_BYTES >> 16, true)
     );
+}
+
+#[test]
+fn task_titles_end_a_page_of_conflicts_early() {
+    let mut view = View::new();
+    for task in ["a", "b", "c"] {
+        let title = "\u{1}".repeat(1024);
+        view.write(
+            "ana",
+            json!({"type": "task.create", "task": task, "site": "north", "title": title}),
+        );
+        let claim = json!({"type": "task.claim", "task": task});
+        let entry = view.sign("bo", build_batch(vec![claim.clone(); 1000]));
+        view.write("ana", claim);
+        view.merge(&entry);
+    }
+    let page = query::list_conflicts(&view.replay, None, None, ALL).unwrap();
+    assert_eq!((page.items.len(), page.next.is_some()), (2, true));
+    let (rows, version) = (&view.replay, view.rules_version);
+    let offers = query::EndedOffers::new(rows, version).unwrap();
+    let page = query::list_conflict_groups(rows, version, &offers, None, None, ALL).unwrap();
+    assert_eq!((page.items.len(), page.next.is_some()), (1, true));
 }
 
 #[test]
