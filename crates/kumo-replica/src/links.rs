@@ -34,6 +34,8 @@ pub(crate) struct LinkMonitor {
     watchdog: UpstreamWatchdog,
     /// When the time of the current contact with a hub was last stored.
     hub_contact_recorded_at: Option<Duration>,
+    /// Since when this process has had no contact with a hub.
+    hub_contact_lost_at: Option<Duration>,
 }
 
 impl LinkMonitor {
@@ -90,6 +92,18 @@ impl LinkMonitor {
             || self.observed_keys.has_hub_route
     }
 
+    /// Limits `stored_ms` by the running time without contact, since the wall clock may have been set back.
+    pub fn limit_hub_contact_ms(&self, stored_ms: i64, env: &Environment) -> i64 {
+        let elapsed = self
+            .hub_contact_lost_at
+            .map_or(Duration::ZERO, |lost_at| env.now().saturating_sub(lost_at));
+        stored_ms.min(
+            env.time()
+                .wall_clock_ms
+                .saturating_sub(elapsed.as_millis() as i64),
+        )
+    }
+
     pub fn describe_listener_problem(&self) -> Option<String> {
         let address = self.observed_keys.unassigned_listen_address?;
         Some(format!(
@@ -108,6 +122,8 @@ impl LinkMonitor {
     /// Stores the time when contact begins and ends, and now and then while it lasts.
     fn record_hub_contact(&mut self, storage: &mut ChainStorage, peers: &Peers, env: &Environment) {
         let (now, is_in_contact) = (env.now(), self.is_in_hub_contact(storage, peers));
+        self.hub_contact_lost_at =
+            (!is_in_contact).then(|| self.hub_contact_lost_at.unwrap_or(now));
         let is_due = match self.hub_contact_recorded_at {
             Some(recorded_at) => !is_in_contact || now >= recorded_at + CONTACT_RECORD_INTERVAL,
             None => is_in_contact,

@@ -244,7 +244,9 @@ impl StatusSources<'_> {
             checkpoint_count: self.storage.history().durable_checkpoint_count(),
             snapshot_length: self.snapshots.catalog().get_committed_length(),
             snapshot_download: self.snapshots.get_progress(),
-            last_hub_contact_ms: RecordKind::HubContact.read(self.storage, &[]),
+            last_hub_contact_ms: RecordKind::HubContact
+                .read(self.storage, &[])
+                .map(|stored_ms| self.links.limit_hub_contact_ms(stored_ms, self.env)),
             peers: peers.collect(),
             counters: vec![
                 ("acknowledgments_sent", counters.acknowledgment_count),

@@ -269,3 +269,19 @@ fn large_backlog_is_confirmed_in_the_order_written() {
     let row = hub.get("/v1/kv/count?view=confirmed").expect_ok();
     assert_eq!(row["value"], 8 * BATCH_SIZE);
 }
+
+#[test]
+fn the_age_of_the_last_hub_contact_grows_while_the_wall_clock_is_behind() {
+    let hub = TestNode::start_founder();
+    let mut device = hub.start_member("truck", &["writer"]);
+    device.write_confirmed(&[build_receive("north", "pallet", 1)]);
+    device.disconnect();
+    let request = device.build_request(reqwest::Method::PUT, "/v1/clock");
+    crate::support::send_request(request.json(&json!({"offset_seconds": -86_400}))).expect_ok();
+    wait_until("the age of the last hub contact exceeds 1 s", || {
+        device.get("/v1/status").body["seconds_since_hub_contact"]
+            .as_f64()
+            .unwrap()
+            > 1.0
+    });
+}
