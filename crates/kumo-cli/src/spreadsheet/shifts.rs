@@ -20,6 +20,11 @@ pub fn check_shifts(
     let cell_counts = records.iter().map(|(_, record, _)| record.len());
     let min_cell_count = cell_counts.filter(|count| *count >= required_end).min();
     let quantity_index = header.iter().position(|name| name == "quantity");
+    let has_long_codes = are_long_codes(
+        records
+            .iter()
+            .filter_map(|(_, record, _)| record.get(quantity_index? + 1)),
+    );
     for (number, record, line) in records {
         let find_text = |start| record.iter().skip(start).find(|cell| !cell.is_empty());
         if let Some(cell) = find_text(header.len()) {
@@ -37,8 +42,9 @@ pub fn check_shifts(
             let is_separated = next.contains(' ')
                 && (line.contains(&format!("{quantity},\"{next}"))
                     || (!is_digit_group && line.contains(&format!("{quantity}, {next}"))));
-            if exceeds_header
-                || (exceeds_other_row && digit_count <= 3 && !is_separated)
+            let is_quoted = line.contains(&format!("\"{quantity}\",\"{next}\""));
+            if (exceeds_header && (exceeds_other_row || !has_long_codes))
+                || (exceeds_other_row && digit_count <= 3 && !is_separated && !is_quoted)
                 || (is_digit_group && header[index + 1].is_empty())
             {
                 bail!(
@@ -58,6 +64,7 @@ pub fn check_shifts(
             );
         }
         if exceeds_other_row
+            && delimiter == b','
             && quantity_index.is_some()
             && let Some(text) = find_punctuation(header, line)
         {
@@ -67,6 +74,16 @@ pub fn check_shifts(
         }
     }
     Ok(())
+}
+
+/// Whether `cells` are no digit groups or fractions, which have up to 3 digits apart from trailing zeros.
+fn are_long_codes<'a>(cells: impl Iterator<Item = &'a str> + Clone) -> bool {
+    let mut numbers = cells.filter(|cell| count_integer_digits(cell).is_some());
+    let is_long = |cell: &str| count_integer_digits(cell) > Some(3);
+    numbers
+        .clone()
+        .all(|cell| is_long(cell) && !cell.trim_end_matches('0').is_empty())
+        && numbers.any(|cell| is_long(cell.trim_end_matches('0')))
 }
 
 /// Returns two adjacent text cells that `line` separates with a comma and a space, unlike its other cells.

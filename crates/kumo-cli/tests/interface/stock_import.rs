@@ -203,3 +203,27 @@ fn correcting_a_second_import_of_an_escaped_lot_adds_nothing() {
     assert_eq!(correct_all_groups(&hub), 1);
     assert_eq!(hub.get_quantities(""), json!({"north/insulin/12JAN27": 40}));
 }
+
+#[test]
+fn a_short_row_or_a_trailing_delimiter_does_not_make_other_cells_ambiguous() {
+    let node = TestNode::create();
+    let arguments = ["import", "stock", "--dry-run", "-"];
+    for file in [
+        "site;item;lot;quantity;note\nnord;huile 1,5 L;A1;40;fragile, urgent\nnord;riz;A2;5\n",
+        "site\titem\tlot\tquantity\tnote\nnord\tNaCl 0,9%, 500 ml\tA1\t40\tsterile\nnord\triz\tA2\t5\n",
+        "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,oil,5,240116,\n",
+        "site,item,quantity,lot\n\"north\",\"rice\",\"40\",\"17\"\n\"north\",\"oil\",\"5\"\n",
+    ] {
+        let output = node.run_text(&arguments, file.as_bytes());
+        let parse_quantity =
+            |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["quantity"].take();
+        assert_eq!(Vec::from_iter(output.lines().map(parse_quantity)), [40, 5]);
+    }
+    for rows in [
+        "north,rice,40,2401,\nnorth,oil,5,",
+        "north,rice,40,2500,\nnorth,oil,5,0000,",
+    ] {
+        let file = format!("site,item,quantity,lot\n{rows}\n");
+        node.assert_command_fails(&arguments, file.as_bytes(), "may be one quantity");
+    }
+}
