@@ -5,8 +5,9 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use kumo_ledger::query::{self, ConflictGroupItem, EndedOffers, GroupAction, GroupError};
 use kumo_ledger::reason::{CONDITION_FAILED, NOT_FOUND};
+use kumo_log::batch::MAX_BATCH_BYTES;
 use kumo_log::{EntryId, Hash, codec};
-use kumo_node::{Idempotency, Node, NodeError, RequestError, WriteOptions};
+use kumo_node::{Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions};
 use kumo_view::{ViewKind, ViewReader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -17,8 +18,8 @@ use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES};
 use super::names::filter_by_names;
 use super::operations::{
-    Receipts, Wait, adapt_to_view, hash_idempotency_key, respond_with_receipts,
-    wait_for_saved_entry,
+    Receipts, Wait, adapt_to_view, hash_idempotency_key, respond_with_all_receipts,
+    respond_with_receipts, wait_for_saved_entry,
 };
 use super::read::{Cost, List, WithLengths};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
@@ -182,6 +183,7 @@ async fn close_group(
             &[&codec::encode(&request)],
         ),
     });
+    let mut writes = Vec::new();
     let saved = loop {
         let reader = state.node.read_view(ViewKind::Latest)?;
         if reader.get_log_length(&id.log) <= id.index {
@@ -198,11 +200,15 @@ async fn close_group(
             idempotency,
         };
         // A write without operations only looks up the idempotency key.
-        match state
-            .node
-            .write_operations(operations.unwrap_or_default(), options)
-            .await
+        match write_in_parts(
+            &state.node,
+            &operations.unwrap_or_default(),
+            options,
+            &mut writes,
+        )
+        .await
         {
+            Err(error) if !writes.is_empty() => return Err(ApiError::from(error).mark_saved()),
             Err(NodeError::Request(RequestError::ItemCount(0))) if has_changed => {
                 let message = "the group's conflicts have changed since they were listed; check the new preview";
                 return Err(ApiError::new(
@@ -223,7 +229,42 @@ async fn close_group(
     };
     let timeout = parameters.route.wait.map(|_| parameters.read.timeout());
     let reader = wait_for_saved_entry(&state.node, saved.last(), timeout).await?;
-    respond_with_receipts(reader, saved, true).await
+    if writes.is_empty() {
+        return respond_with_receipts(reader, saved, true).await;
+    }
+    writes.push(saved);
+    respond_with_all_receipts(reader, writes)
+        .await
+        .map_err(ApiError::mark_saved)
+}
+
+/// Saves `operations` in as few writes as their size permits, and adds all but the last to `earlier_writes`.
+///
+/// Only the last has the idempotency key, so that a replayed response proves that all are saved.
+async fn write_in_parts(
+    node: &Node,
+    mut operations: &[Vec<u8>],
+    options: WriteOptions,
+    earlier_writes: &mut Vec<SavedEntries>,
+) -> Result<SavedEntries, NodeError> {
+    loop {
+        match node.write_operations(operations.to_vec(), options).await {
+            Err(NodeError::Request(RequestError::EntryTooLarge {
+                index: index @ 2..,
+                byte_count,
+            })) if byte_count > MAX_BATCH_BYTES => {
+                // One entry less leaves room for new heads.
+                let (part, rest) = operations.split_at(index - 1);
+                let options = WriteOptions {
+                    idempotency: None,
+                    ..options
+                };
+                earlier_writes.push(node.write_operations(part.to_vec(), options).await?);
+                operations = rest;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Waits for a view other than `digest`. A write is checked against entries that become visible only once durable.

@@ -520,6 +520,23 @@ fn convert_own_receipt_error(error: ViewError) -> ApiError {
     }
 }
 
+/// Like [`respond_with_receipts`], for a request that needed several writes.
+pub async fn respond_with_all_receipts(reader: ViewReader, writes: Vec<SavedEntries>) -> ApiResult {
+    let read_all_receipts = move |reader: &ViewReader| {
+        let mut receipts = Receipts::default();
+        for &saved in &writes {
+            receipts.items.extend(read_receipts(reader, saved)?.items);
+        }
+        Ok(receipts)
+    };
+    respond_from_view(
+        reader.restrict_to_verified(),
+        Cost::Write,
+        read_all_receipts,
+    )
+    .await
+}
+
 fn read_receipts(reader: &ViewReader, saved: SavedEntries) -> ApiResult<Receipts> {
     check_own_branch(reader, saved.last())?;
     let receipts = reader

@@ -3,7 +3,9 @@
 use serde_json::{Value, json};
 
 use crate::formats::start_with_first_rules;
-use crate::support::{TestNode, build_issue, build_receive, copy_directory, format_lines};
+use crate::support::{
+    TestNode, build_issue, build_receive, copy_directory, format_lines, send_request,
+};
 
 /// Corrects every group of conflicts with the CLI, and returns their number.
 pub fn correct_all_groups(node: &TestNode) -> usize {
@@ -373,4 +375,43 @@ fn a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
         hub.get_quantities("?item=soap&needs_recount=true"),
         json!({"camp/soap/": 29, "port/soap/": 40})
     );
+}
+
+#[test]
+fn a_group_whose_resolution_exceeds_one_write_is_resolved() {
+    let [from, to, item] = ["a", "b", "c"].map(|letter| letter.repeat(128));
+    let build_batch = |operation: Value| {
+        let operations = (0..1000).map(|index| {
+            let mut operation = operation.clone();
+            operation["lot"] = format!("{index:0128}").into();
+            operation
+        });
+        json!({"type": "batch", "operations": Vec::from_iter(operations)})
+    };
+    let (hub, [mut device]) = start_partitioned(&[build_batch(build_receive(&from, &item, 24))]);
+    hub.write_confirmed(&[build_batch(build_issue(&from, &item, 24))]);
+    for _ in 0..24 {
+        device.write(build_batch(
+            json!({"type": "stock.move", "from": from, "to": to, "item": item, "quantity": 1}),
+        ));
+    }
+    device.reconnect(&hub);
+    let group = hub.get_items("/v1/conflict-groups?instances=true")[0].take();
+    assert_eq!(group["conflict_count"], 24);
+    let path = format!(
+        "/v1/conflict-groups/{}/resolve",
+        group["id"].as_str().unwrap()
+    );
+    let [first, retry] = [(); 2].map(|()| {
+        let request = hub
+            .build_request(reqwest::Method::POST, &path)
+            .header("Idempotency-Key", "k");
+        let body = send_request(request.json(&json!({"instance": group["instance"]}))).expect_ok();
+        body["items"].as_array().unwrap().last().unwrap().clone()
+    });
+    assert_eq!(
+        (&first["outcome"], &first["id"]),
+        (&json!("applied"), &retry["id"])
+    );
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
 }
