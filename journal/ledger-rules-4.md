@@ -9,7 +9,7 @@ their encoding, so a raise converts nothing. `tests/ledger/version_differences.r
 | --- | --- |
 | Counts end the doubt about a waybill. | [waybills-1](bugs/waybills-1.md), [waybills-2](bugs/waybills-2.md) |
 | Every flagged row takes a count below its reservations, and refusals cannot block a holder. | [shelves-5](bugs/shelves-5.md), [shelves-8](bugs/shelves-8.md) |
-| A corrected offer or a duplicate moves an acceptance to the right handoff. | [shelves-6](bugs/shelves-6.md), [model seeds](bugs/goods-model-seeds.md) |
+| A corrected offer takes its acceptance from a cancelled one. | [shelves-6](bugs/shelves-6.md) |
 | Legacy backlogs and conflicts | [ledger-11](bugs/ledger-11.md), [ledgercheck-2](bugs/ledgercheck-2.md), [ledgercheck-3](bugs/ledgercheck-3.md) |
 
 ## When doubt ends
@@ -20,6 +20,9 @@ doubtful step.** That offer is a new shipment, and no older report can take it u
 
 The rule does not depend on what caused the doubt, which is where five earlier patches failed. The offer records a hash of the causes and the counts, and the
 doubt ends only if its final position has the same hash.
+
+A model tester found two holes. A missing offer is a leftover too, so each rejected acceptance without an offer extends the doubt by one trip ([depots-4](bugs/depots-4.md)).
+A waybill whose doubt has ended counts as reused ([depots-1](bugs/depots-1.md)). The goods model now has refused offers, late offers and reuse before a raise.
 
 Rejected options:
 
@@ -33,7 +36,7 @@ Rejected options:
   reusable and such goods to be usable at once, so refusing it was a bug ([K19](bugs/k19.md)). The last quantity is refused, and any other applies with a flag.
 - **A second report of one truck, while the next is under way.** On a device that has every record, it has the bytes of the next truck's right report, which must
   apply and have no flag. The releases end that handoff too.
-- **A general repair of a false loss** needs a new operation. Version 4 removes the two known causes whose records show the right handoff.
+- **A general repair of a false loss** needs a new operation. Guessing which handoff a retry meant [failed](bugs/goods-model-seeds.md).
 - **"Corrections give the same stock in any order."** This holds on flagged rows too, and the goods model checks it, except for conflicts of version 1 that
   share a handoff's name. Version 1 stored neither the offer that an acceptance meant nor an index of rejected offers, so the rules learn of a candidate only when it is corrected.
 

@@ -3,5 +3,5 @@
 A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
 
 - **Cause.** The copy ignored quantities.
-- **Fix.** A delivery that equals only the cancelled offer stays.
+- **Fix.** Only a delivery with the corrected offer's quantity is copied.
 - **Test.** `corrected_offer_leaves_a_delivery_that_equals_the_cancelled_load`.

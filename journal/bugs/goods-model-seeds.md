@@ -1,17 +1,15 @@
 # goods-model-seeds: violations of the goods model under version 3
 
-New seeds found them. They are fixed in [rules version 4](../ledger-rules-4.md).
+New seeds found them. Those that are not marked open are fixed in [rules version 4](../ledger-rules-4.md).
 
 - **Seed 13,002,701:** a rejected `precheck=false` acceptance left the source too high and unflagged. The waybill's row lacked a cancellation of version 2.
   It now has it, and a source that was not counted since the raise is flagged too, which covers version 1.
 - **Seed 14,053,636:** a flag depended on the order of corrections. Only the first corrected end of a handoff used the doubt that its writer had seen. Now each does.
-- **Seeds 14,060,020 and 11,034,404:** a retry after a restore ended another handoff of its name, which booked a loss and left the delivered one open.
-  The duplicate now moves the acceptance to the handoff with exactly its quantity, and opens the other again. The balances stay, with flags.
-  Nothing moves if that handoff has ended ([depots-2](depots-2.md)), so seed 22,031,627 stays open.
-- **Seed 22,013,945** showed that this can remove a true loss. The loss now stays if an acceptance by content has booked it. Otherwise a short delivery that equals the
-  other handoff's whole load has the same records, and the more probable case wins. Both routes are flagged.
+- **Seeds 11,034,404, 14,060,020 and 22,031,627 are open:** a retry after a restore ends another handoff of its name, which books a loss and leaves the delivered one
+  open. Both routes are flagged. The failed fix moved the acceptance to the handoff with exactly its quantity. That erased true losses (seed 22,013,945 and
+  [depots-2](depots-2.md)), since the records do not show which attempt came first. It was removed.
 - **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods
   with no flag. Such a conflict now puts the open or next handoff of its name in doubt. One that was rejected before the raise does not.
 - **Seed 30,085,047 is open** and not traced: after a raise, with reused waybills, a flagged quantity depends on the order of corrections.
 - **Tests.** `seeds_that_fail_under_version_3_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
-  `retry_that_ends_another_handoff_books_no_loss`.
+  the model's `known_issue_*` tests.

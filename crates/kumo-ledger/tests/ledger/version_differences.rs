@@ -259,35 +259,6 @@ fn resolved_offer_leaves_the_delivery_with_the_cancelled_one() {
     );
 }
 
-#[test]
-fn retry_that_ends_another_handoff_books_no_loss() {
-    assert_books(
-        [
-            "north rice 93?, south rice 2?, transit 2, loss 3",
-            "north rice 93?, south rice 2?, transit 5",
-        ],
-        |rules_version| {
-            let mut hub = create_hub(rules_version, &[]);
-            let mut tablet = hub.create_peer("tablet", 2);
-            tablet.write(build_offer(2));
-            hub.write(build_offer(5));
-            let mut restored = hub.create_peer("tablet", 1);
-            restored.incarnation = 1;
-            for device in [&mut tablet, &mut restored] {
-                let options = WriteOptions {
-                    skips_precheck: false,
-                    idempotency_key: Some(7),
-                };
-                device
-                    .write_with_options(build_acceptance("h", 2), options)
-                    .unwrap();
-                hub.pull_entries(device);
-            }
-            hub
-        },
-    );
-}
-
 /// Returns a device that holds a reservation of 80 of the 100.
 fn create_holder(rules_version: u32) -> Device {
     let mut holder = create_hub(rules_version, &[]).create_peer("clinic", 1);
@@ -576,4 +547,21 @@ fn waybill_whose_doubt_has_ended_counts_as_reused() {
     hub.pull_entries(&tablet);
     hub.correct_conflict(id);
     assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 140?"]);
+}
+
+#[test]
+fn end_of_a_handoff_of_an_earlier_version_flags_the_counted_rows() {
+    assert_books(
+        [
+            "north rice 90, south rice 20",
+            "north rice 90, south rice 20?",
+        ],
+        |rules_version| {
+            let mut hub = create_hub(2, &[build_offer(10)]);
+            hub.confirm_change(rules_version, None);
+            count_site(&mut hub, "south", 10);
+            hub.write(build_acceptance("h", 10));
+            hub
+        },
+    );
 }

@@ -83,6 +83,7 @@ impl ExactExecutor<'_, '_> {
         }
         if report.mode == Mode::Normal {
             ensure(self.can_end_offer(offer, acceptance)?, NOT_FOUND)?;
+            self.check_legacy_handoff(name, offer)?;
             self.record_waybill_step(offer.get_waybill(), report)?;
         }
         match acceptance {
@@ -93,6 +94,27 @@ impl ExactExecutor<'_, '_> {
                 self.accept_offer(offer, delivery, report)
             }
         }
+    }
+
+    /// An earlier version may have left `offer` open after its delivery, so any count may include its goods.
+    fn check_legacy_handoff(&mut self, name: &[u8], offer: Offer<'_>) -> Verdict {
+        let alias = self.read_offer(offer.compute_identity())?.alias;
+        if self.base.is_version_4
+            && let Some(open) =
+                self.read_open_offer(alias.as_ref().map_or(name, |(_, alias)| alias))?
+            && open.decode_offer()?.handoff.id == Identity::ZERO
+        {
+            for stock in [
+                offer.handoff.route.source,
+                offer.handoff.route.destination(),
+            ] {
+                let slot = self.base.resolve_row(Table::LastCount, &stock.names());
+                if self.base.transaction.get(slot).is_some() {
+                    self.request_recount(&stock)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn can_end_offer(

@@ -19,7 +19,7 @@ struct DoubtRow {
     causes: Identity,
     /// The last applied counts of the source and the destination at the last of those entries.
     last_counts: [Identity; 2],
-    /// The removed early receipts, less the offers since. Their own offers may still be written.
+    /// The removed early receipts and the rejected acceptances without an offer, less the offers since.
     missing_offer_count: u64,
     /// Whether a doubt has ended. The waybill may then have had shipments without an offer row.
     has_ended: bool,
@@ -98,7 +98,9 @@ impl ExactExecutor<'_, '_> {
         waybill: Waybill<'_>,
         report: Report<'_>,
     ) -> Verdict {
-        if !self.read_waybill(waybill)?.may_hide_delivery {
+        let row = self.read_waybill(waybill)?;
+        // An offer that may belong to an early receipt is none of the missing ones.
+        if !row.may_hide_delivery || row.has_unmatched_receipt() {
             return Ok(());
         }
         let (slot, Some(mut doubt)) = self.read_doubt(waybill)? else {

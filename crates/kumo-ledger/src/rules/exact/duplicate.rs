@@ -1,6 +1,6 @@
 //! The second entry of a request that was written twice.
 
-use super::offer::{Offer, Waybill};
+use super::offer::Waybill;
 use super::rejection::list_changes;
 use super::{ExactExecutor, Report};
 use crate::operation::Operation;
@@ -27,42 +27,9 @@ impl ExactExecutor<'_, '_> {
         }
     }
 
-    fn read_requested_end(&mut self, report: Report<'_>) -> Option<Vec<u8>> {
-        let slot = self.resolve_record(Table::RequestedEnd, report.id);
-        self.base.transaction.get(slot).map(<[u8]>::to_vec)
-    }
-
-    /// If the two attempts of an acceptance saw different handoffs, it means the one with exactly its quantity.
-    pub(super) fn reassign_requested_end(
-        &mut self,
-        operation: &Operation<'_>,
-        report: Report<'_>,
-    ) -> Verdict {
-        if let Operation::AcceptHandoff(name, acceptance) = *operation
-            && let Some(second) = get_observed_handoff(report)
-            && acceptance.quantity == Some(second.quantity)
-            && let Some(row) = self.read_requested_end(report)
-            && let first = decode_row(Some(&row), Handoff::decode)?
-            && first.id != second.id
-            && first.quantity > second.quantity
-        {
-            let alias = self.read_offer(first.id)?.alias;
-            self.move_delivery(
-                Offer {
-                    name: alias.as_ref().map_or(name, |(name, _)| name),
-                    handoff: first,
-                },
-                Offer {
-                    name: report.get_offer_name(name),
-                    handoff: second,
-                },
-            )?;
-        }
-        Ok(())
-    }
-
     fn compare_requested_ends(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
-        let row = self.read_requested_end(report);
+        let slot = self.resolve_record(Table::RequestedEnd, report.id);
+        let row = self.base.transaction.get(slot).map(<[u8]>::to_vec);
         let handoffs = [
             decode_row(row.as_deref(), Handoff::decode).ok(),
             get_observed_handoff(report),

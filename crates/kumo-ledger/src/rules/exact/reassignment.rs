@@ -41,7 +41,7 @@ impl ExactExecutor<'_, '_> {
         self.update_reassignment(offer_id, |row| row.has_rejected_acceptance = true)
     }
 
-    /// Returns the acceptance by content that `offer` would have taken from a cancelled one, had it applied.
+    /// Returns the acceptance of its whole load that `offer` would have taken from a cancelled one, had it applied.
     /// Taking it changes the source's balance, which has to wait for the correction.
     pub(super) fn copy_cancelled_delivery(
         &mut self,
@@ -55,13 +55,8 @@ impl ExactExecutor<'_, '_> {
         else {
             return Ok(None);
         };
-        let delivery = self
-            .read_offer(id)?
-            .delivery
-            .filter(|delivery| delivery.is_by_content);
-        let cancelled_quantity = self.read_offer(id)?.quantity;
-        let delivery = delivery.filter(|delivery| {
-            delivery.quantity != cancelled_quantity || delivery.quantity == offer.handoff.quantity
+        let delivery = self.read_offer(id)?.delivery.filter(|delivery| {
+            delivery.is_by_content && delivery.quantity == offer.handoff.quantity
         });
         if delivery.is_none() || self.read_reassignment(id)?.1.has_rejected_acceptance {
             return Ok(None);
@@ -86,39 +81,5 @@ impl ExactExecutor<'_, '_> {
             self.take_content_delivery(cancelled_offer)?;
         }
         self.request_waybill_recounts(offer.get_waybill())
-    }
-
-    /// Moves an acceptance of the whole load of `intended` away from `ended`, which is then open again. It changes
-    /// no balance, so the caller must request recounts of both routes.
-    pub(super) fn move_delivery(&mut self, ended: Offer<'_>, intended: Offer<'_>) -> Verdict {
-        let row = self.read_offer(ended.compute_identity())?;
-        // An acceptance by content is another writer's report, which confirms the loss.
-        let is_movable = row.delivery.is_some_and(|delivery| {
-            !delivery.is_by_content && delivery.quantity == intended.handoff.quantity
-        });
-        if !is_movable || row.cancellation.is_some() || row.quantity != ended.handoff.quantity {
-            return Ok(());
-        }
-        let (id, waybill) = (
-            intended.compute_identity(),
-            self.read_waybill(intended.get_waybill())?,
-        );
-        let intended_row = self.read_offer(id)?;
-        // A restored device may list a handoff that ended long ago.
-        if intended_row.has_ended() {
-            return Ok(());
-        }
-        if (waybill.open_offers.contains(&id) || self.find_rejected_offer(&waybill)? == Some(id))
-            && intended_row.quantity == intended.handoff.quantity
-        {
-            self.update_waybill(intended.get_waybill(), |waybill| {
-                waybill.last_delivery = row.delivery
-            })?;
-            self.update_offer(intended, |intended_row| {
-                intended_row.delivery = row.delivery
-            })?;
-        }
-        self.update_offer(ended, |row| row.delivery = None)?;
-        self.match_early_receipt(ended)
     }
 }

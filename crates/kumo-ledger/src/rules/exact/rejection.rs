@@ -63,9 +63,6 @@ impl ExactExecutor<'_, '_> {
         // An entry that is neither applied nor a conflict may be written again.
         let request = Prefix::split_entry(bytes)?.0.request;
         if !self.check_request(request, is_conflict)? {
-            if self.base.is_version_4 && !self.defers_recounts {
-                self.visit_reports(bytes, Mode::Normal, Self::reassign_requested_end)?;
-            }
             // No decision follows a duplicate.
             self.defers_recounts = false;
             self.visit_reports(bytes, Mode::Normal, Self::record_duplicate)?;

@@ -67,7 +67,29 @@ impl World {
         self.check_correction_orders(coverage)?;
         self.settle_books()?;
         self.check_cards()?;
-        self.check_late_ends()
+        if self.features.contains(&LegacyReuse) {
+            self.features.retain(|feature| *feature != LegacyReuse);
+            // The goods that are found keep each count above the row's reservations.
+            for (key, shelf) in self.shelves.clone() {
+                self.count_shelf(key, shelf.quantity + 30);
+            }
+        }
+        self.check_late_ends()?;
+        self.check_late_offers()
+    }
+
+    fn check_late_offers(&mut self) -> Result<(), Violation> {
+        if !self.is_enabled(LateOffers) {
+            return Ok(());
+        }
+        for offer in self.deliver_without_offers() {
+            self.write_entry(&offer, Default::default());
+            self.check_and_recount()?;
+            while self.close_leftover_handoff() {
+                self.check_and_recount()?;
+            }
+        }
+        Ok(())
     }
 
     /// Ends the remaining trips and the handoffs that have no truck, each after all flagged rows were recounted.

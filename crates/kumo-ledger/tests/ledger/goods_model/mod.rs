@@ -25,10 +25,15 @@ enum Feature {
     /// Cancellations of goods that arrive, and acceptances of none of a returned load.
     DisputedHandoffs,
     ReusedWaybills,
-    /// Waybills are reused before the raise too. The earlier rules then leave wrong stock, so no shelf is compared.
+    /// Waybills are reused before the raise too. The earlier rules then leave wrong stock, so shelves are compared
+    /// only after all were counted.
     LegacyReuse,
     /// A truck's report may end the next truck's handoff, although its device has every record of their waybill.
     MisdirectedReports,
+    /// A truck leaves although its saved offer is rejected.
+    RefusedOffers,
+    /// Trucks of a used waybill arrive, and their offers are written after both sites have counted.
+    LateOffers,
     /// Entries whose goods did not move, `conflict.resolve`, and batches that spell out a correction.
     Resolves,
     UnrecordedGoods,
@@ -163,9 +168,7 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
 
 #[test]
 fn regression_seeds_have_no_violation() {
-    for seed in [
-        11_034_404, 13_002_701, 14_053_636, 14_060_020, 22_013_945, 30_054_337,
-    ] {
+    for seed in [13_002_701, 14_053_636, 22_013_945, 30_054_337] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
         assert!(
             RULES_VERSION == 2 || result.is_ok(),
@@ -203,7 +206,7 @@ fn corrections_commute_after_legacy_reuse_except_on_flagged_rows_of_version_1() 
             world.run_history(&mut Coverage::default()),
         ) {
             (1, Err(Violation::OrderDependence(_, [(_, true), (_, true)]))) => {}
-            (_, result) => assert_eq!(result, Ok(()), "seed {seed}"),
+            (_, result) => assert_eq!(result, Ok(()), "{}\nseed {seed}", world.trace.join("\n")),
         }
     }
 }
@@ -223,8 +226,17 @@ fn known_issue_corrections_of_a_legacy_backlog_with_a_reused_waybill_depend_on_t
 }
 
 #[test]
-fn known_issue_a_retry_of_a_second_report_ends_another_handoff() {
-    let seed = 22_031_627;
-    let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
-    assert!(RULES_VERSION == 2 || result == Err(Violation::Transit("a truck has no handoff")));
+fn known_issue_a_retry_that_ends_another_handoff_leaves_wrong_goods_in_transit() {
+    for seed in [11_034_404, 14_060_020, 22_031_627] {
+        let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
+        assert!(
+            RULES_VERSION == 2 || matches!(result, Err(Violation::Transit(_))),
+            "seed {seed}: {result:?}"
+        );
+    }
+}
+
+#[test]
+fn refused_and_late_offers_give_a_violation_only_under_version_2() {
+    check_with_features(&[SkippedPrechecks, RefusedOffers, LateOffers]);
 }

@@ -90,7 +90,17 @@ impl World {
             (waybill, source, destination) = (last.waybill.clone(), last.source, last.destination);
         }
         let offer = build_waybill("handoff.offer", &waybill, source, destination.0, quantity);
-        if let Some(offer_id) = self.record_changes(offer, &[(source, -(quantity as i64))]) {
+        let is_refused = self.is_enabled(RefusedOffers)
+            && !self.is_enabled(UnrecordedGoods)
+            && self.shelves[&source].quantity >= quantity
+            && self.random.random_bool(0.3);
+        let offer_id = match is_refused {
+            true => self
+                .write_rejected_batch(offer)
+                .inspect(|_| self.shelves.get_mut(&source).unwrap().quantity -= quantity),
+            false => self.record_changes(offer, &[(source, -(quantity as i64))]),
+        };
+        if let Some(offer_id) = offer_id {
             self.trucks.push(Truck {
                 waybill,
                 source,
@@ -197,18 +207,64 @@ impl World {
         let Some(handoff) = handoffs.iter().find(|handoff| truck.matches(handoff)) else {
             return;
         };
-        let batch = build_batch([
-            json!({"type": "handoff.cancel", "handoff": handoff.handoff}),
-            json!({"type": "stock.release", "reservation": "missing"}),
-        ]);
-        let options = WriteOptions {
-            skips_precheck: true,
-            ..WriteOptions::default()
-        };
-        if self.write_entry(&batch, options).is_some() {
+        if self
+            .write_rejected_batch(json!({"type": "handoff.cancel", "handoff": handoff.handoff}))
+            .is_some()
+        {
             self.shelves.get_mut(&truck.source).unwrap().quantity += truck.quantity;
             self.trucks[index].state = TruckState::Returned;
         }
+    }
+
+    fn write_rejected_batch(&mut self, operation: Value) -> Option<EntryId> {
+        let batch = build_batch([
+            operation,
+            json!({"type": "stock.release", "reservation": "missing"}),
+        ]);
+        self.write_entry(
+            &batch,
+            WriteOptions {
+                skips_precheck: true,
+                ..WriteOptions::default()
+            },
+        )
+    }
+
+    /// Records one more trip of a used waybill, delivers further trucks, and counts both sites. Returns their unwritten offers.
+    pub fn deliver_without_offers(&mut self) -> Vec<Value> {
+        let Some(truck) = self.trucks.choose(&mut self.random).cloned() else {
+            return Vec::new();
+        };
+        let build_step = |verb, quantity| {
+            build_waybill(
+                verb,
+                &truck.waybill,
+                truck.source,
+                truck.destination.0,
+                quantity,
+            )
+        };
+        self.count_shelf(truck.source, self.shelves[&truck.source].quantity + 20);
+        let mut offers = Vec::new();
+        for index in 0..self.random.random_range(2..5) {
+            let quantity = self.random.random_range(2..5);
+            let delivered_quantity = quantity - u64::from(self.random.random_bool(0.3));
+            let options = WriteOptions {
+                skips_precheck: true,
+                ..WriteOptions::default()
+            };
+            match index {
+                0 => drop(self.write_entry(&build_step("handoff.offer", quantity), options)),
+                _ => offers.push(build_step("handoff.offer", quantity)),
+            }
+            self.write_entry(&build_step("handoff.accept", delivered_quantity), options);
+            self.shelves.get_mut(&truck.source).unwrap().quantity -= quantity;
+            self.shelves.get_mut(&truck.destination).unwrap().quantity += delivered_quantity;
+        }
+        for key in [truck.source, truck.destination] {
+            self.count_shelf(key, self.shelves[&key].quantity);
+        }
+        offers
     }
 
     fn cancel_truck(&mut self, index: usize) {
