@@ -14,7 +14,24 @@
 - **Rules version 3** rejects an entry whose keys hold more than 128 MiB as `overflow`, whoever wrote it. The ledger declares
   no keys for an entry that names over 2,048 values, and reads them one by one, so it stops at that limit. The test is
   `entry_that_names_too_many_bytes_is_rejected_before_they_are_read`.
-- **Still open** under rules versions 1 and 2, whose outcomes are released, and for an application without such a rule, if the
-  writer has not seen the values, runs an earlier release or has a stolen key. That hub's peak was 12.9 GB, three times the values.
-  `known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory` shows it. By reading, 1,000 decisions can still
-  name 1,000 conflicts of 1 MiB each under every version.
+
+## Reads and deletions, under every version
+
+That left conflicts, and values under versions 1 and 2, whose outcomes are released. One hub's peak was 12.9 GB, three times the values.
+
+- **Fix:** once an entry has loaded 16 MiB, the slot table keeps only the hash of each further row, which is all that the digest
+  needs. The rules get such a value from the store at each use. No outcome changes.
+- **Undo:** a window exposes the stored row again instead of copying it. A spilled segment has only the hash, so undoing it discards
+  the spill, and the tail is executed again.
+- **Tests:** `one_entry_that_reads_or_deletes_many_large_rows_takes_bounded_memory` and
+  `undoing_the_deletion_of_many_large_rows_takes_bounded_memory`. With a budget of 0,
+  `batches_that_end_at_the_byte_limit_equal_a_plain_replay` caches no stored row at all.
+- **Cost:** those rows are read once more for each use. The overlay's format is version 4, so the first start executes a spilled tail again.
+- **Rejected:** a limit on conflicts in rules version 4 would leave versions 1 to 3, and every other application.
+
+## Still open
+
+The values that one entry writes are in memory together. By reading, the ledger's are bounded by the entry's size and by 1,000
+decided operations, except under version 2 and the preview's version 1. There, 1,000 decisions can write 1,000 tombstones of about
+800 KB each, or flag their two million rows. Those outcomes are released, so a fix must stream a transaction's writes to disk, past
+layers and segments. That was not attempted. `known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory` shows it.

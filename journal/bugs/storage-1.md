@@ -12,7 +12,7 @@
   - While the disk accepts no spill, the view reports an error at 2 GiB instead of reaching the offset limit.
 - **Tests:** `kumo-view/tests/engine/memory.rs`, and `batches_that_end_at_the_byte_limit_equal_a_plain_replay`.
 - **Cost:** a batch whose rows exceed the limit is loaded again in smaller parts.
-- **Still proportional to stored data:** the distinct rows that one entry uses, and those that one batch of checkpoints
+- **Still proportional to stored data:** the distinct rows that [one entry writes](limits-2.md), and those that one batch of checkpoints
   changes, are in memory together.
 - **Old data:** a hub that 0dcaae3 had aborted, and its device, confirmed all 600 entries with the fixed build, at a
   peak of 59 MiB each.

@@ -38,6 +38,15 @@ impl AdditiveHash {
         new.map(hash_value).unwrap_or_default() - old.map(hash_value).unwrap_or_default()
     }
 
+    pub(crate) fn to_le_bytes(self) -> [u8; 16] {
+        (u128::from(self.0[1]) << 64 | u128::from(self.0[0])).to_le_bytes()
+    }
+
+    pub(crate) fn from_le_bytes(bytes: [u8; 16]) -> Self {
+        let bits = u128::from_le_bytes(bytes);
+        Self([bits as u64, (bits >> 64) as u64])
+    }
+
     #[inline]
     fn from_bytes(bytes: &[u8], seed: u64) -> Self {
         let hash = xxh3_128_with_seed(bytes, seed);

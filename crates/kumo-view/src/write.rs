@@ -16,7 +16,7 @@ use crate::{
 
 /// A write continues with an empty table once the values that it has read and replaced exceed this size.
 const MAX_TABLE_VALUE_BYTES: usize = 32 << 20;
-/// The most bytes of values that one new operation adds to the table. Every node holds them in memory together.
+/// The most bytes of values that one new operation adds to the table. Earlier releases hold them in memory together.
 pub(crate) const MAX_OPERATION_VALUE_BYTES: usize = 128 << 20;
 
 /// What the published view does with one new operation.
@@ -107,7 +107,7 @@ impl<'a> WriteGuard<'a> {
             operations.into_iter().map(wrap_operation),
             &mut self.declared,
         );
-        let result = (self.executor.table).load_new_slots(&self.rows, MAX_TABLE_VALUE_BYTES);
+        let result = (self.executor.table).load_new_slots(&self.rows, MAX_TABLE_VALUE_BYTES, false);
         if self
             .shared
             .report_damage(&self.published, result)?
@@ -235,7 +235,7 @@ impl<'a> WriteGuard<'a> {
         self.executor
             .declare_slots([wrap_operation(operation)].into_iter(), &mut self.declared);
         (self.executor.table)
-            .load_new_slots(&self.rows, MAX_OPERATION_VALUE_BYTES)?
+            .load_new_slots(&self.rows, MAX_OPERATION_VALUE_BYTES, false)?
             .map(drop)
             .ok_or(ViewError::RowsTooLarge)
     }

@@ -58,11 +58,12 @@ impl BatchExecutor {
             executor.declare_slots(payloads, &mut declared);
         }
         let Some(sorted) =
-            (executor.table).load_new_slots(base, limit.get_load_bytes(items.len()))?
+            (executor.table).load_new_slots(base, limit.byte_count, items.len() <= 1)?
         else {
             *digest = first_digest;
             return Ok(RowChanges::default());
         };
+        executor.max_cached_bytes = limit.byte_count;
         let loaded_bytes = executor.table.value_bytes();
         for (offset, &item) in items.iter().enumerate() {
             if executor.table.value_bytes().saturating_sub(loaded_bytes) > limit.byte_count {

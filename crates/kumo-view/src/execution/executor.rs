@@ -6,8 +6,8 @@ use kumo_log::Payload;
 
 use super::{ChangeTracker, KeyKind, SlotId, SlotTable, Value};
 use crate::{
-    Application, Conflict, Context, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Slot,
-    Transaction, ViewError, rows::RowStack,
+    Application, Conflict, Context, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Rows,
+    Slot, Transaction, ViewError, rows::RowStack,
 };
 
 /// A transaction frees the values that it has replaced once it has written this much.
@@ -68,6 +68,8 @@ pub(crate) struct Executor {
     pub table: SlotTable,
     /// Beyond this many bytes in `table`, reading an undeclared key is [`ViewError::RowsTooLarge`].
     pub max_value_bytes: usize,
+    /// Once an entry has added this many bytes to `table`, the undeclared rows that it reads stay uncached.
+    pub max_cached_bytes: usize,
     /// Exempts its earlier entries from their writer's `is_revoked`.
     pub revocation: Option<Arc<crate::Revocation>>,
     application: Arc<dyn Application>,
@@ -81,6 +83,7 @@ impl Executor {
         Self {
             table: SlotTable::default(),
             max_value_bytes: usize::MAX,
+            max_cached_bytes: usize::MAX,
             revocation: None,
             application,
             keys: KeyList::default(),
@@ -157,6 +160,7 @@ impl Executor {
             &mut self.accesses,
             base,
             self.max_value_bytes,
+            self.max_cached_bytes,
         );
         transaction.is_rejected_by_writer = !writer_applied;
         let is_revoked = context.writer.is_revoked
@@ -194,6 +198,7 @@ impl Executor {
             &mut self.accesses,
             base,
             self.max_value_bytes,
+            self.max_cached_bytes,
         );
         if !writer_applied {
             (self.application).record_expected_rejection(
@@ -228,6 +233,7 @@ impl Executor {
             &mut self.accesses,
             base,
             self.max_value_bytes,
+            self.max_cached_bytes,
         );
         let prepared = self
             .application
@@ -277,6 +283,9 @@ struct SlotTransaction<'a> {
     start_bytes: usize,
     compaction_bytes: usize,
     max_value_bytes: usize,
+    max_cached_bytes: usize,
+    /// The uncached value that was read last.
+    uncached_value: Option<Vec<u8>>,
     failure: Option<Box<ViewError>>,
     is_malformed: bool,
     is_escrowed: bool,
@@ -290,6 +299,7 @@ impl<'a> SlotTransaction<'a> {
         accesses: &'a mut Vec<Access>,
         base: &'a RowStack,
         max_value_bytes: usize,
+        max_cached_bytes: usize,
     ) -> Self {
         Self {
             start_bytes: table.value_bytes(),
@@ -300,6 +310,8 @@ impl<'a> SlotTransaction<'a> {
             indexed_end: MAX_SCANNED_ACCESS_COUNT,
             base,
             max_value_bytes,
+            max_cached_bytes,
+            uncached_value: None,
             failure: None,
             is_malformed: false,
             is_escrowed: false,
@@ -318,6 +330,20 @@ impl<'a> SlotTransaction<'a> {
             Outcome::Applied if self.is_escrowed => OutcomeCode::APPLIED_FROM_ESCROW,
             Outcome::Applied => OutcomeCode::APPLIED,
         })
+    }
+
+    #[cold]
+    fn read_uncached_value(&mut self, slot: SlotId) -> Option<&[u8]> {
+        let key = self.table.get_key(slot);
+        let result = self.base.get(key);
+        self.uncached_value = result
+            .map_err(|error| self.failure = Some(Box::new(error)))
+            .ok()?;
+        debug_assert_eq!(
+            (self.uncached_value.as_ref()).map(|value| crate::AdditiveHash::from_row(key, value)),
+            self.table.get_uncached_hash(self.table.get_value(slot))
+        );
+        self.uncached_value.as_deref()
     }
 
     fn find_access(&mut self, slot: SlotId) -> Option<usize> {
@@ -349,9 +375,11 @@ impl Transaction for SlotTransaction<'_> {
     }
 
     fn resolve_key(&mut self, key: &[u8]) -> Slot {
+        let added_bytes = self.table.value_bytes() - self.start_bytes;
+        let max_bytes = self.max_cached_bytes.saturating_sub(added_bytes);
         let result = match self.table.value_bytes() > self.max_value_bytes {
             true => Err(ViewError::RowsTooLarge),
-            false => self.table.resolve_key(key, self.base),
+            false => self.table.resolve_key(key, self.base, max_bytes),
         };
         let slot = match result {
             Ok(slot) => slot,
@@ -371,7 +399,11 @@ impl Transaction for SlotTransaction<'_> {
     fn get(&mut self, slot: Slot) -> Option<&[u8]> {
         let access = self.accesses.get(slot.0);
         self.is_malformed |= access.is_none();
-        self.table.read_slot(access?.slot)
+        let slot = access?.slot;
+        if self.table.get_value(slot).is_uncached() {
+            return self.read_uncached_value(slot);
+        }
+        self.table.read_slot(slot)
     }
 
     fn put(&mut self, slot: Slot, value: &[u8]) {

@@ -6,7 +6,8 @@
 #[derive(Clone, Copy)]
 pub(crate) struct ExecutionLimit {
     pub entry_count: usize,
-    /// The attempt executes nothing if its declared rows exceed this size, and ends once its writes do.
+    /// The attempt executes nothing if its declared rows exceed this size, and ends once its writes do. The rows
+    /// that one entry reads beyond it stay uncached.
     pub byte_count: usize,
 }
 
@@ -15,15 +16,6 @@ impl ExecutionLimit {
         Self {
             entry_count: usize::MAX,
             byte_count,
-        }
-    }
-
-    /// The most bytes of declared rows that an attempt with `entry_count` entries loads.
-    pub fn get_load_bytes(self, entry_count: usize) -> usize {
-        if entry_count > 1 {
-            self.byte_count
-        } else {
-            usize::MAX
         }
     }
 

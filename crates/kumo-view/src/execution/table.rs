@@ -17,7 +17,10 @@ use crate::{
 /// The index of a slot in its [`SlotTable`].
 pub(crate) type SlotId = u32;
 
-/// A row's value in eight bytes: absent, inline, or a range of its table's value buffer.
+/// A row's value in eight bytes: absent, inline, a range of its table's value buffer, or uncached.
+///
+/// Of an **uncached** value the table has only the row's hash. No entry writes one, so while it is a slot's current
+/// value, the rows below the table have its contents.
 ///
 /// Values with equal bits are equal. Use [`SlotTable::are_equal`] to compare contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +34,8 @@ const MAX_INLINE_BYTES: usize = 7;
 const LENGTH_BITS: u32 = 24;
 const START_BITS: u32 = 38;
 const BUFFERED_TAG: u8 = 0b10;
+/// The highest byte of an uncached value. Its lowest four are an index in `uncached_hashes`.
+const UNCACHED_TAG: u8 = 0x40;
 
 impl Value {
     pub const ABSENT: Self = Self([0xff; 8]);
@@ -59,6 +64,13 @@ impl Value {
         Self((tag | start << LENGTH_BITS | length).to_le_bytes())
     }
 
+    #[cold]
+    fn from_hash(hash: AdditiveHash, uncached_hashes: &mut Vec<AdditiveHash>) -> Self {
+        let index = uncached_hashes.len() as u64;
+        uncached_hashes.push(hash);
+        Self((u64::from(UNCACHED_TAG) << 56 | index).to_le_bytes())
+    }
+
     /// The range of a buffered value.
     #[inline]
     fn get_range(self) -> Range<usize> {
@@ -76,6 +88,11 @@ impl Value {
     #[inline]
     pub fn is_buffered(self) -> bool {
         self.get_tag() >> 6 == BUFFERED_TAG
+    }
+
+    #[inline]
+    pub fn is_uncached(self) -> bool {
+        self.get_tag() == UNCACHED_TAG
     }
 }
 
@@ -119,6 +136,7 @@ pub(crate) struct SlotTable {
     slots: Vec<SlotState>,
     keys: Vec<u8>,
     values: Vec<u8>,
+    uncached_hashes: Vec<AdditiveHash>,
     /// The hashes of the keys that are being interned.
     hashes: Vec<u32>,
     /// The slots from this one on have not been loaded.
@@ -139,7 +157,12 @@ impl SlotTable {
 
     pub fn memory_bytes(&self) -> usize {
         let index_bytes = self.index.memory_bytes();
-        index_bytes + size_of_val(&self.slots[..]) + self.keys.len() + self.values.len()
+        let value_bytes = self.values.len() + size_of_val(&self.uncached_hashes[..]);
+        index_bytes + size_of_val(&self.slots[..]) + self.keys.len() + value_bytes
+    }
+
+    pub fn has_uncached_values(&self) -> bool {
+        !self.uncached_hashes.is_empty()
     }
 
     /// Makes room for `count` more slots, so that the table is not copied while it grows.
@@ -232,23 +255,62 @@ impl SlotTable {
         key: &[u8],
         get_value: impl FnOnce() -> Option<T>,
     ) -> SlotId {
+        self.intern_key_with(key, |table| {
+            table.store_value(get_value().as_ref().map(T::as_ref))
+        })
+    }
+
+    /// Like [`intern_loaded_key`](Self::intern_loaded_key), for the `slot` and the `value` of `source`.
+    pub fn copy_slot(&mut self, source: &Self, slot: SlotId, value: Value) -> SlotId {
+        self.intern_key_with(source.get_key(slot), |table| {
+            match source.get_uncached_hash(value) {
+                Some(hash) => Value::from_hash(hash, &mut table.uncached_hashes),
+                None => table.store_value(source.read_value(&value)),
+            }
+        })
+    }
+
+    #[inline]
+    fn intern_key_with(
+        &mut self,
+        key: &[u8],
+        create_value: impl FnOnce(&mut Self) -> Value,
+    ) -> SlotId {
         debug_assert_eq!(self.loaded_count, self.slots.len());
         self.index.reserve(self.slots.len() + 1);
         let slot = self.intern_key(key, self.hash_key(key));
         if self.loaded_count < self.slots.len() {
             self.loaded_count += 1;
-            let value = self.store_value(get_value().as_ref().map(T::as_ref));
+            let value = create_value(self);
             self.set_value(slot, value);
         }
         slot
     }
 
-    /// Returns the slot of `key`, and reads its value from `base` if it is new.
-    pub fn resolve_key(&mut self, key: &[u8], base: &RowStack) -> Result<SlotId, ViewError> {
+    /// Returns the slot of `key`, and reads its value from `base` if it is new. A value of more than `max_bytes` stays
+    /// uncached.
+    pub fn resolve_key(
+        &mut self,
+        key: &[u8],
+        base: &RowStack,
+        max_bytes: usize,
+    ) -> Result<SlotId, ViewError> {
         let mut result = Ok(());
-        let slot = self.intern_loaded_key(key, || {
-            let value = (KeyKind::from_key(key) != KeyKind::Invalid).then(|| base.get(key))?;
-            value.map_err(|error| result = Err(error)).ok()?
+        let slot = self.intern_key_with(key, |table| {
+            if KeyKind::from_key(key) == KeyKind::Invalid {
+                return Value::ABSENT;
+            }
+            match base
+                .get(key)
+                .map_err(|error| result = Err(error))
+                .unwrap_or_default()
+            {
+                Some(bytes) if bytes.len() > max_bytes => Value::from_hash(
+                    AdditiveHash::from_row(key, &bytes),
+                    &mut table.uncached_hashes,
+                ),
+                bytes => table.store_value(bytes.as_deref()),
+            }
         });
         result.map(|()| slot)
     }
@@ -261,11 +323,13 @@ impl SlotTable {
 
     /// Reads the values of all new slots from `base`, in key order. Returns the slots in that order.
     ///
-    /// Returns `None` if the values exceed `max_bytes`. The table must then be discarded.
+    /// With `may_skip_values`, the values beyond `max_bytes` stay uncached. Otherwise the result is then `None`, and
+    /// the table must be discarded.
     pub fn load_new_slots(
         &mut self,
         base: &RowStack,
         max_bytes: usize,
+        may_skip_values: bool,
     ) -> Result<Option<Vec<SlotId>>, ViewError> {
         let max_length = self.values.len().saturating_add(max_bytes);
         let mut sorted: Vec<_> =
@@ -286,8 +350,12 @@ impl SlotTable {
                 .collect();
             let (slots, values) = (&mut self.slots, &mut self.values);
             base.get_sorted(&keys, |index, bytes| {
-                if values.len() <= max_length {
-                    slots[chunk[index] as usize].value = Value::new(bytes, values);
+                let value = &mut slots[chunk[index] as usize].value;
+                if may_skip_values && values.len() + bytes.len() > max_length {
+                    let hash = AdditiveHash::from_row(keys[index], bytes);
+                    *value = Value::from_hash(hash, &mut self.uncached_hashes);
+                } else if values.len() <= max_length {
+                    *value = Value::new(bytes, values);
                 }
             })?;
             if values.len() > max_length {
@@ -384,14 +452,29 @@ impl SlotTable {
         }
     }
 
+    /// Returns the hash of the row with `value`, if that is uncached.
+    #[inline]
+    pub fn get_uncached_hash(&self, value: Value) -> Option<AdditiveHash> {
+        let index = u64::from_le_bytes(value.0) as u32;
+        value
+            .is_uncached()
+            .then(|| self.uncached_hashes[index as usize])
+    }
+
+    /// `value` must not be uncached.
     #[inline]
     pub fn read_value<'a>(&'a self, value: &'a Value) -> Option<&'a [u8]> {
         if value.is_buffered() {
             return Some(&self.values[value.get_range()]);
         }
+        assert!(
+            !value.is_uncached(),
+            "the table has only the hash of `value`"
+        );
         value.0[..MAX_INLINE_BYTES].get(..usize::from(value.get_tag()))
     }
 
+    /// An uncached value equals only itself, since a writer can choose values with equal hashes.
     #[inline]
     pub fn are_equal(&self, left: Value, right: Value) -> bool {
         left == right
@@ -403,8 +486,18 @@ impl SlotTable {
     /// What replacing the value `old` of `slot` by `new` adds to a view's hash.
     #[inline]
     pub fn hash_change(&self, slot: SlotId, old: Value, new: Value) -> AdditiveHash {
+        if old.is_uncached() || new.is_uncached() {
+            return self.hash_row(slot, new) - self.hash_row(slot, old);
+        }
         let (old, new) = (self.read_value(&old), self.read_value(&new));
         AdditiveHash::from_change(self.get_key(slot), old, new)
+    }
+
+    #[cold]
+    fn hash_row(&self, slot: SlotId, value: Value) -> AdditiveHash {
+        self.get_uncached_hash(value).unwrap_or_else(|| {
+            AdditiveHash::from_change(self.get_key(slot), None, self.read_value(&value))
+        })
     }
 
     /// The index must have room for a new slot.

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A key is a varint length and its bytes. A value is 0 for an absent row, or its varint length plus
-//! one and its bytes.
+//! one and its bytes. An uncached value before the segment is the varint [`ROW_HASH_TAG`] and its row's hash.
 
 use hashbrown::HashMap;
 use kumo_log::{
@@ -21,6 +21,9 @@ use crate::{
     AdditiveHash,
     execution::{RowChanges, SlotTable},
 };
+
+/// Exceeds the length of every value.
+const ROW_HASH_TAG: u64 = 1 << 32;
 
 /// A decoded segment, which can be confirmed piece by piece or undone without running a rule.
 pub(super) struct Segment {
@@ -55,7 +58,13 @@ impl Segment {
             let key = table.get_key(first.slot);
             write_varint(&mut output, key.len() as u64);
             output.extend_from_slice(key);
-            write_value(&mut output, table.read_value(&first.before));
+            match table.get_uncached_hash(first.before) {
+                Some(hash) => {
+                    write_varint(&mut output, ROW_HASH_TAG);
+                    output.extend_from_slice(&hash.to_le_bytes());
+                }
+                None => write_value(&mut output, table.read_value(&first.before)),
+            }
             write_varint(&mut output, group.len() as u64);
             for (offset, version) in group {
                 write_varint(&mut output, u64::from(*offset));
@@ -90,8 +99,13 @@ impl Segment {
         order.map(|&index| self.logs[index as usize])
     }
 
-    /// The changes from the rows after `from` entries to those after `to` entries, in either direction.
-    pub fn compute_changes(&self, from: usize, to: usize) -> Result<RowChanges, DecodeError> {
+    /// The changes from the rows after `from` entries to those after `to` entries, in either direction. Returns
+    /// `None` if they restore a value of which the segment has only the hash.
+    pub fn compute_changes(
+        &self,
+        from: usize,
+        to: usize,
+    ) -> Result<Option<RowChanges>, DecodeError> {
         let mut changes = RowChanges::default();
         let input = &mut &self.rows[..];
         let mut previous_key = None;
@@ -101,19 +115,32 @@ impl Segment {
             if previous_key.replace(key) >= Some(key) {
                 return Err(DecodeError::Invalid("segment key order"));
             }
-            let before = read_value(input)?;
+            let before_hash = read_row_hash(input)?;
+            let before = match before_hash {
+                Some(_) => None,
+                None => read_value(input)?,
+            };
             let (mut old, mut new) = (before, before);
+            let (mut old_hash, mut new_hash) = (before_hash, before_hash);
             for _ in 0..read_varint(input)? {
                 let (offset, value) = (read_varint(input)?, read_value(input)?);
-                old = if offset < from as u64 { value } else { old };
-                new = if offset < to as u64 { value } else { new };
+                if offset < from as u64 {
+                    (old, old_hash) = (value, None);
+                }
+                if offset < to as u64 {
+                    (new, new_hash) = (value, None);
+                }
             }
-            if old != new {
-                changes.hash_change += AdditiveHash::from_change(key, old, new);
+            if (old, old_hash) != (new, new_hash) {
+                if new_hash.is_some() {
+                    return Ok(None);
+                }
+                changes.hash_change +=
+                    AdditiveHash::from_change(key, old, new) - old_hash.unwrap_or_default();
                 changes.layer.push(key, new);
             }
         }
-        Ok(changes)
+        Ok(Some(changes))
     }
 }
 
@@ -163,6 +190,16 @@ fn write_value(output: &mut Vec<u8>, value: Option<&[u8]>) {
     output.extend_from_slice(value.unwrap_or_default());
 }
 
+/// Reads a row's hash, if `input` starts with one.
+fn read_row_hash(input: &mut &[u8]) -> Result<Option<AdditiveHash>, DecodeError> {
+    let mut remaining_input = *input;
+    if read_varint(&mut remaining_input)? != ROW_HASH_TAG {
+        return Ok(None);
+    }
+    *input = remaining_input;
+    Ok(Some(AdditiveHash::from_le_bytes(read_array(input)?)))
+}
+
 fn read_value<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError> {
     let length = read_varint(input)?.checked_sub(1);
     length.map(|length| read_bytes(input, length)).transpose()
@@ -176,11 +213,10 @@ pub fn check_segment(bytes: &[u8]) {
     };
     let count = segment.entry_count();
     assert_eq!(segment.iter_logs(0).count(), count);
-    if let Ok(mut changes) = segment.compute_changes(0, count) {
-        changes.hash_change += segment
-            .compute_changes(count, 0)
-            .expect("the rows decoded")
-            .hash_change;
+    if let Ok(Some(mut changes)) = segment.compute_changes(0, count)
+        && let Some(undo) = segment.compute_changes(count, 0).expect("the rows decoded")
+    {
+        changes.hash_change += undo.hash_change;
         assert_eq!(changes.hash_change, AdditiveHash::default());
     }
 }

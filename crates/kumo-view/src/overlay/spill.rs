@@ -24,7 +24,7 @@ use crate::{
     rows::{Layer, METADATA_KEY, RowStack, SEGMENT_PREFIX},
 };
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// Undoing more segments waits for the disk, because the rows of each stay in memory until then.
 const MAX_QUEUED_UNDO_COUNT: usize = 4;
 
@@ -169,7 +169,7 @@ impl Spill {
     }
 
     /// Undoes every segment that ends after `position`. The first one cannot be undone, since part of it
-    /// may be confirmed; reaching it clears the spill.
+    /// may be confirmed; reaching it clears the spill. So does reaching one that overwrote an uncached value.
     pub fn undo_to(&mut self, position: u64) -> Result<(), ViewError> {
         let kept_count = self
             .segments
@@ -184,7 +184,10 @@ impl Spill {
                 self.disk.finish_writes()?;
             }
             let segment = self.load_segment(&bounds)?;
-            let changes = segment.compute_changes(segment.entry_count(), 0)?;
+            let Some(changes) = segment.compute_changes(segment.entry_count(), 0)? else {
+                self.clear();
+                break;
+            };
             self.commit(changes.layer, Some((bounds, None)), None);
             self.disk
                 .push_write(SpillWrite::RemoveFile(bounds.format_path()));
@@ -207,6 +210,7 @@ impl Spill {
         let offset = (position - bounds.start.length) as usize;
         let count = count_matches(&mut segment.iter_logs(offset));
         let changes = segment.compute_changes(offset, offset + count)?;
+        let changes = changes.expect("only an undo restores a value");
         if offset + count < segment.entry_count() {
             self.first_segment = Some(segment);
         } else if self.segments.len() == 1 {

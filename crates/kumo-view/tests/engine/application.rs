@@ -35,6 +35,12 @@ pub const GROW: u8 = 10;
 pub const ERASE: u8 = 11;
 /// `[CHECK_ROWS, count]` requires the first `256 * count` of those rows.
 pub const CHECK_ROWS: u8 = 12;
+/// `[ERASE_ROWS, count]` requires and deletes them.
+pub const ERASE_ROWS: u8 = 13;
+/// Like [`ERASE_ROWS`], without declaring their keys.
+pub const ERASE_UNDECLARED_ROWS: u8 = 14;
+/// `[FILL_ROWS, count]` gives each of them a value of 64 KiB.
+pub const FILL_ROWS: u8 = 15;
 
 pub struct Accounts;
 
@@ -105,6 +111,18 @@ fn execute_operation(
                 transaction.get(Slot::declared(index)).ok_or(NOT_FOUND)?;
             }
         }
+        [ERASE_ROWS | ERASE_UNDECLARED_ROWS, count] => {
+            for [high, low] in (0..256 * u16::from(count)).map(u16::to_be_bytes) {
+                let slot = transaction.resolve_key(&[b'g', high, low]);
+                transaction.get(slot).ok_or(NOT_FOUND)?;
+                transaction.delete(slot);
+            }
+        }
+        [FILL_ROWS, count] => {
+            for index in 0..256 * usize::from(count) {
+                transaction.put(Slot::declared(index), &vec![0; 64 << 10]);
+            }
+        }
         [ERASE, _, _] => transaction.delete(first),
         [WRITE_RESERVED] => transaction.put(first, b"value"),
         [OBSERVE, _, observed] if read_balance(transaction, first) as u8 == observed => {}
@@ -142,7 +160,7 @@ impl Application for Accounts {
                 index: u64::from_le_bytes(id[16..].try_into().unwrap()),
             })),
             [GROW | ERASE, high, low, ..] => keys.push(&[b'g', high, low]),
-            [CHECK_ROWS, count] => {
+            [CHECK_ROWS | ERASE_ROWS | FILL_ROWS, count] => {
                 for [high, low] in (0..256 * u16::from(count)).map(u16::to_be_bytes) {
                     keys.push(&[b'g', high, low]);
                 }

@@ -1,9 +1,9 @@
 //! The view's memory stays near its budgets, whatever its entries read and write.
 
-use kumo_view::{ViewConfig, ViewKind};
+use kumo_view::{Rows, ViewConfig, ViewKind};
 
 use crate::{
-    application::{CHECK_ROWS, ERASE, GROW},
+    application::{CHECK_ROWS, ERASE, ERASE_ROWS, ERASE_UNDECLARED_ROWS, FILL_ROWS, GROW},
     check::check_converged,
     world::{LOCAL_MEMBER, NEAR, World, create_keypair},
 };
@@ -18,6 +18,24 @@ fn create_world() -> World {
         execution_bytes: 1 << 20,
         ..ViewConfig::default()
     })
+}
+
+/// Appends 768 entries, each of which creates a row of 64 KiB.
+fn append_large_rows(world: &mut World) {
+    let rows = (0..768_u16).map(u16::to_be_bytes);
+    world.append_operations(
+        2,
+        0,
+        &Vec::from_iter(rows.map(|[high, low]| [GROW, high, low, 1])),
+    );
+}
+
+fn create_world_with_large_rows() -> World {
+    let mut world = create_world();
+    append_large_rows(&mut world);
+    while world.confirm_entries(NEAR, 64) {}
+    world.run_until_published();
+    world
 }
 
 fn publish_in_bounded_memory(world: &mut World) {
@@ -133,17 +151,69 @@ fn a_local_operation_that_reads_more_than_128_mib_is_refused() {
 }
 
 #[test]
+fn one_entry_that_reads_or_deletes_many_large_rows_takes_bounded_memory() {
+    for operation in [CHECK_ROWS, ERASE_ROWS, ERASE_UNDECLARED_ROWS] {
+        for is_confirmed in [false, true] {
+            let mut world = create_world_with_large_rows();
+            world.append_operations(2, 0, &[[operation, 3]]);
+            if !is_confirmed {
+                publish_in_bounded_memory(&mut world);
+            }
+            world.confirm_everything();
+            publish_in_bounded_memory(&mut world);
+        }
+    }
+}
+
+#[test]
+fn undoing_the_deletion_of_many_large_rows_takes_bounded_memory() {
+    for growth_count in [0, 64] {
+        let mut world = create_world_with_large_rows();
+        // These entries put the deletion into a spilled segment that is not the first.
+        let growth = vec![[GROW, 9, 9, 1]; growth_count];
+        let mut operations = Vec::from_iter(growth.iter().chain(&growth).map(|bytes| &bytes[..]));
+        operations.insert(growth_count, &[ERASE_ROWS, 3]);
+        world.append_operations(2, 2000, &operations);
+        publish_in_bounded_memory(&mut world);
+        assert_eq!(world.handle.get_status().is_spilled, growth_count > 0);
+        let has_last_row = |world: &World| {
+            world
+                .read(ViewKind::Latest)
+                .get(b"g\x02\xff")
+                .unwrap()
+                .is_some()
+        };
+        assert!(!has_last_row(&world));
+
+        world.append_operations(3, 1000, &[[ERASE, 0, 0]]);
+        world.deliver_runs(NEAR, usize::MAX);
+        publish_in_bounded_memory(&mut world);
+        assert!(has_last_row(&world));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the view allocated")]
-fn known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory() {
+fn known_issue_a_tail_on_a_full_disk_takes_bounded_memory() {
     let mut world = create_world();
-    let rows = (0..768_u16).map(u16::to_be_bytes);
-    world.append_operations(
-        2,
-        0,
-        &Vec::from_iter(rows.map(|[high, low]| [GROW, high, low, 1])),
+    world.file_system.set_free_bytes(Some(0));
+    append_large_rows(&mut world);
+    let peak_bytes = allocation_counter::measure(|| {
+        world.set_target();
+        world.run_until_idle();
+    })
+    .bytes_max;
+    assert_eq!(world.read(ViewKind::Latest).length(), 768);
+    assert!(
+        peak_bytes < MAX_PEAK_BYTES,
+        "the view allocated {peak_bytes} bytes"
     );
-    while world.confirm_entries(NEAR, 64) {}
-    world.run_until_published();
-    world.append_operations(2, 0, &[[CHECK_ROWS, 3]]);
+}
+
+#[test]
+#[should_panic(expected = "the view allocated")]
+fn known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory() {
+    let mut world = create_world();
+    world.append_operations(2, 0, &[[FILL_ROWS, 3]]);
     publish_in_bounded_memory(&mut world);
 }

@@ -119,11 +119,11 @@ impl Window {
         changes: &mut OutcomeChanges,
     ) -> Result<ApplyOutput, ViewError> {
         let mut output = ApplyOutput::default();
-        let load_bytes = limit.get_load_bytes(order.len());
+        self.executor.max_cached_bytes = limit.byte_count;
         if self
             .executor
             .table
-            .load_new_slots(base, load_bytes)?
+            .load_new_slots(base, limit.byte_count, order.len() <= 1)?
             .is_none()
         {
             return Ok(output);

@@ -28,10 +28,8 @@ impl Window {
             let first_version = next.versions.len() as u32;
             let (source, table) = (&self.executor.table, &mut next.executor.table);
             for version in &self.versions[record.get_version_range()] {
-                let slot = *new_slots[version.slot as usize].get_or_insert_with(|| {
-                    let key = source.get_key(version.slot);
-                    table.intern_loaded_key(key, || source.read_value(&version.before))
-                });
+                let slot = *new_slots[version.slot as usize]
+                    .get_or_insert_with(|| table.copy_slot(source, version.slot, version.before));
                 let before = table.get_value(slot);
                 let after = match version.before == version.after {
                     true => before,

@@ -103,6 +103,9 @@ impl WindowSlots {
 
     /// Adds a layer with the rows that readers would otherwise see with another value than the table's.
     pub fn publish_rows(&mut self, table: &SlotTable) -> (&LayerList, AdditiveHash) {
+        if table.has_uncached_values() {
+            self.expose_uncached_rows(table);
+        }
         if std::mem::take(&mut self.has_overflowed) {
             self.touched.clear();
             self.touched.extend(0..self.states.len() as SlotId);
@@ -127,6 +130,19 @@ impl WindowSlots {
             .push(build_layer(table, [&self.touched, &[]], get_value));
         self.touched.clear();
         (&self.layers, self.hash_change)
+    }
+
+    /// Discards the layers if they hide a row whose value is uncached again after an undo. Only the base has it.
+    #[cold]
+    fn expose_uncached_rows(&mut self, table: &SlotTable) {
+        let mut slots = (0..).zip(&self.states);
+        if slots.any(|(slot, state)| state.is_in_layers && table.get_value(slot).is_uncached()) {
+            self.layers = LayerList::default();
+            self.states
+                .iter_mut()
+                .for_each(|state| state.is_in_layers = false);
+            self.has_overflowed = true;
+        }
     }
 
     #[inline]
