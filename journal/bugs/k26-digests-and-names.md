@@ -4,8 +4,13 @@
 - **Symptom:** a writer can choose two values with one hash, so equal digests do not prove equal views against a stolen
   key. A writer that bypasses the HTTP API can store `north` and a spelling with a trailing space as two sites.
 - **Cause:** digests are sums of XXH3 hashes. The rules compare names as bytes.
-- **Digests: no fix was tried.** Certified snapshots contain the digest, so another hash needs a format that old and new hubs
-  agree on. `known_issue_chosen_values_collide` is expected to fail.
+- **Digests: a cryptographic row hash is no fix.** A model of the digest with BLAKE2b in place of XXH3 still collided: a generalized
+  birthday search, with 4,096 values for each of 2,048 keys, found two views with one sum in 97 s of Python. The weakness is the
+  128-bit sum. A lattice hash of 2 KiB or a Merkle tree would resist it, but certified snapshots and the messages between old and new
+  hubs contain the 16 bytes, so neither was built. `known_issue_chosen_values_collide` is expected to fail.
 - **Names: fixed on the writer's node,** which cleans every local write through `Application::normalize_operation`. The test is
   `a_node_cleans_a_name_that_its_caller_did_not_clean`. The rules still compare bytes. Cleaning there would tie outcomes to one version
   of Unicode, and a rejection would hit old backlogs and stored spellings, while a stolen key could still use look-alike letters.
+- **No rule on spelling stops a stolen key.** A check of ASCII spaces could be pinned, but `north` with a Cyrillic `о` is already in its
+  cleaned form, as `known_issue_a_clean_name_can_look_like_another` shows. Such a key can also write an earlier release's entries,
+  which must keep their outcomes.

@@ -5,5 +5,15 @@
   Anchored entries and own receipts grow too.
 - **Cause:** a log is never retired, since an offline device may still have entries of it.
 - **No fix was tried.** It needs a new chain format.
-- **Test:** `known_issue_the_chain_state_grows_with_each_restart_of_a_writer`, expected to fail. The other kinds of
-  growth have no test.
+- **Test:** `known_issue_the_chain_state_grows_with_each_restart_of_a_writer`, expected to fail.
+
+## The other kinds of growth
+
+| Kind | Where it ends | Why it stays |
+| --- | --- | --- |
+| Unconfirmed rows on a full disk | They stay in memory, which can run out before the view stops with an error at 2 GiB. `known_issue_a_tail_on_a_full_disk_takes_bounded_memory` shows the growth. | Stopping at the budget of 64 MiB would take the view from an offline device that has the memory. |
+| 9 bytes per anchored entry | A gigabyte takes over 100 million unconfirmed entries. Confirmation frees it. | [Two designs](../ordering.md) were not built. |
+| Own receipts | They take disk space, a few bytes each. | A receipt must stay readable. |
+| A stock card replays all handoffs | It gets slower. A pruned device answers 503 `hub_busy` if its hub needs over 60 s. | [An acceptance names no item](../audit.md). |
+
+The last three have no test.

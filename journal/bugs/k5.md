@@ -11,7 +11,8 @@
   checkpoint would have to confirm a log across a gap, which changes the hash chain, packs and replication on every node.
 - **A waiver without effect:** a hub refuses one that would release no entry. If the state changes between that check and the
   checkpoint, the entry is still confirmed, and the request gets `waiver_incomplete` if entries still wait. Withholding the entry
-  would block its admin's log.
+  would block its admin's log. Rejecting it would change an outcome: a waiver is an empty entry, which every release shows as applied.
+  If the lost entries arrived first, the waiting ones are confirmed after them, which is what the admin asked for.
 - **Tests:** the `known_issue_*` tests in `log_gaps.rs` and `waivers.rs`, and `a_waiver_that_would_release_no_entry_is_refused`.
 - **Rejected:**
   - Signing the same indexes again, with empty entries in the gap, is a fork if a copy turns up.

@@ -86,3 +86,35 @@ fn known_issue_a_second_resolution_of_a_conflict_that_version_1_closed_is_a_conf
         "the second resolution is a conflict"
     );
 }
+
+#[test]
+#[should_panic(expected = "two sites look alike")]
+fn known_issue_a_clean_name_can_look_like_another() {
+    let mut hub = Device::new("hub", Ledger.rules_version());
+    for site in ["north", "n\u{43e}rth"] {
+        let mut receipt = build_receipt(1);
+        receipt["site"] = kumo_ledger::names::clean_name(site).into();
+        hub.try_write(receipt).ok();
+    }
+    assert!(hub.list_stock().len() < 2, "two sites look alike");
+}
+
+#[test]
+#[should_panic(expected = "the removed key set a flag")]
+fn known_issue_a_refused_entry_of_a_removed_key_requests_a_recount() {
+    let mut hub = Device::new("hub", Ledger.rules_version());
+    hub.write(build_receipt(1));
+    let mut tablet = hub.create_peer("tablet", 1);
+    hub.confirm_change(Ledger.rules_version(), Some("tablet"));
+    let options = WriteOptions {
+        skips_precheck: true,
+        idempotency_key: None,
+    };
+    let id = tablet.write_with_options(build_issue(2), options).unwrap();
+    hub.pull_entries(&tablet);
+    assert_eq!(hub.get_outcome(id), "writer_revoked");
+    assert!(
+        !hub.list_stock()[0].needs_recount,
+        "the removed key set a flag"
+    );
+}
