@@ -103,6 +103,7 @@ impl DataDirectory {
             return Err(SetupError::AlreadyInitialized(self.path.clone()));
         }
         let _lock = lock?;
+        crate::recovery::UnmergedWrites::remove_record(&self.path)?;
         marker::create_marker(&self.runtime_directory, identity)?;
         if !self.path.join(SETTINGS_FILE).exists() || *settings != Settings::default() {
             self.update_settings(settings.clone())?;

@@ -388,6 +388,8 @@ impl Node {
     /// Stops the node, and returns once its state is on disk and its directory is unlocked. Writes
     /// in progress fail with [`NodeError::PossiblySaved`], and other calls with [`NodeError::Stopped`].
     pub async fn shutdown(&self) -> Result<(), NodeError> {
+        // Records a merge that no write or status request has followed.
+        self.check_unmerged_writes().ok();
         let node = self.clone();
         node.shared().stop(None);
         let task = tokio::task::spawn_blocking(move || node.inner.runtime.shutdown());
@@ -428,7 +430,10 @@ impl Node {
     }
 
     fn check_unmerged_writes(&self) -> Result<(), NodeError> {
-        self.inner.unmerged_writes.check_merged(&self.shared().view)
+        let writes = &self.inner.unmerged_writes;
+        let result = writes.check_merged(&self.shared().view);
+        writes.remove_obsolete_record(|| self.has_unmerged_bundle());
+        result
     }
 
     pub(crate) async fn save_entries(&self, request: Request) -> Result<SavedEntries, NodeError> {

@@ -66,19 +66,31 @@ pub(crate) fn must_follow_merge(request: &Request) -> bool {
 
 /// The log ends that a running node's chain must reach before the node writes.
 pub(crate) struct UnmergedWrites {
-    path: PathBuf,
+    directory_path: PathBuf,
     ends: Vec<Head>,
     is_resolved: AtomicBool,
+    has_record: AtomicBool,
 }
 
 impl UnmergedWrites {
     pub fn read_file(directory: &DataDirectory) -> Self {
         let ends = read_unmerged_ends(directory);
         Self {
-            path: directory.path().join(FILE_NAME),
+            directory_path: directory.path().to_owned(),
+            has_record: (!ends.is_empty()).into(),
             is_resolved: ends.is_empty().into(),
             ends,
         }
+    }
+
+    /// Durably deletes the record in `directory_path`, if there is one.
+    pub fn remove_record(directory_path: &Path) -> Result<(), SetupError> {
+        let path = directory_path.join(FILE_NAME);
+        match std::fs::remove_file(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            result => result.map_err(SetupError::for_file(&path))?,
+        }
+        sync_directory(directory_path)
     }
 
     /// Fails while the confirmed chain of `view` lacks one of the writes.
@@ -97,10 +109,23 @@ impl UnmergedWrites {
         Ok(())
     }
 
+    /// Deletes the record after the merge, so that it does not apply to an older `data/`. It stays while
+    /// `has_bundle` returns true, since a restored copy of the former chain also has the writes.
+    pub fn remove_obsolete_record(&self, has_bundle: impl FnOnce() -> bool) {
+        if self.has_record.load(Ordering::SeqCst)
+            && self.is_resolved.load(Ordering::SeqCst)
+            && !has_bundle()
+            && self.has_record.swap(false, Ordering::SeqCst)
+            && let Err(error) = Self::remove_record(&self.directory_path)
+        {
+            tracing::warn!("cannot delete {FILE_NAME}: {error}");
+        }
+    }
+
     /// Stops waiting for the writes, durably.
     pub fn discard_ends(&self) -> Result<(), SetupError> {
         if !self.is_resolved.load(Ordering::SeqCst) {
-            write_private_file(&self.path, "[]")?;
+            Self::remove_record(&self.directory_path)?;
             self.is_resolved.store(true, Ordering::SeqCst);
         }
         Ok(())

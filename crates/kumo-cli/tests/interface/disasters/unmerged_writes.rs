@@ -110,3 +110,48 @@ fn a_wiped_device_writes_only_after_the_merge_of_its_bundle() {
         "applied"
     );
 }
+
+#[test]
+fn a_finished_merge_refuses_no_write_after_a_restore() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    let (data_path, backup_path) = (
+        tablet.data_directory().join("data"),
+        tablet.get_path("old-data"),
+    );
+    back_up_hub(&mut hub);
+    tablet.kill();
+    crate::support::copy_directory(&data_path, &backup_path);
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.kill();
+    start_second_chain(&mut hub);
+    let summary = run_recovery(
+        &tablet,
+        &["follow", "--peer", &hub.listen_address, "--merge-later"],
+    );
+    let bundle_path = summary["unmerged_bundle"].as_str().unwrap();
+    run_recovery(&hub, &["choose-chain", bundle_path]);
+    fs::remove_file(bundle_path).unwrap();
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    assert!(tablet.terminate());
+    hub.kill();
+
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(backup_path, data_path).unwrap();
+    start_node(&mut tablet, "tablet", &[]);
+    tablet.wait_until_ready();
+    tablet.write(build_receive("north", "rice", 1));
+}
+
+#[test]
+fn a_new_database_inherits_no_record_of_unmerged_writes() {
+    let (mut hub, _) = move_hub_and_bundle();
+    hub.kill();
+    fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    fs::remove_file(hub.data_directory().join("identity.json")).unwrap();
+    hub.set_up(&["init", "--name", "hub"]);
+    restart_node(&mut hub, "hub", &[]);
+    hub.write(build_receive("south", "salt", 1));
+}
