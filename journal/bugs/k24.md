@@ -15,9 +15,9 @@
   after each checkpoint.
 - **A carrier behind both chains:** A node whose chain preceded the split was compatible with both. It stored the write,
   lost the link before the checkpoints came, and then downloaded the other chain, which released the write. It now
-  neither requests nor stores a device's entries until it has reached and compared the checkpoint that the device had when
-  they linked (`a_node_that_is_behind_both_chains_carries_no_write_between_them`). So a node that catches up from a device
-  gets the unconfirmed entries after the checkpoints, and none while that device cannot supply those.
+  stores no entry from a device that follows uncompared checkpoints, until it has reached the checkpoint that the device had when
+  they linked (`a_node_that_is_behind_both_chains_carries_no_write_between_them`). Refusing all entries caused [intake-1](intake-1.md).
 - **No fix:** A node of an earlier release runs none of these checks. A write can also cross if it overtakes the very last
   checkpoint of the abandoned chain on an open link, or comes from a hub of that chain, and the link fails before the
   checkpoint arrives. The receiver would need the checkpoint's hash in each signed entry, which no stored or 0.1.0 entry has.
+  `known_issue_a_write_that_overtakes_the_last_checkpoint_reaches_the_other_chain` shows it.

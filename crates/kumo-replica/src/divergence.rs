@@ -35,6 +35,8 @@ const MAX_LOG_END_COUNT: usize = 4;
 const COMPARED_CHECKPOINT_COUNT: u64 = 4;
 const MAX_EMPTY_REPLY_COUNT: u8 = 3;
 const HISTORY_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long this node's chain may stay at a length that a device ahead of it has not compared.
+const UNCOMPARED_CHAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Why a node cannot follow a peer's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ struct LinkState {
     pending_position: Option<(u64, Hash)>,
     /// The [`Comparison::LogEnds`] of that position, for a chain that passes it by a snapshot.
     pending_log_ends: Option<(u64, Vec<LogUpdate>)>,
+    /// This node's checkpoint count while that position is unreached, and since when it is unchanged.
+    stable_count: Option<(u64, Duration)>,
     is_divergence_sent: bool,
     sent_report: Option<ChainFault>,
     received_report: Option<(ChainFault, PublicKey)>,
@@ -222,6 +226,17 @@ impl DivergenceMonitor {
                 && peer
                     .status
                     .is_none_or(|status| status.checkpoint_count > count);
+            // A link gets one comparison, so only a new link covers the checkpoints from another source.
+            state
+                .stable_count
+                .take_if(|(stable_count, _)| *stable_count != count);
+            if is_unreached && peer.is_compatible() && peer.shared_checkpoint_count < count {
+                let (_, since) = *state.stable_count.get_or_insert((count, env.now()));
+                if env.is_due(since.max(peer.bulk_progress_at) + UNCOMPARED_CHAIN_TIMEOUT) {
+                    state.stable_count = None;
+                    env.close_link(link, &"the chains must be compared again");
+                }
+            }
             if is_unreached != peer.is_position_unreached {
                 peers.set_position_unreached(link, is_unreached);
                 env.wake_now();
@@ -369,6 +384,9 @@ impl DivergenceMonitor {
         let digests = self.views.advance(storage, peers, view, env).into_iter();
         messages.extend(digests.map(|(link, digest)| (link, Comparison::View(digest))));
         for (link, message) in messages {
+            if let Comparison::Position { .. } = message {
+                peers.set_shared_checkpoint_count(link, storage.checkpoint_count());
+            }
             send_comparison(peers, link, message);
         }
     }

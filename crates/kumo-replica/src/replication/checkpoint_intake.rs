@@ -197,7 +197,11 @@ impl CheckpointIntake {
             peers.set_chain_relation(link, ChainRelation::Diverged);
         }
         let uncertified_count = self.count_uncertified(link);
+        let previous_count = storage.checkpoint_count();
         let result = self.receive_checkpoints(storage, peers, env, Some(link), items);
+        if storage.checkpoint_count() > previous_count {
+            peers.set_shared_checkpoint_count(link, storage.checkpoint_count());
+        }
         let is_member = (peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
         if is_member && self.count_uncertified(link) > uncertified_count {
             subscriptions.record_uncertified_progress(env.now(), link);

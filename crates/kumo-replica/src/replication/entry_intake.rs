@@ -180,8 +180,7 @@ impl EntryIntake {
         }
         // Entries of another chain must follow its checkpoints, which only an operator can merge.
         // A device's first batch precedes the comparison, and is requested again if the chains match.
-        let may_diverge = (peer.is_position_unreached
-            || peer.is_comparison_pending(storage.checkpoint_count()))
+        let may_diverge = peer.is_comparison_pending(storage.checkpoint_count())
             && !storage.is_confirmer(&peer.key);
         let is_known = peer.access != Access::Unknown && !peer.is_diverged() && !may_diverge;
         let result = read_directory(&batch.bytes)
@@ -258,6 +257,15 @@ impl EntryIntake {
             if has_many_logs {
                 let linked_logs = find_linked_logs(graph, batch.runs());
                 selection = quotas.select_runs(now, graph, directory, &linked_logs);
+            }
+            // Another chain of the same length would release an entry that follows uncompared checkpoints.
+            if let Some(peer) = source.and_then(|link| peers.get(link))
+                && peer.is_position_unreached
+            {
+                for (is_selected, run) in selection.flags.iter_mut().zip(batch.runs()) {
+                    *is_selected &= (run.slice.entries.iter())
+                        .all(|entry| entry.checkpoint_count <= peer.shared_checkpoint_count);
+                }
             }
             if selection.flags.contains(&true) {
                 let batch = retain_runs(batch, &selection.flags);

@@ -2,7 +2,7 @@
 
 use kumo_log::{Hash, codec};
 use kumo_node::DataDirectory;
-use kumo_sync::replication::{Message, Status};
+use kumo_sync::replication::{LogRange, Message, Status};
 
 use super::pruned_fleet::{get_checkpoint_count, wait_until_current};
 use super::*;
@@ -103,20 +103,28 @@ fn read_messages(path: &str) -> Vec<Message> {
     std::iter::from_fn(read_message).collect()
 }
 
-/// Sends what `device` would on a link to `receiver` that fails before its first checkpoint.
-fn send_entries_without_checkpoints(device: &TestNode, receiver: &TestNode) {
+/// Links to `receiver` as `device` would with `checkpoint_count` checkpoints. Returns its unconfirmed entries too.
+fn connect_as_device(
+    device: &TestNode,
+    receiver: &TestNode,
+    checkpoint_count: u64,
+) -> (MockPeer, bytes::Bytes) {
     let (mut last_hash, mut batches) = (Hash::default(), Vec::new());
     for message in read_messages(&export_bundle(device)) {
         match message {
             Message::Checkpoints(items) => {
-                last_hash = items.last().unwrap().checkpoint.compute_hash()
+                if let Some(item) = items
+                    .iter()
+                    .rfind(|item| item.checkpoint.index < checkpoint_count)
+                {
+                    last_hash = item.checkpoint.compute_hash();
+                }
             }
-            Message::Batch(_) => batches.push(message),
+            Message::Batch(bytes) => batches.push(bytes),
             _ => {}
         }
     }
     assert_eq!(batches.len(), 1);
-    let checkpoint_count = get_checkpoint_count(device);
     let position = codec::encode(&(0_u8, checkpoint_count - 1, last_hash));
     let compatible_result = codec::encode(&(1_u8, false));
     let identity = DataDirectory::new(device.data_directory()).read_identity();
@@ -128,15 +136,55 @@ fn send_entries_without_checkpoints(device: &TestNode, receiver: &TestNode) {
         }),
         Message::ChainComparison(position.into()),
         Message::ChainComparison(compatible_result.into()),
-        batches.remove(0),
     ] {
         peer.send_message(message.encode());
     }
+    (peer, batches.remove(0))
+}
+
+/// Sends what `device` would on a link to `receiver` that fails before its first checkpoint.
+fn send_entries_without_checkpoints(device: &TestNode, receiver: &TestNode, checkpoint_count: u64) {
+    let (peer, batch) = connect_as_device(device, receiver, checkpoint_count);
+    peer.send_message(Message::Batch(batch).encode());
     peer.send_invalid_message(Message::Batch(vec![0xff].into()).encode());
 }
 
 #[test]
+fn a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_them() {
+    let hub = TestNode::start_founder();
+    let [mut tablet, mut laptop] =
+        ["tablet", "laptop"].map(|name| hub.start_member(name, &["writer"]));
+    tablet.disconnect();
+    laptop.wait_for_same_view(&hub);
+    laptop.disconnect();
+    tablet.write(build_receive("north", "rice", 1));
+    let (relay, batch) = connect_as_device(&tablet, &laptop, get_checkpoint_count(&laptop) + 5);
+    let runs = kumo_log::batch::read_directory(&batch).unwrap().into_iter();
+    let ranges = runs.map(|run| LogRange {
+        log: run.log,
+        indexes: run.start..run.end,
+    });
+    relay.send_message(Message::Have(ranges.collect()).encode());
+    relay.receive_message(|message| matches!(message, Message::Want { .. }));
+    relay.send_message(Message::Batch(batch).encode());
+    wait_until("the laptop has the write", || {
+        laptop.get_quantities("")["north/rice/"] == 1
+    });
+}
+
+#[test]
 fn a_node_that_is_behind_both_chains_carries_no_write_between_them() {
+    check_no_write_is_carried(false);
+}
+
+#[test]
+#[should_panic(expected = "the write reached the other chain before its checkpoints")]
+fn known_issue_a_write_that_overtakes_the_last_checkpoint_reaches_the_other_chain() {
+    check_no_write_is_carried(true);
+}
+
+/// With `is_linked_before_split`, the tablet's link to the carrier is older than the checkpoint that its write follows.
+fn check_no_write_is_carried(is_linked_before_split: bool) {
     let mut hub = TestNode::start_founder();
     let [mut tablet, mut carrier] =
         ["tablet", "carrier"].map(|name| hub.start_member(name, &["writer"]));
@@ -149,14 +197,25 @@ fn a_node_that_is_behind_both_chains_carries_no_write_between_them() {
     power_off(&mut hub);
     restore_backup(&hub, "node");
     start_node(&mut hub, "hub", &[]);
-    for receiver in [&hub, &carrier] {
-        send_entries_without_checkpoints(&tablet, receiver);
-    }
+    send_entries_without_checkpoints(&tablet, &hub, get_checkpoint_count(&tablet));
+    let count_at_link = get_checkpoint_count(if is_linked_before_split {
+        &carrier
+    } else {
+        &tablet
+    });
+    send_entries_without_checkpoints(&tablet, &carrier, count_at_link);
     trust_disk(&hub);
     while get_checkpoint_count(&hub) <= get_checkpoint_count(&tablet) {
         confirm_write(&hub, build_receive("south", "salt", 1));
     }
     carrier.reconnect(&hub);
+    // This write follows every entry that the carrier shows.
+    confirm_write(&carrier, build_receive("south", "salt", 1));
+    let history = hub.get_items("/v1/history?view=confirmed&limit=10000");
+    assert!(
+        (history.as_array().unwrap().iter()).all(|item| item["id"] != receipt["id"]),
+        "the write reached the other chain before its checkpoints"
+    );
     run_recovery(&hub, &["choose-chain", &export_bundle(&tablet)]);
     assert_applied_once(&hub, &[("tablet", receipt)]);
 }

@@ -18,6 +18,9 @@ const RETRY_DELAY: Backoff = Backoff::new(Duration::from_millis(250), Duration::
 /// How long a confirmer waits for another's offer before it fetches this many entries from a camp.
 const LONG_TAIL_DELAY: Duration = Duration::from_secs(2);
 const LONG_TAIL_ENTRY_COUNT: u64 = 1 << 19;
+/// How long the link to a device that is ahead must be idle before a request. Its entries usually follow the
+/// checkpoints that it is sending, and would be refused.
+const CHECKPOINT_PRIORITY_DELAY: Duration = Duration::from_secs(2);
 
 /// An outstanding `Want` for one log.
 #[derive(Clone, Copy, Debug)]
@@ -211,10 +214,13 @@ impl EntryExchange {
         if peers.is_download_paused()
             || peers
                 .get(link)
-                .is_none_or(|peer| peer.access == Access::Unknown || peer.is_position_unreached)
+                .is_none_or(|peer| peer.access == Access::Unknown)
         {
             return Duration::MAX;
         }
+        let download_end = (peers.get(link).filter(|peer| peer.is_position_unreached))
+            .map(|peer| peer.opened_at.max(peer.bulk_progress_at) + CHECKPOINT_PRIORITY_DELAY);
+        let request_at = request_at.max(download_end.unwrap_or_default());
         if now < request_at {
             return request_at;
         }
