@@ -12,3 +12,4 @@
   every entry.
 - **Cost:** a card with an acceptance by content or a rejected handoff step needs two or more replays.
 - **Rejected:** always skipping other items. Their near matches decide whether an offer takes an early receipt.
+- **Failed attempt:** the first scope missed the early receipts in the shipment records of version 2. Seed 423 showed it.

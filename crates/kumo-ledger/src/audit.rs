@@ -251,17 +251,8 @@ impl<'a> StockCard<'a> {
         })
     }
 
-    /// Another route's step is needed if it may change a row that the card has, such as one of an earlier version.
     fn needs_step(&self, step: HandoffStep<'_>) -> bool {
-        let has_row = |table: Table, name| {
-            self.rows
-                .get(&table.encode_key(&[name]))
-                .is_some_and(Option::is_some)
-        };
-        self.is_own_step(step)
-            || self.scope.has_handoff_name(step.name)
-            || has_row(Table::Handoff, step.name)
-            || has_row(Table::Shipments, get_base_name(step.name))
+        self.is_own_step(step) || self.scope.has_handoff_name(step.name)
     }
 
     fn names_site_or_marker(&self, operation: &[u8]) -> bool {
@@ -325,8 +316,12 @@ impl<'a> StockCard<'a> {
                     HandoffStep::from_operation(operation, observed).filter(|_| is_version_3)
                 {
                     if self.needs_step(handoff) {
-                        // The base may have an early receipt for an offer.
+                        // The base or the shipment records of version 2 may have an early receipt.
+                        let key = Table::Shipments.encode_key(&[get_base_name(handoff.name)]);
+                        let slot = executor.transaction.resolve_key(&key);
+                        let has_shipments = executor.transaction.get(slot).is_some();
                         let is_independent = step(executor).is_ok()
+                            && !has_shipments
                             && handoff.has_instance
                             && self.is_own_step(handoff)
                             && self.base.is_none();

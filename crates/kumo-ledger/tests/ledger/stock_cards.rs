@@ -18,8 +18,10 @@ const ROUTES: [[&str; 2]; 4] = [
     ["depot", "port"],
 ];
 const NAMES: [&str; 6] = ["T1", "T1", "T1", "T1~2", "T2", "T3"];
-/// `KUMO_LEDGER_SEED_COUNT` overrides it.
+/// `KUMO_LEDGER_SEED_COUNT` overrides it, and `KUMO_LEDGER_FIRST_SEED` the first seed, 0.
 const SEED_COUNT: u64 = 20;
+/// Another route's offer makes an early receipt of version 2 doubtful.
+const REGRESSION_SEEDS: [u64; 1] = [423];
 const STEP_COUNT: i64 = 80;
 
 fn build_step(verb: &str, name: &str, [from, to]: [&str; 2], item: &str, quantity: u64) -> Value {
@@ -137,9 +139,15 @@ fn generate_history(seed: u64, rules_version: u32) -> Device {
 
 #[test]
 fn every_card_of_a_random_history_ends_at_the_quantity_in_the_view() {
-    let seed_count =
-        std::env::var("KUMO_LEDGER_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap());
-    for (seed, rules_version) in (0..seed_count).flat_map(|seed| [(seed, 3), (seed, 4)]) {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first_seed = read_variable("KUMO_LEDGER_FIRST_SEED", 0);
+    let seeds = first_seed..first_seed + read_variable("KUMO_LEDGER_SEED_COUNT", SEED_COUNT);
+    for (seed, rules_version) in REGRESSION_SEEDS
+        .into_iter()
+        .chain(seeds)
+        .flat_map(|seed| [(seed, 3), (seed, 4)])
+    {
         println!("seed {seed}, rules version {rules_version}");
         let hub = generate_history(seed, rules_version);
         let rows = hub.list_stock();
