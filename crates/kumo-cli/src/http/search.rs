@@ -142,3 +142,33 @@ pub fn search_list<T: Searchable>(
         cursor = step.next;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Searchable for &str {
+        fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
+            visit(self);
+        }
+    }
+
+    #[test]
+    fn a_search_with_a_match_ends_at_the_byte_limit_of_its_list() {
+        let items = ["oil", "rice", "rice"];
+        let list_one_item = |request: PageRequest<'_>| {
+            let index: usize = request.after.map_or(0, |text| text.parse().unwrap());
+            let next = (index + 1 < items.len()).then(|| (index + 1).to_string());
+            Ok(Page {
+                items: vec![items[index]],
+                next,
+            })
+        };
+        let request = PageRequest {
+            after: None,
+            limit: 10,
+        };
+        let page: Page<&str> = search_list(Some("rice"), request, list_one_item).unwrap();
+        assert_eq!((page.items, page.next), (vec!["rice"], Some("2".into())));
+    }
+}
