@@ -227,3 +227,27 @@ fn a_short_row_or_a_trailing_delimiter_does_not_make_other_cells_ambiguous() {
         node.assert_command_fails(&arguments, file.as_bytes(), "may be one quantity");
     }
 }
+
+fn is_imported(file: &str) -> bool {
+    let arguments = ["import", "stock", "--dry-run", "-"];
+    TestNode::create()
+        .run_command(&arguments, file.as_bytes())
+        .status
+        .success()
+}
+
+/// A file with the item `rice` and the lot `red` has the same bytes.
+#[test]
+#[should_panic(expected = "the item \"rice,red\" is split")]
+fn known_issue_an_unquoted_comma_in_a_name_is_missed_if_the_row_fits_the_header() {
+    let file = "site,quantity,item,lot\nnorth,7,salt\nnorth,5,rice,red\n";
+    assert!(!is_imported(file), "the item \"rice,red\" is split");
+}
+
+/// A file with a note of two lines has the same bytes.
+#[test]
+#[should_panic(expected = "two rows are joined")]
+fn known_issue_stray_quotes_join_an_incomplete_row_to_a_note() {
+    let file = "site,item,quantity,note\nnorth,rice,5,\"dry\nnorth,pipe 5\"\n";
+    assert!(!is_imported(file), "two rows are joined");
+}
