@@ -31,18 +31,23 @@ The input is explicit, and the nodes agree on it instead of on views. [The forma
 ### Refusing instead of guessing
 
 Refusing every read of an unverified node would stop offline crews in every database that went through rules 2, although the rows
-rarely matter. A tombstone is read only by an entry that names its conflict, and no rule deletes one. So if every conflict that is named
-after the raise has a tombstone in the view, all outcomes and other rows are the same for every choice. `find_legacy_dependency` checks that.
+rarely matter. An entry's result depends only on the rows that it reads. So until an entry reads a missing tombstone that the preview
+may have written, all outcomes and other rows are the same for every choice.
 
-- From the first checkpoint that fails the check, a client's reader refuses rows and confirmed outcomes. The check runs within the read,
-  because a background job would leave a window after each checkpoint. Refusing the whole view was rejected: an admin needs it to
-  remove a dead hub whose report the choice waits for.
+- The first check listed the conflicts that entries name. It missed indirect reads ([rollout-3](bugs/rollout-3.md)), and counted conflicts
+  that can have no legacy row ([rollout-1](bugs/rollout-1.md)). Undoing the refusal was rejected, since confirmed outcomes would change silently.
+- Now a node without the choice executes each confirmed entry a second time, and takes the keys from the executor (`legacy_reads.rs`).
+  Recording them in the overlay would save that execution, but would change the hot path and the spill format of every database.
+- A missing tombstone counts only if its entry was a conflict with goods under rules 1, and was closed at the raise.
+- The position is a local row of the view, so it is published and flushed with its checkpoint. From there, a client's reader refuses rows and
+  confirmed outcomes. Refusing the whole view was rejected: an admin needs it to remove a dead hub whose report the choice waits for.
 - Hubs that all replayed choose by themselves only if the check passes. Otherwise they wait for a signed choice, a bundle or `acknowledge-loss`.
 - Devices and halted hubs export the rows that they showed. Refusing their exports was rejected, since those carry their writes.
   Adopting a linked device's rows automatically was rejected, since any member could then decide confirmed outcomes.
 
 ## Checks
 
+`legacy_dependency.rs` compares the refusals with replays that have and lack the rows, on 2,100 seeds.
 `preview_tombstones.rs` runs on data that 0dcaae3 wrote. With real binaries and three hubs, the agreed outcome survived kills of all hubs, two
 new disks with and without load, and a stop at 9120132. Hubs that were split converged on the majority's outcome.
 
@@ -73,4 +78,6 @@ The checker's model has no rules 3, so the first two runs do not check rows and 
 - If hubs assumed no tombstones while none mattered, a later second decision of such a conflict follows that assumption. A device that
   still runs the preview can show another outcome, and an earlier signed choice that returns before the next snapshot changes it.
 - The precheck and the tentative receipts of an unverified node use its rows.
-- A second decision of a conflict without goods has no tombstone either, so it causes the refusals needlessly.
+- A second decision can cause the refusals needlessly if rules 1 closed the conflict, and the node has pruned its entry, or its only goods
+  are the end of an unknown handoff. The node cannot tell whether the preview wrote a row then.
+- Checkpoints that a node applied under an earlier build or with other inherited rows are not checked. It has shown their outcomes already.

@@ -8,5 +8,6 @@
 - **Rejected:** a refusal of the checkpoint by followers. A checkpoint that a hub accepted before its upgrade may be confirmed, and
   every later leader must propose it again, so that could stop confirmation permanently. A preview majority needs no upgraded vote either.
 - **Tests:** `a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_history`,
-  `a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows`. They replace an expected failure that required the refusal of the checkpoint.
+  `a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows`. In `legacy_dependency.rs`, a preview leader derives the raise.
+  `known_issue_a_leader_of_the_preview_raises_the_rules_to_version_2` shows that followers still accept it.
 - **Cost:** those hubs refuse reads of rows until the last hub is upgraded.

@@ -21,7 +21,7 @@ use crate::{
     WriteGuard,
     displacement::DisplacedRange,
     execution::OrderedBatch,
-    legacy::{DependencyScan, LegacyInput, LegacyState, find_legacy_end},
+    legacy::{LegacyInput, LegacyState, find_legacy_end},
     published::{LocalWrite, Published},
     visibility::Visibility,
 };
@@ -97,8 +97,7 @@ pub(crate) struct Shared {
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
     legacy_state: Mutex<LegacyState>,
-    pub lacks_legacy_rows: AtomicBool,
-    pub dependency_scan: Mutex<DependencyScan>,
+    lacks_legacy_rows: AtomicBool,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -125,7 +124,6 @@ impl Shared {
             are_guarantees_suspended: AtomicBool::new(false),
             legacy_state: Mutex::default(),
             lacks_legacy_rows: AtomicBool::new(false),
-            dependency_scan: Mutex::default(),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -187,6 +185,11 @@ impl Shared {
     /// Whether the application implements the rules for entries that follow `chain`.
     pub fn is_supported(&self, chain: &ChainState) -> bool {
         chain.rules_version() <= self.application.rules_version()
+    }
+
+    /// See [`ViewHandle::set_lacks_legacy_rows`].
+    pub fn lacks_legacy_rows(&self) -> bool {
+        self.lacks_legacy_rows.load(Ordering::SeqCst)
     }
 
     /// See [`ViewHandle::may_have_legacy_rows`].
@@ -327,7 +330,7 @@ impl ViewHandle {
     /// The newest durable view, or `None` until the worker has reached its first target.
     pub fn read(&self, kind: ViewKind) -> Option<ViewReader> {
         // The flag is cleared after the repaired view is visible, so it is loaded first.
-        let lacks_legacy_rows = self.shared.lacks_legacy_rows.load(Ordering::SeqCst);
+        let lacks_legacy_rows = self.shared.lacks_legacy_rows();
         let mut reader = ViewReader::new(self.shared.clone(), self.shared.get_visible()?, kind);
         reader.lacks_legacy_rows = lacks_legacy_rows;
         Some(reader)
@@ -419,7 +422,8 @@ impl ViewHandle {
         }
     }
 
-    /// Sets whether the view may lack its legacy rows, for [`ViewReader::restrict_to_verified`].
+    /// Sets whether the view may lack its legacy rows, for [`ViewReader::restrict_to_verified`]. Only the
+    /// checkpoints that are applied while it is set are checked for reads of those rows.
     pub fn set_lacks_legacy_rows(&self, lacks_legacy_rows: bool) {
         (self.shared.lacks_legacy_rows).store(lacks_legacy_rows, Ordering::SeqCst);
     }

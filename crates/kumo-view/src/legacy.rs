@@ -10,7 +10,7 @@ use std::{
 };
 
 use kumo_chain::ChainState;
-use kumo_log::{Payload, Slice};
+use kumo_log::{EntryId, Payload};
 
 use crate::{
     AdditiveHash, Rows, ViewError, ViewReader,
@@ -27,7 +27,11 @@ pub const PREVIEW_RULES_VERSION: u32 = 0;
 pub struct LegacyTable {
     /// The first byte of its keys.
     pub key_prefix: u8,
-    /// Returns the keys that an operation reads. The preview may have written them if it was applied.
+    /// Returns the conflict that the row with a key belongs to.
+    pub decode_conflict_id: fn(&[u8]) -> Option<EntryId>,
+    /// Whether the preview may have written a row when it closed a conflict with this operation.
+    pub may_have_row: fn(&[u8]) -> bool,
+    /// Returns the keys that the preview may have written when it applied an operation.
     pub list_keys: fn(&[u8]) -> Vec<Vec<u8>>,
     /// Returns a row's value as it was first written.
     pub reset_value: fn(&[u8]) -> Option<Vec<u8>>,
@@ -83,54 +87,7 @@ pub fn find_legacy_end(chain: &ChainState) -> Option<u64> {
     (get_version(low) == 2).then_some(low)
 }
 
-/// The progress of [`ViewReader::find_legacy_dependency`].
-#[derive(Clone, Copy, Default)]
-pub(crate) struct DependencyScan {
-    /// No earlier checkpoint reads a missing row.
-    next_index: u64,
-    /// The first position of the checkpoint at `next_index`, if that may read one.
-    position: Option<u64>,
-}
-
-impl DependencyScan {
-    pub fn find_dependency(&mut self, view: &ViewReader) -> Result<Option<u64>, ViewError> {
-        let (Some(table), Some(end_index)) = (
-            view.application().get_legacy_table(),
-            find_legacy_end(view.chain()),
-        ) else {
-            return Ok(None);
-        };
-        self.next_index = self.next_index.max(end_index);
-        while self.position.is_none() && self.next_index < view.chain().checkpoint_count() {
-            let (checkpoint, slices) = match view.history().load_checkpoint(self.next_index) {
-                // Only a certified snapshot replaces history, and it has the legacy rows.
-                Err(ViewError::Pruned(_)) => return Ok(None),
-                result => result?,
-            };
-            // No rule deletes a row, so a later view still has each row that an entry found or created.
-            let rows = table.read_rows(view, table.list_named_keys(&slices))?;
-            if rows.values().any(Option::is_none) {
-                let entry_count: usize = slices.iter().map(|slice| slice.entries.len()).sum();
-                self.position = Some(checkpoint.confirmed_length - entry_count as u64);
-            } else {
-                self.next_index += 1;
-            }
-        }
-        Ok(self
-            .position
-            .filter(|position| *position < view.confirmed_length()))
-    }
-}
-
 impl LegacyTable {
-    fn list_named_keys(&self, slices: &[Slice]) -> Vec<Vec<u8>> {
-        let entries = slices.iter().flat_map(|slice| slice.entries.iter());
-        Vec::from_iter(entries.flat_map(|entry| match entry.payload {
-            Payload::Operation { bytes, .. } => (self.list_keys)(bytes),
-            _ => Vec::new(),
-        }))
-    }
-
     /// Returns the changes that leave exactly `expected` in this table of `rows`.
     pub(crate) fn compute_changes(
         &self,

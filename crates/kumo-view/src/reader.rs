@@ -6,7 +6,7 @@ use std::{
 };
 
 use kumo_chain::ChainState;
-use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
+use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey, codec};
 
 use crate::{
     Application, Context, Digest, Outcome, OutcomeCode, RowVisitor, Rows, ViewError, Writer,
@@ -15,7 +15,7 @@ use crate::{
     handle::Shared,
     published::Published,
     receipt_index::ConfirmedOutcome,
-    rows::RowStack,
+    rows::{LEGACY_DEPENDENCY_KEY, RowStack},
 };
 
 /// A page of history ends after the entry that takes its entries past this size.
@@ -123,18 +123,15 @@ impl ViewReader {
         Ok(())
     }
 
-    /// The first position of the first checkpoint that may have read a legacy row which this view does not have.
-    /// Until there, outcomes and all other rows are independent of the missing ones. It reads each checkpoint once.
+    /// The position of the first confirmed entry that read a row which this view lacks, and which may be a legacy row.
+    /// Until there, outcomes and all other rows are independent of the missing ones.
     pub fn find_legacy_dependency(&self) -> Result<Option<u64>, ViewError> {
-        let confirmed = Self::new(
-            self.shared.clone(),
-            self.published.clone(),
-            ViewKind::Confirmed,
-        );
-        let mut scan = *self.shared.dependency_scan.lock();
-        let result = scan.find_dependency(&confirmed);
-        *self.shared.dependency_scan.lock() = scan;
-        result
+        let value = (self.published.base.confirmed_rows).get(LEGACY_DEPENDENCY_KEY);
+        let decode_position = |bytes: Vec<u8>| codec::decode("legacy dependency", &bytes);
+        Ok(self
+            .report_damage(value)?
+            .map(decode_position)
+            .transpose()?)
     }
 
     /// Returns the confirmed prefix of this view.

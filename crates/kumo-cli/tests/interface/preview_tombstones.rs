@@ -1,5 +1,7 @@
 //! The tombstones that the 0.2.0 preview wrote under rules version 1.
 
+mod unread_rows;
+
 use kumo_replica::is_legacy_page;
 use kumo_sync::replication::Message;
 use serde_json::{Value, json};
@@ -142,6 +144,13 @@ fn start_first_rules_tablet(arguments: &[&str]) -> TestNode {
 fn export_bundle(node: &TestNode) -> String {
     let path = node.get_path("bundle.kumo").to_str().unwrap().to_owned();
     node.run_json(&["bundle", "export", &path]);
+    path
+}
+
+/// Unlike [`export_bundle`], it works on a hub without the choice.
+fn export_history(node: &TestNode, file_name: &str) -> String {
+    let path = node.get_path(file_name).to_str().unwrap().to_owned();
+    node.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
     path
 }
 
@@ -414,7 +423,10 @@ fn a_fast_forward_keeps_no_outcome_of_an_unverified_view() {
     let mut hub = start_preview_node("counted", &[]);
     let mut tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
     wait_for_counted_length(&tablet);
-    let count = find_count(&get_history(&hub)).clone();
+    let history = get_history(&hub);
+    let count = find_count(&history);
+    assert_ne!(get_hashes(&tablet, "confirmed")[1], COUNTED_VIEW_HASH);
+    assert_refuses_dependent_reads(&tablet, &history);
     tablet.terminate();
     trust_disk(&mut hub);
     hub.write_until_snapshot();
@@ -455,9 +467,8 @@ fn a_hub_with_a_gap_in_its_history_of_the_first_rules_makes_the_choice() {
     assert_eq!(hub.get("/v1/history?limit=1").status, 410);
 }
 
-#[test]
-fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
-    let mut hub = start_preview_node("counted", &[]);
+/// Adds a second hub and wipes both. Returns `hub`, restored without the choice, and the stopped second one.
+fn restore_one_of_two_hubs(mut hub: TestNode) -> [TestNode; 2] {
     trust_disk(&mut hub);
     let mut second = hub.start_member("second", &["writer"]);
     let public_key = &second.identity["public_key"];
@@ -474,6 +485,12 @@ fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
     hub.start(&[]);
     hub.run_json(&["bundle", "import", &path]);
     trust_disk(&mut hub);
+    [hub, second]
+}
+
+#[test]
+fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
+    let [hub, mut second] = restore_one_of_two_hubs(start_preview_node("counted", &[]));
     let get_status_code = || hub.get("/v1/digest?view=confirmed").status;
     wait_until("the offline hub serves its view", || {
         get_status_code() == 200
@@ -501,8 +518,7 @@ fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
 fn a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows() {
     let source = start_preview_node("counted", &[]);
     let expected = get_history(&source);
-    let path = source.get_path("bundle.kumo").to_str().unwrap().to_owned();
-    source.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
+    let path = export_history(&source, "bundle.kumo");
 
     let mut hub = copy_preview_node("counted");
     std::fs::remove_dir_all(hub.data_directory().join("data/integrity")).unwrap();
@@ -515,4 +531,51 @@ fn a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows() {
     hub.run_json(&["bundle", "import", &path]);
     wait_for_history(&hub, &expected);
     wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
+}
+
+#[test]
+fn an_offline_device_refuses_dependent_reads_after_a_kill_and_after_a_stop() {
+    let hub = start_preview_node("counted", &[]);
+    let path = export_history(&hub, "bundle.kumo");
+    remove_legacy_pages(&path);
+    let mut tablet = start_first_rules_tablet(&[]);
+    tablet.run_json(&["bundle", "import", &path]);
+    wait_for_counted_length(&tablet);
+    tablet.kill();
+    for _ in 0..2 {
+        tablet.start(&[]);
+        wait_for_counted_length(&tablet);
+        assert_refuses_dependent_reads(&tablet, &get_history(&hub));
+        tablet.terminate();
+    }
+}
+
+#[test]
+fn a_halted_hub_without_the_choice_exports_the_rows_that_it_showed() {
+    let [shorter_path, longer_path] = [1, 8].map(|write_count| {
+        let mut source = start_preview_node("counted", &[]);
+        trust_disk(&mut source);
+        for _ in 0..write_count {
+            source
+                .write_confirmed(&[json!({"type": "kv.put", "key": "key", "value": write_count})]);
+        }
+        let path = export_history(&source, "chain.kumo");
+        remove_legacy_pages(&path);
+        let file = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        std::fs::copy(path, &file).unwrap();
+        file
+    });
+    let mut hub = start_preview_node("counted", &[]);
+    let expected = get_history(&hub);
+    hub.run_json(&["bundle", "import", shorter_path.to_str().unwrap()]);
+    let arguments = ["bundle", "import", longer_path.to_str().unwrap()];
+    hub.assert_command_fails(&arguments, b"", "another confirmed chain");
+    wait_until("the hub is halted", || {
+        get_problems(&hub)
+            .to_string()
+            .contains("two certificates conflict")
+    });
+    let path = export_bundle(&hub);
+    restore_hub(&mut hub, &path);
+    wait_for_history(&hub, &expected);
 }

@@ -249,3 +249,35 @@ fn a_promotion_applies_only_if_its_admin_checked_it_under_the_present_rules() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "a follower accepts the raise to rules version 2")]
+fn known_issue_a_leader_of_the_preview_raises_the_rules_to_version_2() {
+    let admin = create_member(99, "admin".into(), &Role::ALL);
+    let chain = ChainState::new(Genesis {
+        nonce: [0; 16],
+        application: "ledger".into(),
+        rules_version: 1,
+        members: vec![admin.clone()],
+    })
+    .unwrap();
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: 0,
+        heads: &[],
+        payload: Payload::Membership(&codec::encode(&vec![Change::SetRulesVersion(2)])),
+    });
+    let (entries, log) = (builder.finish(), LogId::default());
+    let entries = Vec::from_iter(
+        entries
+            .iter()
+            .map(|entry| (EntryId { log, index: 0 }, admin.key, entry)),
+    );
+    let effects = chain.derive_effects(entries.clone());
+    assert_eq!(effects.len(), 1);
+    assert!(
+        !chain.verify_effects(entries.into_iter(), &effects),
+        "a follower accepts the raise to rules version 2"
+    );
+}

@@ -15,6 +15,7 @@ mod hub_changes;
 mod identity;
 mod known_issues;
 mod ledger;
+mod legacy_dependency;
 mod log_gaps;
 mod losing_branches;
 mod lost_majority;

@@ -196,6 +196,7 @@ impl ViewWorker {
     ) -> Result<(), ViewError> {
         self.discard_replaced_entries();
         let entries = &batch.entries;
+        let legacy_reads = self.trace_legacy_reads(entries, chain)?;
         // A failure leaves the confirmed view in the middle of the batch.
         self.needs_reload = true;
         let tail_count = self.overlay.end().saturating_sub(entries.start);
@@ -205,7 +206,6 @@ impl ViewWorker {
         let (mut outcomes, executed_count) =
             self.overlay
                 .confirm_batch(entries, &mut self.confirmed, frees_records, limit)?;
-        self.needs_reload = false;
         for (outcome, &item) in outcomes.iter_mut().zip(&entries.order) {
             if *outcome == OutcomeCode::PENDING_CHANGE {
                 let id = entries.get_id(item);
@@ -219,6 +219,10 @@ impl ViewWorker {
         }
         self.confirmed
             .finish_batch(entries, &outcomes, batch.checkpoint_count, batch.last_hash);
+        if let Some(reads) = legacy_reads {
+            self.record_legacy_reads(reads, chain)?;
+        }
+        self.needs_reload = false;
         self.status.entries_applied += executed_count;
         self.maintenance.record_entries(entries.order.len());
         if self.overlay.is_spilled() {

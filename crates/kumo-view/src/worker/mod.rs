@@ -5,6 +5,7 @@
 //! round are coalesced into the next one, and a target with many checkpoints takes several rounds.
 
 mod confirm;
+mod legacy_reads;
 mod maintenance;
 mod scheduler;
 mod tail;
