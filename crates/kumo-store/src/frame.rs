@@ -60,6 +60,12 @@ impl FrameFile {
         Ok(Self { file, path })
     }
 
+    pub fn rename_to(self, file_system: &dyn FileSystem, path: &str) -> Result<Self, StoreError> {
+        (file_system.rename_file(&self.path, path)).context("rename", &self.path)?;
+        let path = path.into();
+        Ok(Self { path, ..self })
+    }
+
     pub fn get_path(&self) -> &str {
         &self.path
     }

@@ -288,6 +288,11 @@ impl Storage {
         ))
     }
 
+    /// Allocates the disk space that [`install_chain_state`](Self::install_chain_state) needs for `chain`.
+    pub fn prepare_chain_state(&mut self, chain: &ChainState) -> Result<(), StoreError> {
+        self.run_write(|storage| storage.history.prepare_restart(chain))
+    }
+
     /// Fast-forwards to the later `chain` of a certified snapshot. The checkpoints in between are absent
     /// from the history, and every entry that is still unconfirmed is kept.
     pub fn install_chain_state(

@@ -1,7 +1,8 @@
 //! Moving the view, and then the chain, to the committed snapshot.
 //!
 //! The old view cannot follow a chain that has fast-forwarded. In this order, it keeps serving reads and writes
-//! for as long as the installation fails.
+//! for as long as the installation fails. The new view cannot be served over the old chain, so the disk space for
+//! the chain state is allocated first.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -173,10 +174,7 @@ impl Installation {
         }
         self.stage_stored_chunks(storage, catalog, downloader);
         if let Err(error) = self.fast_forward_chain(storage, catalog, env) {
-            storage
-                .download_backoff_mut()
-                .record_write_failure(env.now(), &error);
-            return catalog.postpone_snapshots(env, &error);
+            return postpone_fast_forward(storage, catalog, env, &error);
         }
         let Some(snapshot) = catalog.get_intact().cloned() else {
             self.failure = None;
@@ -199,6 +197,11 @@ impl Installation {
                 self.is_view_usable() && delay_installation(storage, env, chain)
             })
         {
+            if let Some(chain) = &self.next_chain
+                && let Err(error) = storage.prepare_chain_state(chain)
+            {
+                return postpone_fast_forward(storage, catalog, env, &error);
+            }
             self.start_installation(catalog, candidates, env, snapshot);
         }
     }
@@ -326,4 +329,14 @@ impl Installation {
 
         true
     }
+}
+
+fn postpone_fast_forward(
+    storage: &mut ChainStorage,
+    catalog: &mut Catalog,
+    env: &mut Environment,
+    error: &StoreError,
+) {
+    (storage.download_backoff_mut()).record_write_failure(env.now(), error);
+    catalog.postpone_snapshots(env, error);
 }

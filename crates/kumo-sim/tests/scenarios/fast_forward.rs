@@ -264,6 +264,38 @@ fn a_device_without_space_for_a_snapshot_reports_that_and_keeps_its_view() -> Te
 }
 
 #[test]
+fn a_disk_that_fills_during_an_installation_leaves_a_view_after_a_restart() -> TestResult {
+    for delay_ms in (0..200).step_by(20) {
+        let mut cluster = start_cluster_with(create_config(1))?;
+        let write = confirm_write(&mut cluster, DEVICE)?;
+        cluster.converge()?;
+        disconnect_node(&mut cluster, DEVICE)?;
+        write_history(&mut cluster, 40)?;
+        cluster.set_view_delay(DEVICE, Duration::from_millis(50));
+        cluster.heal_network();
+        let deadline = cluster.now() + TIMEOUT;
+        while get_status(&cluster, DEVICE).snapshot_length == 0 {
+            assert!(cluster.now() < deadline, "no snapshot is stored");
+            cluster.run_for(Duration::from_micros(50))?;
+        }
+        cluster.run_for(Duration::from_millis(delay_ms))?;
+        cluster.set_free_bytes(DEVICE, Some(0));
+        run_seconds(&mut cluster, 30)?;
+        cluster.set_free_bytes(DEVICE, Some(0));
+        disconnect_node(&mut cluster, DEVICE)?;
+        restart_node(&mut cluster, DEVICE, false)?;
+        run_seconds(&mut cluster, 5)?;
+        assert!(
+            find_receipt(&cluster, DEVICE, write).is_some(),
+            "no receipt with delay_ms {delay_ms}"
+        );
+        cluster.set_free_bytes(DEVICE, None);
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_flush_that_lacks_space_is_reported_until_it_succeeds() -> TestResult {
     let mut config = ClusterConfig::new(1, 0);
     config.view.unflushed_bytes = 1;

@@ -49,6 +49,8 @@ pub(crate) struct History {
     has_unsynced_directory: bool,
     /// Whether a job is writing a segment, possibly under the name of one that pruning would remove.
     is_backfilling: bool,
+    /// The last hash of the chain state that [`Self::prepare_restart`] wrote, its file and its length.
+    prepared_segment: Option<(Hash, FrameFile, u64)>,
 }
 
 /// The durable write of one backfilled segment, which any thread may run.
@@ -113,6 +115,17 @@ impl History {
         self.chain = Some(chain.clone());
         self.has_unsynced_records = true;
         Ok(chains)
+    }
+
+    /// Writes the segment of [`Self::restart_at`] under a temporary name, which the next open removes.
+    pub fn prepare_restart(&mut self, chain: &ChainState) -> Result<(), StoreError> {
+        if (self.prepared_segment.as_ref()).is_none_or(|(hash, ..)| *hash != chain.last_hash()) {
+            self.prepared_segment = None;
+            let (file, byte_count) =
+                self.write_state(&format!("{DIRECTORY}/next{TEMPORARY_SUFFIX}"), chain)?;
+            self.prepared_segment = Some((chain.last_hash(), file, byte_count));
+        }
+        Ok(())
     }
 
     /// Continues the history after `chain`, which is the genesis state or a later snapshot's.
@@ -368,15 +381,30 @@ impl History {
         Ok(())
     }
 
+    /// Creates a file that starts with `chain`. Returns it and its length.
+    fn write_state(&self, path: &str, chain: &ChainState) -> Result<(FrameFile, u64), StoreError> {
+        let file = FrameFile::create(&*self.reader.file_system, path)?;
+        let mut frames = FrameBuffer::new(0);
+        frames.push_frame(STATE_FRAME, &[&codec::encode(chain)])?;
+        let byte_count = file.append(&frames)?;
+        Ok((file, byte_count))
+    }
+
     fn create_segment(
         &mut self,
         chain: &ChainState,
     ) -> Result<(SegmentInfo, Arc<OpenSegment>), StoreError> {
         let mut info = SegmentInfo::new_active(chain);
-        let file = FrameFile::create(&*self.reader.file_system, &info.format_path())?;
-        let mut frames = FrameBuffer::new(0);
-        frames.push_frame(STATE_FRAME, &[&codec::encode(chain)])?;
-        info.byte_count = file.append(&frames)?;
+        let path = info.format_path();
+        let prepared = (self.prepared_segment).take_if(|(hash, ..)| *hash == chain.last_hash());
+        let (file, byte_count) = match prepared {
+            Some((_, file, byte_count)) => (
+                file.rename_to(&*self.reader.file_system, &path)?,
+                byte_count,
+            ),
+            None => self.write_state(&path, chain)?,
+        };
+        info.byte_count = byte_count;
         let rows = RwLock::default();
         let active = Arc::new(OpenSegment { file, rows });
         let mut catalog = self.reader.catalog.lock();

@@ -72,6 +72,7 @@ impl History {
             has_unsynced_records: false,
             has_unsynced_directory: false,
             is_backfilling: false,
+            prepared_segment: None,
         })
     }
 }
