@@ -457,6 +457,16 @@ impl ConfirmationDriver {
                     match &mut message.body {
                         Body::Resign { .. } => {}
                         Body::PreVoteReply { is_granted, .. } => *is_granted = false,
+                        // Two such nodes never ask each other. A reply with the sender's own nonce counts
+                        // in no pre-vote.
+                        Body::PreVote { .. } => {
+                            message.body = Body::PreVoteReply {
+                                candidate_nonce: message.nonce,
+                                echo: message.sent_at,
+                                is_granted: false,
+                                round: 0,
+                            }
+                        }
                         _ => return,
                     }
                 }

@@ -141,6 +141,29 @@ fn a_linked_hub_with_a_full_disk_is_not_reported_as_unreachable() -> TestResult 
 }
 
 #[test]
+fn hubs_with_full_disks_report_only_a_stopped_hub_as_unreachable() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    confirm_write(&mut cluster, FOUNDER)?;
+    (0..3).for_each(|hub| cluster.stop_node(hub, true));
+    (0..3).try_for_each(|hub| cluster.start_node(hub))?;
+    (0..3).for_each(|hub| cluster.set_free_bytes(hub, Some(0)));
+    run_seconds(&mut cluster, 30)?;
+    for node in (0..4).cycle().take(40) {
+        run_seconds(&mut cluster, 1)?;
+        let wait = get_status(&cluster, node).confirmation_wait.unwrap();
+        assert!(
+            wait.contains("full disk") && !wait.contains("unreachable"),
+            "node {node}: {wait}"
+        );
+    }
+    cluster.stop_node(2, false);
+    run_seconds(&mut cluster, 30)?;
+    let wait = get_status(&cluster, FOUNDER).confirmation_wait.unwrap();
+    assert!(wait.contains("unreachable: node-2;"), "{wait}");
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn history_that_every_hub_lacks_delays_no_recovery() -> TestResult {
     let mut cluster = start_cluster_with(create_snapshot_config(3, 0))?;
     write_history(&mut cluster, 40)?;
