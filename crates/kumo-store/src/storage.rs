@@ -89,7 +89,7 @@ impl Storage {
         config: StorageConfig,
     ) -> Result<Self, StoreError> {
         let mut scan = WalScan::read(Arc::clone(&file_system))?;
-        let synced_end = SyncedEndFile::read(&*file_system)?;
+        let mut synced_end = SyncedEndFile::read(&*file_system)?;
         scan.extend_durable_end(&synced_end);
         let durable_count = scan.get_durable_checkpoint_count();
         let genesis = scan.find_value(GENESIS_KEY);
@@ -106,6 +106,9 @@ impl Storage {
             genesis_state,
             durable_count,
         )?;
+        if history.chain().is_some() {
+            synced_end.record_existing_chain();
+        }
         let mut durable = SyncPoint::default();
         history.begin_sync(&mut Vec::new(), &mut durable);
         let mut report = RecoveryReport {

@@ -17,6 +17,8 @@ pub(crate) const PATH: &str = "integrity/synced-end";
 const FLAG_PATH: &str = "has-synced-end";
 /// Exists if the slots were once found without that flag, as the 0.2.0 preview leaves them.
 const PREVIEW_FLAG_PATH: &str = "from-preview";
+/// Exists if a chain was once found without the slots, as release 0.1.0 leaves it.
+const FIRST_RELEASE_FLAG_PATH: &str = "from-first-release";
 const SYNCED_END_FRAME: u8 = 6;
 /// The payload is padded to this length, so that an update needs no disk space.
 const PAYLOAD_LENGTH: usize = 30;
@@ -30,7 +32,7 @@ pub(crate) type SyncedEnd = (WalPosition, u64);
 /// The release that wrote the data before this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PreviousRelease {
-    /// Release 0.1.0, or none. Only the first opening can tell.
+    /// Release 0.1.0, or none in the process that creates the data.
     First,
     /// The 0.2.0 preview.
     Preview,
@@ -48,6 +50,8 @@ pub(crate) struct SyncedEndFile {
     pair_index: usize,
     valid_slot_count: usize,
     has_flag: bool,
+    /// Whether the next write first creates [`FIRST_RELEASE_FLAG_PATH`].
+    needs_first_release_flag: bool,
     pub previous_release: PreviousRelease,
 }
 
@@ -74,6 +78,7 @@ impl SyncedEndFile {
         let has_flag = open_file(FLAG_PATH)?.is_some();
         let previous_release = match (has_flag, valid_slot_count) {
             (false, 0) => PreviousRelease::First,
+            _ if open_file(FIRST_RELEASE_FLAG_PATH)?.is_some() => PreviousRelease::First,
             (true, _) if open_file(PREVIEW_FLAG_PATH)?.is_none() => PreviousRelease::Later,
             _ => PreviousRelease::Preview,
         };
@@ -83,8 +88,15 @@ impl SyncedEndFile {
             pair_index: usize::from(second < first),
             valid_slot_count,
             has_flag,
+            needs_first_release_flag: false,
             previous_release,
         })
+    }
+
+    /// Records that an earlier process stored a chain, so that later ones find the same `previous_release`.
+    pub fn record_existing_chain(&mut self) {
+        self.needs_first_release_flag =
+            self.previous_release == PreviousRelease::First && !self.has_flag;
     }
 
     pub fn get_end(&self) -> SyncedEnd {
@@ -102,6 +114,10 @@ impl SyncedEndFile {
         file_system: &dyn FileSystem,
         end: SyncedEnd,
     ) -> Result<(), StoreError> {
+        if self.needs_first_release_flag {
+            create_flag_file(file_system, FIRST_RELEASE_FLAG_PATH)?;
+            self.needs_first_release_flag = false;
+        }
         let file = match &self.file {
             Some(file) => file,
             None => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kumo_store::{FileSystem, Storage};
+use kumo_store::{FileSystem, PreviousRelease, Storage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -144,5 +144,25 @@ fn a_restart_after_a_failed_fsync_makes_the_cached_data_durable() {
         let storage = open_storage(&disk);
         assert_eq!(get_stored_length(&storage), length + 1);
         assert!(!storage.recovery_report().has_lost_state());
+    }
+}
+
+#[test]
+fn the_previous_release_is_known_after_a_failed_start() {
+    let flag_path = "has-synced-end";
+    for (absent_paths, expected) in [
+        (&[flag_path, SYNCED_END_PATH][..], PreviousRelease::First),
+        (&[flag_path], PreviousRelease::Preview),
+        (&[], PreviousRelease::Later),
+    ] {
+        let (disk, mut storage) = create_storage();
+        save_checkpoints(&mut storage, 0..2);
+        for path in absent_paths {
+            disk.truncate_file(path, None);
+        }
+        for seed in 0..3 {
+            assert_eq!(open_storage(&disk).get_previous_release(), expected);
+            disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        }
     }
 }
