@@ -19,7 +19,10 @@ use serde_json::json;
 use crate::client::ResponseError;
 use crate::output::PrintedFailure;
 #[cfg(feature = "fuzzing")]
-pub use crate::{commands::import::fuzzing::check_csv, http::build_router};
+pub use crate::{
+    commands::import::fuzzing::check_csv,
+    http::{build_router, check_hub_query},
+};
 
 /// The command failed, but its write is saved.
 const SAVED_EXIT_CODE: u8 = 3;

@@ -58,7 +58,7 @@ mod view_load;
 mod waivers;
 
 #[cfg(feature = "fuzzing")]
-pub use {bundle::check_bundle_framing, invitation::check_invitation};
+pub use {bundle::check_bundle_framing, invitation::check_invitation, recovery::decode_slices};
 
 pub use bundle::{BundleError, encode_bundle};
 pub use directory::{DataDirectory, is_valid_token};

@@ -40,3 +40,16 @@ impl ChosenCheckpoint {
         self.index < chain.checkpoint_count() && !can_precede(self.index, &self.log_ends, chain)
     }
 }
+
+/// Decodes `input` as a choice record, checks its round trip, and returns whether it contradicts `chain`.
+#[cfg(feature = "fuzzing")]
+pub fn check_choice_record(input: &[u8], chain: &ChainState) -> Option<bool> {
+    use kumo_log::codec::{decode, encode};
+
+    let record: Option<ChosenCheckpoint> = decode("choice record", input).ok()?;
+    assert_eq!(
+        decode("choice record", &encode(&record)).as_ref(),
+        Ok(&record)
+    );
+    Some(record?.contradicts_state(chain))
+}

@@ -77,7 +77,10 @@ pub use records::copy_idempotency_records;
 pub use replica::Replica;
 pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::message_jobs::MessageJob;
-#[cfg(feature = "fuzzing")]
-pub use snapshots::check_row_assembly;
 pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
 pub use status::{ConfirmerState, PeerStatus, Status};
+#[cfg(feature = "fuzzing")]
+pub use {
+    chosen_checkpoint::check_choice_record,
+    snapshots::{check_legacy_report, check_row_assembly},
+};

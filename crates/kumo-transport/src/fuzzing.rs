@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kumo_log::codec;
 use kumo_sync::topology::{LinkId, SiteId, Topology};
+use noq_proto::{Side, transport_parameters::TransportParameters};
 
 use crate::{
     TransportConfig,
@@ -12,6 +13,7 @@ use crate::{
     gossip::Gossip,
     quic::{
         datagram::Datagram,
+        peer_parameters::read_min_ack_delay_micros,
         rate::{RateController, Sample},
         reassembly::Reassembly,
     },
@@ -76,4 +78,11 @@ pub fn apply_datagrams(mut bytes: &[u8]) -> Vec<f64> {
         rates.push(controller.compute_pacing_rate());
     }
     rates
+}
+
+/// Decodes `bytes` as the QUIC transport parameters of a client and of a server, and returns each `min_ack_delay`.
+pub fn read_min_ack_delays(bytes: &[u8]) -> [Option<u64>; 2] {
+    [Side::Server, Side::Client].map(|side| {
+        read_min_ack_delay_micros(&TransportParameters::read(side, &mut { bytes }).ok()?)
+    })
 }

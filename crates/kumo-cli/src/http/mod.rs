@@ -46,6 +46,8 @@ use kumo_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+#[cfg(feature = "fuzzing")]
+pub use self::audit::check_hub_query;
 pub use self::audit::{UnmarkedEntry, serve_searches};
 use self::error::ApiError;
 pub use self::lengths::Lengths;

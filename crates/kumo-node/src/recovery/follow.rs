@@ -575,7 +575,7 @@ async fn export_lost_chain(
 }
 
 /// The entries of `message`. Adds the writers that it names to `writers`.
-fn decode_slices(
+pub fn decode_slices(
     message: Message,
     writers: &mut BTreeMap<LogId, PublicKey>,
 ) -> Result<Vec<Slice>, DecodeError> {

@@ -13,6 +13,8 @@ use kumo_order::recovery::LostChainError;
 use kumo_replica::{OperatorRequest, Reply, Request};
 use kumo_view::{ViewKind, ViewReader};
 
+#[cfg(feature = "fuzzing")]
+pub use self::follow::decode_slices;
 pub(crate) use self::follow::describe_unmerged_bundle;
 pub use self::follow::{FollowSummary, follow_chain};
 pub use self::merge::MergeSummary;

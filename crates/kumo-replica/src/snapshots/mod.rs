@@ -30,9 +30,9 @@ use kumo_sync::{
 use kumo_view::ViewHandle;
 
 pub use self::legacy::is_legacy_page;
-#[cfg(feature = "fuzzing")]
-pub use self::rows::fuzzing::check_row_assembly;
 use self::rows::{DecodingJob, EncodingJob};
+#[cfg(feature = "fuzzing")]
+pub use self::{legacy::check_legacy_report, rows::fuzzing::check_row_assembly};
 
 use crate::{
     divergence::refuse_epoch_proofs,

@@ -3,7 +3,7 @@
 pub(crate) mod datagram;
 mod parity;
 mod path;
-mod peer_parameters;
+pub(crate) mod peer_parameters;
 pub(crate) mod rate;
 pub(crate) mod reassembly;
 mod receiver;

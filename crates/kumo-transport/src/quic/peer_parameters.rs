@@ -20,7 +20,7 @@ pub(super) const MIN_ACK_DELAY_LIMIT_MICROS: u64 = 25_000;
 pub(super) struct ParameterCheck<T>(pub T);
 
 /// The library has no accessor for the parameter, so it is read from the encoding.
-fn read_min_ack_delay_micros(parameters: &TransportParameters) -> Option<u64> {
+pub(crate) fn read_min_ack_delay_micros(parameters: &TransportParameters) -> Option<u64> {
     let mut bytes = Vec::new();
     parameters.write(&mut bytes);
     let read_integer = |input: &mut &[u8]| VarInt::decode(input).ok().map(VarInt::into_inner);

@@ -11,5 +11,7 @@ mod unmarked;
 mod writer;
 
 pub use card_index::visit_history;
+#[cfg(feature = "fuzzing")]
+pub use search::check_hub_query;
 pub use search::serve_searches;
 pub use unmarked::UnmarkedEntry;

@@ -169,13 +169,37 @@ impl Search {
                 None => Ok(None),
             };
         };
-        run_scan(move |_| {
-            let json =
-                zstd::bulk::decompress(&answer, MAX_ANSWER_BYTES).map_err(ApiError::internal)?;
-            serde_json::from_slice(&json).map_err(ApiError::internal)
-        })
-        .await
+        run_scan(move |_| decode_answer(&answer)).await
     }
+}
+
+fn decode_answer(answer: &[u8]) -> ApiResult<Option<PartialPage>> {
+    let json = zstd::bulk::decompress(answer, MAX_ANSWER_BYTES).map_err(ApiError::internal)?;
+    serde_json::from_slice(&json).map_err(ApiError::internal)
+}
+
+/// Has the hub `node` answer `input` as a query, and decodes a search's answer. Also continues `input` as the JSON
+/// of a hub's stock card page. Returns whether it was either.
+#[cfg(feature = "fuzzing")]
+pub async fn check_hub_query(node: &Node, input: &[u8]) -> bool {
+    if let Ok(mut page) = serde_json::from_slice::<PartialPage>(input) {
+        let search = CardSearch {
+            site: "north".into(),
+            item: "rice".into(),
+            skipped_count: 0,
+            limit: 10,
+        };
+        let reader = node.read_view(ViewKind::Latest).expect("the node is ready");
+        let _ = search.check_hub_page(&page, &reader.to_confirmed());
+        return search
+            .search_tail(&reader, &mut page, &CancellationToken::new())
+            .is_ok();
+    }
+    let answer = answer_query(node, Bytes::copy_from_slice(input)).await;
+    if let (Some(answer), Ok(_)) = (&answer, serde_json::from_slice::<HubQuery>(input)) {
+        assert!(matches!(decode_answer(answer), Ok(Some(_))));
+    }
+    answer.is_some()
 }
 
 /// While `node` is a hub, indexes its history and answers the searches of devices. Returns when it stops.

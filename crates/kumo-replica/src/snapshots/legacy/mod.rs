@@ -20,6 +20,8 @@ use kumo_view::{
 use serde::{Deserialize, Serialize};
 
 pub use self::bundle::is_legacy_page;
+#[cfg(feature = "fuzzing")]
+pub use self::reports::check_legacy_report;
 use self::reports::{Download, Provenance, Report, Reports, choose_rows, find_page};
 pub(super) use self::reports::{SignedPage, parse_page_request};
 use super::{

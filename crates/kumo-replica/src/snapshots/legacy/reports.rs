@@ -288,6 +288,30 @@ pub(super) fn choose_rows(reports: &[&Report], confirmer_count: usize) -> Option
     (2 * inherited_count > confirmer_count || reports.len() == confirmer_count).then_some(rows)
 }
 
+/// Downloads `input` as one page, and as an encoded report. A valid report must survive its division into pages.
+#[cfg(feature = "fuzzing")]
+pub fn check_legacy_report(input: &[u8]) {
+    let download_report = |encode_page: &dyn Fn(usize) -> Vec<u8>| {
+        let mut download = Download::default();
+        for offset in (0..input.len()).step_by(PAGE_BYTES) {
+            download.add_page(SignedPage {
+                signer: PublicKey::default(),
+                bytes: encode_page(offset),
+                signature: Signature::default(),
+            });
+        }
+        download.report
+    };
+    download_report(&|_| input.to_vec());
+    if let Some(report) = download_report(&|offset| encode_page(input, compute_hash(input), offset))
+    {
+        assert_eq!(
+            download_report(&|offset| report.encode_page(offset)),
+            Some(report)
+        );
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::{Provenance::*, *};
