@@ -19,4 +19,6 @@
   had no script, and was not repeated.
 - **Test:** kumo-sim `scenarios`: `a_minority_reports_no_quorum_whatever_its_election_timeouts`.
 - **Cost:** Nodes report no quorum, and share unconfirmed entries, while a leader is silent for over 3 s.
-- **Limit:** A hub on an earlier release still reports a quorum for its whole timeout, and its peers repeat that.
+- **Limit:** A hub on an earlier release still reports a quorum for its whole timeout, and its peers repeat that. Its stale
+  report has the same bytes as a true one, and ignoring both would cut off every node whose only route is such a hub.
+  `known_issue_a_confirmer_repeats_the_stale_quorum_report_of_an_earlier_release` replays those reports.

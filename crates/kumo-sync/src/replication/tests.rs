@@ -493,3 +493,31 @@ fn a_confirmer_takes_no_quorum_from_reports_that_circulate_in_the_mesh() {
     }
     assert_eq!(report_distance(100, 9), Some(10));
 }
+
+#[test]
+#[should_panic(expected = "the stale report is repeated")]
+fn known_issue_a_confirmer_repeats_the_stale_quorum_report_of_an_earlier_release() {
+    let (mut peers, link, protocol_version) = (Peers::default(), LinkId(0), 1);
+    peers.insert(
+        Duration::ZERO,
+        link,
+        PublicKey([0; 32]),
+        LinkKind::Mesh,
+        Access::Member,
+        protocol_version,
+    );
+    // After its last evidence, an earlier release sends this for its election timeout of up to 24 s.
+    let report = Status {
+        quorum_distance: Some(0),
+        ..Status::default()
+    };
+    for seconds in 0..24 {
+        peers.handle_status(link, report);
+        peers.advance(Duration::from_secs(seconds), Status::default());
+    }
+    assert_eq!(
+        peers.local_status().quorum_distance,
+        None,
+        "the stale report is repeated"
+    );
+}
