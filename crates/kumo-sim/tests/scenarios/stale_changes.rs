@@ -14,7 +14,12 @@ const TABLET: NodeId = 2;
 const SPARE: NodeId = 3;
 
 fn start_with_laptop() -> Result<Cluster, Violation> {
+    start_with_laptop_and_rules(None)
+}
+
+fn start_with_laptop_and_rules(rules_version: Option<u32>) -> Result<Cluster, Violation> {
     start_cluster_with(ClusterConfig {
+        rules_version,
         confirmer_count: 1,
         spare_count: 1,
         ..ClusterConfig::new(2, 1)
@@ -165,7 +170,17 @@ fn a_request_for_the_reader_role_ends_a_pending_promotion() -> TestResult {
 
 #[test]
 fn a_delayed_change_does_not_demote_a_confirmer() {
-    let mut cluster = start_with_laptop().unwrap();
+    check_delayed_demotion(None);
+}
+
+#[test]
+#[should_panic(expected = "a delayed change reverted a promotion")]
+fn known_issue_a_delayed_change_demotes_a_confirmer_under_version_2() {
+    check_delayed_demotion(Some(2));
+}
+
+fn check_delayed_demotion(rules_version: Option<u32>) {
+    let mut cluster = start_with_laptop_and_rules(rules_version).unwrap();
     let change = cluster.build_change(SPARE, &[Role::Writer]);
     save_delayed_change(&mut cluster, change).unwrap();
     for roles in [&[Role::Writer], CONFIRMER_ROLES] {
@@ -344,7 +359,17 @@ fn a_stored_promotion_ends_after_an_entry_that_may_hide_its_withdrawal() -> Test
 
 #[test]
 fn a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation() {
-    let mut cluster = start_with_laptop().unwrap();
+    check_revoked_enrolment(None);
+}
+
+#[test]
+#[should_panic(expected = "the revoked invitation enrolled its holder")]
+fn known_issue_a_pending_enrolment_survives_its_revocation_under_version_2() {
+    check_revoked_enrolment(Some(2));
+}
+
+fn check_revoked_enrolment(rules_version: Option<u32>) {
+    let mut cluster = start_with_laptop_and_rules(rules_version).unwrap();
     save_delayed_change(&mut cluster, Change::Put(build_guest(2))).unwrap();
     // Another key with the invited name revokes the invitation.
     confirm_change(&mut cluster, Change::Put(build_guest(1))).unwrap();
