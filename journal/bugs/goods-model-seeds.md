@@ -11,5 +11,7 @@ New seeds found them. Those that are not marked open are fixed in [rules version
 - **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods
   with no flag. Such a conflict now puts the open or next handoff of its name in doubt. One that was rejected before the raise does not.
 - **Seed 30,085,047 is open** and not traced: after a raise, with reused waybills, a flagged quantity depends on the order of corrections.
+- **Seed 42,015,754:** a truck was reported by a refused acceptance by name, counted, and reported again by an early receipt. The refusal did not find that receipt, so
+  nothing was flagged. An early receipt that follows a count is now indexed by its name, unless the name has an indexed offer.
 - **Tests.** `seeds_that_fail_under_version_3_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
   the model's `known_issue_*` tests.

@@ -7,7 +7,7 @@ use super::offer::{Offer, Waybill};
 use super::{ExactExecutor, Report};
 use crate::identity::Identity;
 use crate::reason::NOT_FOUND;
-use crate::rows::{Delivery, OfferState, Table};
+use crate::rows::{Delivery, Handoff, OfferState, Table};
 use crate::rules::{Mode, Verdict, ensure};
 
 /// An acceptance is compared with this many open offers or early receipts of its waybill. Two already
@@ -203,6 +203,19 @@ impl ExactExecutor<'_, '_> {
         })?;
         let slot = self.resolve_early_receipt(waybill, number);
         self.write_record(slot, &delivery);
+        // A refused acceptance may show that the goods arrived before a count.
+        if self.base.is_version_4 && delivery.counts != Identity::ZERO {
+            let handoff = Handoff {
+                route: waybill.route,
+                quantity: delivery.quantity,
+                stamp: 0,
+                id: Identity::UNKNOWN,
+            };
+            self.index_unused_name(Offer {
+                name: waybill.name,
+                handoff,
+            });
+        }
         self.set_unmatched(waybill, true)?;
         self.update_receipt_flags(waybill)?;
         self.check_open_near_match(waybill)

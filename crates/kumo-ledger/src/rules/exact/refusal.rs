@@ -39,10 +39,7 @@ impl ExactExecutor<'_, '_> {
                 }
                 Operation::OfferHandoff(name, transfer) if executor.base.is_version_4 => {
                     let offer = executor.build_offer(name, &transfer, report);
-                    let slot = executor.base.resolve_row(Table::NamedOffer, &[name]);
-                    if executor.base.transaction.get(slot).is_none() {
-                        executor.index_offer_name(offer);
-                    }
+                    executor.index_unused_name(offer);
                     executor.check_refused_name(offer.get_waybill(), report)
                 }
                 Operation::CancelHandoff(name) if report.observed.handoff.is_none() => {
@@ -124,6 +121,14 @@ impl ExactExecutor<'_, '_> {
     pub(super) fn index_offer_name(&mut self, offer: Offer<'_>) {
         let slot = self.base.resolve_row(Table::NamedOffer, &[offer.name]);
         self.base.transaction.put(slot, &offer.handoff.encode());
+    }
+
+    /// Like [`index_offer_name`](Self::index_offer_name), unless the name has an indexed offer already.
+    pub(super) fn index_unused_name(&mut self, offer: Offer<'_>) {
+        let slot = self.base.resolve_row(Table::NamedOffer, &[offer.name]);
+        if self.base.transaction.get(slot).is_none() {
+            self.index_offer_name(offer);
+        }
     }
 
     /// Requests recounts for goods that are in no sum of movements. A count that has not seen `report` keeps them.

@@ -168,7 +168,7 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
 
 #[test]
 fn regression_seeds_have_no_violation() {
-    for seed in [13_002_701, 14_053_636, 22_013_945, 30_054_337] {
+    for seed in [13_002_701, 14_053_636, 22_013_945, 30_054_337, 42_015_754] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
         assert!(
             RULES_VERSION == 2 || result.is_ok(),
