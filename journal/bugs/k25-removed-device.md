@@ -13,6 +13,7 @@
 - **Cost:** two messages and a record. A hub reads its history once for each removed key.
 - **Earlier rejections:** a write that the hubs rejected before the removal still showed as applied, since its outcome depends on
   entries that the device may not receive. The hub now also signs the device's newest 4,096 rejections, and the view rejects those
-  entries without executing them. The test is `a_removed_device_shows_a_rejection_that_precedes_its_removal`.
-- **Open:** the receipts stay `tentative`. A write that only the device's own view rejects stays rejected there. A device
-that knows none of the present hubs gets no answer, since the proofs of their role name other members.
+  entries without executing them. The test is `a_removed_device_shows_a_rejection_that_precedes_its_removal`. That caused
+  [intake-3](intake-3.md).
+- **Open:** the receipts stay `tentative`. A device
+  that knows none of the present hubs gets no answer, since the proofs of their role name other members.

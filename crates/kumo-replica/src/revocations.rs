@@ -13,8 +13,7 @@ use kumo_sync::{
     topology::LinkId,
 };
 use kumo_view::{
-    CheckpointSource, LegacyState, OutcomeCode, Revocation, ViewError, ViewHandle, ViewKind,
-    ViewReader,
+    CheckpointSource, LegacyState, Revocation, ViewError, ViewHandle, ViewKind, ViewReader,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +39,7 @@ const OUTCOME_PAGE_LENGTH: u64 = 65_536;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SignedRevocation {
-    revocation: Arc<Revocation>,
+    pub revocation: Arc<Revocation>,
     signer: PublicKey,
     signature: Signature,
 }
@@ -247,12 +246,15 @@ impl Revocations {
                 let revocation = history.load_chain(checkpoint_count).ok().and_then(|chain| {
                     let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
                     let confirmed_lengths = logs.map(|(id, log)| (*id, log.length)).collect();
-                    Some(Revocation {
+                    let mut revocation = Revocation {
                         writer,
                         checkpoint_count,
-                        rejections: find_rejections(&reader, &confirmed_lengths).ok()?,
                         confirmed_lengths,
-                    })
+                        rejections: BTreeMap::new(),
+                        first_known_indexes: BTreeMap::new(),
+                    };
+                    add_outcomes(&mut revocation, &reader).ok()?;
+                    Some(revocation)
                 });
                 JobOutput::Revocation(requester, revocation)
             });
@@ -312,7 +314,7 @@ impl Revocations {
     }
 }
 
-fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
+pub(crate) fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
     let bytes = storage.get_record(&RecordKind::Revocation.build_key(&[]))?;
     codec::decode("revocation", bytes).ok().or_else(|| {
         let ((writer, checkpoint_count, confirmed_lengths), signer, signature) =
@@ -322,6 +324,7 @@ fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
             checkpoint_count,
             confirmed_lengths,
             rejections: BTreeMap::new(),
+            first_known_indexes: BTreeMap::new(),
         });
         Some(SignedRevocation {
             revocation,
@@ -331,29 +334,36 @@ fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
     })
 }
 
-/// The newest rejected entries among the confirmed ones below `lengths`.
-fn find_rejections(
-    reader: &ViewReader,
-    lengths: &BTreeMap<LogId, u64>,
-) -> Result<BTreeMap<EntryId, OutcomeCode>, ViewError> {
+/// Adds the newest rejected entries below `confirmed_lengths`, and the indexes from which that list is complete.
+fn add_outcomes(revocation: &mut Revocation, reader: &ViewReader) -> Result<(), ViewError> {
     let mut by_position = BTreeMap::new();
-    for (&log, &length) in lengths {
+    let mut raise_known_index = |log: LogId, index: u64| {
+        let first_index = revocation.first_known_indexes.entry(log).or_default();
+        *first_index = index.max(*first_index);
+    };
+    for (&log, &length) in &revocation.confirmed_lengths {
+        raise_known_index(log, 0);
         for start in (0..length).step_by(OUTCOME_PAGE_LENGTH as usize) {
             let items =
                 reader.find_outcomes(log, start..length.min(start + OUTCOME_PAGE_LENGTH))?;
             for (index, item) in (start..).zip(items) {
-                if let Some(item) = item
-                    && !item.outcome.decode(reader.application()).is_applied()
-                {
+                let Some(item) = item else {
+                    raise_known_index(log, index + 1);
+                    continue;
+                };
+                if !item.outcome.decode(reader.application()).is_applied() {
                     by_position.insert(item.position, (EntryId { log, index }, item.outcome));
-                    if by_position.len() > MAX_REJECTION_COUNT {
-                        by_position.pop_first();
+                    if by_position.len() > MAX_REJECTION_COUNT
+                        && let Some((_, (id, _))) = by_position.pop_first()
+                    {
+                        raise_known_index(id.log, id.index + 1);
                     }
                 }
             }
         }
     }
-    Ok(by_position.into_values().collect())
+    revocation.rejections = by_position.into_values().collect();
+    Ok(())
 }
 
 /// The checkpoint count since which `key` lacks the writer role, if it had that role and is removed.

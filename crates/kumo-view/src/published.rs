@@ -7,9 +7,10 @@ use kumo_log::{EntryId, LogHeader, LogId, Slice};
 use kumo_order::{TailOrder, TailSnapshot};
 
 use crate::{
-    ConfirmedPoint, Digest, OutcomeCode, Revocation, ViewError,
+    ConfirmedPoint, Digest, OutcomeCode, ViewError,
     overlay::OutcomeList,
     receipt_index::{self, ConfirmedOutcome},
+    revocation::ActiveRevocation,
     rows::{LayerList, RowStack},
 };
 
@@ -25,7 +26,7 @@ pub(crate) struct WorkerView {
     pub order: TailOrder,
     pub outcomes: OutcomeList,
     /// What the unconfirmed entries were executed with.
-    pub revocation: Option<Arc<Revocation>>,
+    pub revocation: Option<Arc<ActiveRevocation>>,
     /// Changes when the stores' contents are discarded.
     pub store_generation: u64,
 }

@@ -199,12 +199,16 @@ impl ViewReader {
 
     /// The revocation that the unconfirmed entries were executed with.
     pub fn revocation(&self) -> Option<&crate::Revocation> {
-        self.published.base.revocation.as_deref()
+        Some(&self.published.base.revocation.as_ref()?.content)
     }
 
-    /// [`Self::revocation`], if the view has an unconfirmed entry that it rejects, or exempts from an earlier
-    /// loss of the role. Otherwise it changes no outcome.
+    /// [`Self::revocation`], if the view has an unconfirmed entry that it rejects, or exempts from a rejection
+    /// or an earlier loss of the role. Otherwise it changes no outcome.
     pub fn find_effective_revocation(&self) -> Option<&crate::Revocation> {
+        let active = self.published.base.revocation.as_ref()?;
+        if (active.has_overridden_rejection).load(std::sync::atomic::Ordering::SeqCst) {
+            return self.revocation();
+        }
         self.revocation().filter(|revocation| {
             let roles = self.chain().membership().get_roles(&revocation.writer);
             (self.published.tail.iter_writer_ends(revocation.writer)).any(|end| {

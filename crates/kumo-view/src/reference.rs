@@ -19,6 +19,7 @@ pub struct Replay<'a> {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     length: u64,
     rejections: std::collections::BTreeMap<EntryId, Reason>,
+    applied_ids: std::collections::BTreeSet<EntryId>,
     order_hash: AdditiveHash,
 }
 
@@ -30,6 +31,7 @@ impl<'a> Replay<'a> {
             rows: BTreeMap::new(),
             length: 0,
             rejections: Default::default(),
+            applied_ids: Default::default(),
             order_hash: AdditiveHash::default(),
         }
     }
@@ -37,6 +39,11 @@ impl<'a> Replay<'a> {
     /// Has the operation `id` rejected for `reason`, as a [`Revocation`](crate::Revocation) can.
     pub fn insert_rejection(&mut self, id: EntryId, reason: Reason) {
         self.rejections.insert(id, reason);
+    }
+
+    /// Has the operation `id` count as applied. It changes no row if the application rejects it.
+    pub fn insert_applied_id(&mut self, id: EntryId) {
+        self.applied_ids.insert(id);
     }
 
     /// Applies the next entry of the order, given as its canonical bytes. An entry that is not an
@@ -79,6 +86,9 @@ impl<'a> Replay<'a> {
             true => Outcome::Rejected(Reason::MALFORMED),
             false => outcome,
         };
+        if !outcome.is_applied() && self.applied_ids.contains(&context.id) {
+            return Outcome::Applied;
+        }
         let mut conflict = None;
         if let Outcome::Rejected(reason) = outcome {
             transaction = self.begin_transaction(operation);

@@ -1,6 +1,7 @@
 //! A loss of the writer role in a checkpoint that the view's node may not receive.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use kumo_log::{EntryId, LogId, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -16,11 +17,43 @@ pub struct Revocation {
     pub confirmed_lengths: BTreeMap<LogId, u64>,
     /// The newest of those entries that were rejected. The member may lack the entries that caused that.
     pub rejections: BTreeMap<EntryId, crate::OutcomeCode>,
+    /// The index in each log from which `rejections` omits no entry.
+    pub first_known_indexes: BTreeMap<LogId, u64>,
 }
 
 impl Revocation {
     /// Whether `id` is an entry of `writer` that was confirmed before it lost the role.
     pub fn is_earlier_entry(&self, id: EntryId) -> bool {
         (self.confirmed_lengths.get(&id.log)).is_some_and(|length| id.index < *length)
+    }
+
+    /// Whether `id` is an earlier entry that was confirmed as applied unless `rejections` has it.
+    pub fn has_outcome(&self, id: EntryId) -> bool {
+        self.is_earlier_entry(id)
+            && (self.first_known_indexes.get(&id.log)).is_some_and(|index| *index <= id.index)
+    }
+}
+
+/// A revocation that a view executes entries with.
+pub(crate) struct ActiveRevocation {
+    pub content: Arc<Revocation>,
+    /// Set before the view publishes an entry as applied that its own rows would reject.
+    pub has_overridden_rejection: AtomicBool,
+}
+
+impl ActiveRevocation {
+    pub fn new(content: Arc<Revocation>) -> Self {
+        Self {
+            content,
+            has_overridden_rejection: AtomicBool::new(false),
+        }
+    }
+}
+
+impl std::ops::Deref for ActiveRevocation {
+    type Target = Revocation;
+
+    fn deref(&self) -> &Revocation {
+        &self.content
     }
 }

@@ -152,6 +152,7 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             checkpoint_count: 1,
             confirmed_lengths: Default::default(),
             rejections: Default::default(),
+            first_known_indexes: Default::default(),
         };
         let signed = SignedRevocation::sign(&Fixture::new(signer).env, revocation);
         let bytes = kumo_log::codec::encode(&Comparison::Revocation(signed));
@@ -161,5 +162,34 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             is_expected,
             "signer {signer}, writer {writer}"
         );
+    }
+}
+
+#[test]
+fn a_revocation_record_without_outcomes_is_read_and_states_no_outcome() {
+    use crate::{records::RecordKind, revocations::read_stored_revocation};
+
+    let (log, writer) = (kumo_log::LogId([7; 16]), get_keypair(DEVICE).public_key());
+    // The signer's key begins where a current record has the length of `rejections`.
+    for signer_byte in [0, 1, 0x80, 0xff] {
+        let lengths = std::collections::BTreeMap::from([(log, 3_u64)]);
+        let mut node = Fixture::new(DEVICE);
+        let content = kumo_log::codec::encode(&(writer, 5_u64, &lengths));
+        let signature =
+            get_keypair(HUB).sign(kumo_log::Domain::Revocation, &node.env.database(), &content);
+        let trailer = kumo_log::codec::encode(&(kumo_log::PublicKey([signer_byte; 32]), signature));
+        let key = RecordKind::Revocation.build_key(&[]);
+        let storage = get_running(&mut node.storage);
+        let change = kumo_store::RecordChange::put(&key, [content, trailer].concat());
+        storage.change_records(vec![change]).unwrap();
+
+        let revocation = read_stored_revocation(storage).unwrap().revocation;
+        assert_eq!(
+            (revocation.writer, revocation.checkpoint_count),
+            (writer, 5)
+        );
+        assert_eq!(revocation.confirmed_lengths, lengths);
+        assert!(revocation.rejections.is_empty());
+        assert!(!revocation.has_outcome(kumo_log::EntryId { log, index: 2 }));
     }
 }

@@ -263,7 +263,8 @@ impl Checker {
         Ok(Some((key, chain.clone())))
     }
 
-    /// Each rejection in the revocation of `view` is the confirmed outcome of an entry of that key. `model` gets them.
+    /// Each rejection in the revocation of `view` is the confirmed outcome of an entry of that key. `model` gets
+    /// the confirmed outcome of every entry that the revocation covers, whether it lists the entry or not.
     fn check_rejections(&self, view: &ViewReader, model: &mut Model) -> Result<(), Violation> {
         let Some(revocation) = view.revocation() else {
             return Ok(());
@@ -279,6 +280,13 @@ impl Checker {
                 )
             })?;
             model.replay.insert_rejection(id, reason);
+        }
+        for &(id, outcome) in (self.confirmed.iter()).filter(|(id, _)| revocation.has_outcome(*id))
+        {
+            match outcome.reason() {
+                Some(reason) => model.replay.insert_rejection(id, reason),
+                None => model.replay.insert_applied_id(id),
+            }
         }
         // If the view's chain lacks the role, an earlier entry stays revoked unless it was confirmed otherwise.
         if !(view.chain().membership().get_roles(&revocation.writer)).contains(Role::Writer) {

@@ -417,6 +417,61 @@ fn a_removed_device_shows_a_rejection_that_precedes_its_removal() -> TestResult 
     Ok(())
 }
 
+/// Node 0 and then the tablet write concurrently. The hubs confirm that, and the tablet learns only of its removal.
+/// The tablet's last operation must be one that the hubs apply.
+fn check_applied_after_removal(
+    mut cluster: Cluster,
+    hub_operation: &str,
+    tablet_operations: &[&str],
+) -> TestResult {
+    (0..TABLET).for_each(|node| cluster.stall_bulk_lane(node));
+    let mut write = save_operations(&mut cluster, 0, &[hub_operation])?;
+    for operation in tablet_operations {
+        run_seconds(&mut cluster, 1)?;
+        write = save_operations(&mut cluster, TABLET, &[operation])?;
+    }
+    run_seconds(&mut cluster, 1)?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[TABLET]);
+    run_seconds(&mut cluster, 40)?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30)?;
+    assert!(read_view(&cluster, TABLET).revocation().is_some());
+    assert!(!find_receipt(&cluster, TABLET, write).unwrap().is_confirmed);
+    assert_eq!(get_outcome(&cluster, 0, write), Outcome::Applied);
+    assert_eq!(get_outcome(&cluster, TABLET, write), Outcome::Applied);
+    assert!(
+        read_view(&cluster, TABLET)
+            .find_effective_revocation()
+            .is_some()
+    );
+
+    cluster.isolate_nodes(&[TABLET]);
+    restart_node(&mut cluster, TABLET, true)?;
+    assert_eq!(get_outcome(&cluster, TABLET, write), Outcome::Applied);
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[Role::Writer])])?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_removed_device_keeps_an_applied_issue_that_follows_its_rejected_acceptance() -> TestResult {
+    let offer = r#"{"type":"handoff.offer","handoff":"W1","from":"north","to":"camp","item":"rice","quantity":100}"#;
+    let acceptance = r#"{"type":"handoff.accept","handoff":"W1"}"#;
+    let issue = r#"{"type":"stock.issue","site":"camp","item":"rice","quantity":40}"#;
+    let mut cluster = start_with_stock(0)?;
+    save_operations(&mut cluster, 0, &[offer])?;
+    run_seconds(&mut cluster, 5)?;
+    check_applied_after_removal(cluster, acceptance, &[acceptance, issue])
+}
+
+#[test]
+fn a_removed_device_shows_an_issue_as_applied_that_only_its_own_view_rejected() -> TestResult {
+    let [receive, issue] = ["receive", "issue"].map(|kind| format_stock_operation(kind, 150));
+    check_applied_after_removal(start_with_stock(0)?, &receive, &[&issue])
+}
+
 /// Stops node 3 before it learns that its write is confirmed. A snapshot then passes that write and `roles`.
 fn change_roles_behind_snapshot(roles: &[Role]) -> Result<Cluster, Violation> {
     let mut config = create_config(2);

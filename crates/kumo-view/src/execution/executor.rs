@@ -71,7 +71,7 @@ pub(crate) struct Executor {
     /// Once an entry has added this many bytes to `table`, the undeclared rows that it reads stay uncached.
     pub max_cached_bytes: usize,
     /// Exempts its earlier entries from their writer's `is_revoked`.
-    pub revocation: Option<Arc<crate::Revocation>>,
+    pub revocation: Option<Arc<crate::revocation::ActiveRevocation>>,
     application: Arc<dyn Application>,
     keys: KeyList,
     accesses: Vec<Access>,
@@ -177,6 +177,16 @@ impl Executor {
         let outcome = transaction.finish(outcome)?;
         if !outcome.is_applied() {
             self.roll_back();
+            // The confirmed order applied it, after entries that a removed node may not receive.
+            if let Some(revocation) = &self.revocation
+                && context.writer.is_revoked
+                && rejection.is_none()
+                && revocation.has_outcome(context.id)
+            {
+                (revocation.has_overridden_rejection)
+                    .store(true, std::sync::atomic::Ordering::SeqCst);
+                return Ok(OutcomeCode::APPLIED);
+            }
             self.record_rejection(context, operation, outcome, writer_applied, base)?;
         }
         Ok(outcome)

@@ -29,9 +29,10 @@ use self::{
     window::Window,
 };
 use crate::{
-    Application, Digest, OutcomeCode, RebaseStrategy, Revocation, ViewError, Writer,
+    Application, Digest, OutcomeCode, RebaseStrategy, ViewError, Writer,
     confirmed::ConfirmedView,
     execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch},
+    revocation::ActiveRevocation,
     rows::RowStack,
 };
 
@@ -46,7 +47,7 @@ pub(crate) struct Overlay {
     /// The roles with which the entries were executed.
     writers: BTreeMap<PublicKey, Writer>,
     /// It has no certificate, so no checkpoint and no later process may reuse what was executed with it.
-    revocation: Option<Arc<Revocation>>,
+    revocation: Option<Arc<ActiveRevocation>>,
     changes: OutcomeChanges,
 }
 
@@ -170,18 +171,19 @@ impl Overlay {
         self.writers.clear();
     }
 
-    pub fn revocation(&self) -> Option<&Arc<Revocation>> {
+    pub fn revocation(&self) -> Option<&Arc<ActiveRevocation>> {
         self.revocation.as_ref()
     }
 
     /// Discards everything, and executes later entries with `revocation`.
     pub fn set_revocation(
         &mut self,
-        revocation: Option<Arc<Revocation>>,
+        revocation: Option<Arc<crate::Revocation>>,
         confirmed: &ConfirmedView,
     ) {
         self.reset(confirmed);
         let mut executor = self.window.create_executor();
+        let revocation = revocation.map(ActiveRevocation::new).map(Arc::new);
         executor.revocation.clone_from(&revocation);
         self.window = Window::new(executor, self.end());
         self.revocation = revocation;

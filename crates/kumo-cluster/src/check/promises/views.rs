@@ -308,18 +308,18 @@ impl Checker<'_, '_> {
             self.report
                 .add_count("tentative_outcomes_replayed", entries.len());
             let name = &index.record.nodes[event.node];
-            // A removed node may know that its entries after `removal` are revoked, and which earlier ones are rejected.
+            // A removed node may know that its entries after `removal` are revoked, and the outcomes of the earlier ones.
             let find_difference = |removal: Option<&access::Removal>| {
                 let mut model = self.model.clone();
                 entries.iter().zip(tail).find(|(entry, seen)| {
                     let removal = removal.filter(|_| entry.writer == *name);
                     let is_revoked =
                         removal.is_some_and(|removal| entry.position >= removal.confirmed_length);
-                    if removal.is_some()
-                        && !is_revoked
-                        && let Some(reason) = find_final_reason(entry)
-                    {
-                        model.replay.insert_rejection(entry.id, reason);
+                    if removal.is_some() && !is_revoked {
+                        match find_final_reason(entry) {
+                            Some(reason) => model.replay.insert_rejection(entry.id, reason),
+                            None => model.replay.insert_applied_id(entry.id),
+                        }
                     }
                     !model.apply_entry(entry, is_revoked, seen.reason.as_deref())
                 })
