@@ -16,6 +16,7 @@ use crate::{
     slot_table::SlotTable,
     staged_writes::{CURRENT_LOG_RANK, StagedPart},
     stored_batch::{BatchContent, StoredBatch},
+    tail::OmittedSuffix,
 };
 
 /// The unconfirmed entries of a [`Graph`](crate::Graph) at one moment. Cloning is O(1).
@@ -28,6 +29,8 @@ pub struct TailSnapshot {
     /// Identifies the staged writes that count as held. It is 0 in a graph's own snapshots.
     pub(crate) staged_hash: u64,
     pub(crate) anchors: AnchorTable,
+    /// `None` in a graph's own snapshots.
+    pub(crate) omitted_suffix: Option<OmittedSuffix>,
     /// By slot. A slot that is free, or whose log only other snapshots have, is `None`.
     logs: Vector<Option<Arc<LogTail>>>,
     slots: SlotTable,
@@ -42,6 +45,7 @@ impl TailSnapshot {
             first_intact_generation: 0,
             staged_hash: 0,
             anchors: AnchorTable::default(),
+            omitted_suffix: None,
             logs: Vector::new(),
             slots: SlotTable::default(),
         }
@@ -261,6 +265,7 @@ impl TailSnapshot {
         }
         let mut next = self.clone();
         (next.chain, next.generation) = (chain.clone(), later.generation);
+        next.omitted_suffix = None;
         for tail in self.iter_tails() {
             let state = chain.logs().get(&tail.id);
             if let Some(state) = state.filter(|state| state.length > tail.lengths.confirmed) {

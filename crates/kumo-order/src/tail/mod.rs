@@ -6,6 +6,7 @@
 mod item_list;
 mod loose;
 mod mark;
+mod parts;
 mod reader;
 mod segments;
 mod tracker;
@@ -16,6 +17,7 @@ use kumo_log::EntryId;
 use parking_lot::Mutex;
 
 pub use mark::OrderMark;
+pub(crate) use parts::OmittedSuffix;
 pub use reader::{OrderReader, OrderedEntries, OrderedId};
 pub use tracker::OrderTracker;
 

@@ -7,7 +7,7 @@ use kumo_log::{EntryId, Head, LogId, PublicKey, Slice, pack};
 
 use super::fleet::{Fleet, Node};
 use crate::{
-    Collection, EntryCounts, Graph, OrderTracker, Proposal, TailOrder, WriterUsage,
+    Collection, EntryCounts, Graph, OrderTracker, Proposal, TailOrder, TailSnapshot, WriterUsage,
     anchor::decode_weight, order_checkpoint, reference, verify_slices,
 };
 
@@ -21,6 +21,7 @@ pub struct Reorder {
 /// Updates the node's tracker, and checks its order, heads and counters.
 pub fn check_node(fleet: &mut Fleet, index: usize, forked_log: Option<LogId>) -> Reorder {
     let node = &mut fleet.nodes[index];
+    let previous = node.tracker.order().snapshot().clone();
     let first_changed = node.tracker.update(node.graph.snapshot()).unwrap() as usize;
     let node = &fleet.nodes[index];
     let checkpoints = &fleet.checkpoints[..node.graph.chain().checkpoint_count() as usize];
@@ -40,6 +41,7 @@ pub fn check_node(fleet: &mut Fleet, index: usize, forked_log: Option<LogId>) ->
     check_heads(node, &held_slices);
     check_positions(node.tracker.order(), &order);
     check_staged_entries(&node.graph);
+    check_parts(node.tracker.order(), &previous, &order[confirmed_length..]);
 
     let common_length = node
         .order
@@ -197,6 +199,32 @@ fn check_heads(node: &Node, held_slices: &[Slice]) {
         }
     }
     assert_eq!(node.graph.tail().compute_heads(None), expected);
+}
+
+/// Each part is a prefix of `order`, omits no entry of `base`, and has heads that reach its loose entries.
+fn check_parts(tail: &TailOrder, base: &TailSnapshot, order: &[EntryId]) {
+    let part_length = (tail.length() - tail.anchored_length()) / 8 + 1;
+    let first_part = tail.build_first_part(base, 0, part_length);
+    let mut omitted: &[EntryId] = &[];
+    for part in std::iter::successors(first_part, TailSnapshot::with_next_part) {
+        let ids = read_tail(OrderTracker::new(part.clone()).unwrap().order(), 0, 1000);
+        omitted = order.strip_prefix(&ids[..]).expect("the part is a prefix");
+        assert_eq!(part.count_omitted_entries(), omitted.len() as u64);
+        assert!(
+            omitted
+                .iter()
+                .all(|id| id.index >= base.get_held_length(&id.log))
+        );
+        let heads = part.compute_heads(None);
+        for tail in part
+            .iter_tails()
+            .filter(|tail| tail.lengths.held > tail.lengths.anchored)
+        {
+            let (log, length) = (tail.id, tail.lengths.held);
+            assert!(heads.contains(&Head { log, length }));
+        }
+    }
+    assert_eq!(omitted, []);
 }
 
 fn check_positions(tail: &TailOrder, order: &[EntryId]) {

@@ -16,6 +16,8 @@ use crate::{
 const MAX_BATCH_ENTRIES: usize = 65_536;
 /// After local writes have overtaken this many attempts to publish, they wait for the next one.
 const MAX_UNLOCKED_ATTEMPTS: usize = 3;
+/// A merge that local writes are ordered before is published in parts of this size. A write may wait for one.
+const MAX_PART_ENTRIES: usize = 16_384;
 /// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
 /// While the disk accepts no spill, the view stops at this size of its overlay, whose offsets have 32 bits.
@@ -43,7 +45,8 @@ impl ViewWorker {
             self.describe_tail_work(),
             self.config.min_deferred_entry_count,
         );
-        if self.is_work_obsolete(work.entry_count) {
+        let omitted_count = self.get_round().target.count_omitted_entries();
+        if self.is_work_obsolete(work.entry_count + omitted_count) {
             self.get_round().phase = Phase::Deferred(now);
             return Ok(Step::Busy);
         }
@@ -109,6 +112,12 @@ impl ViewWorker {
 
     /// Applies the next unconfirmed entries, and publishes once there are no more.
     pub(super) fn advance_tail(&mut self, now: Duration) -> Result<Step, ViewError> {
+        // Under these conditions a write that undoes an entry also divides the merge, so the round still ends.
+        if self.describe_tail_work().entry_count > 2 * self.get_part_length()
+            && !self.get_round().target.has_staged_writes()
+        {
+            self.add_local_writes(self.shared.get_published().as_deref())?;
+        }
         if self.apply_tail(
             self.config.step_entry_count as u64,
             self.maintenance.can_write(now),
@@ -119,7 +128,9 @@ impl ViewWorker {
         Ok(Step::Busy)
     }
 
-    fn update_order(&mut self) -> Result<(), ViewError> {
+    /// Orders the round's target, and returns a position up to which the order is unchanged. The overlay ends
+    /// there at the latest.
+    fn update_order(&mut self) -> Result<u64, ViewError> {
         let target = self.get_round().target.clone();
         let confirmed_length = target.chain().confirmed_length();
         let previous = self
@@ -139,10 +150,11 @@ impl ViewWorker {
             {
                 tracing::warn!(%error, "cannot reuse the spilled overlay");
             }
-            return Ok(());
+            return Ok(self.overlay.end());
         };
         let position = tracker.update(target)?.max(confirmed_length);
-        self.overlay.undo_to(position, confirmed_length)
+        self.overlay.undo_to(position, confirmed_length)?;
+        Ok(position)
     }
 
     /// Applies about `max_count` entries at most, and returns whether the overlay has the whole order.
@@ -231,7 +243,8 @@ impl ViewWorker {
         for attempt in 1.. {
             // Spilling waits for the disk, so it is not done while local writes wait.
             let may_spill = held_lock.is_none() && self.maintenance.can_write(now);
-            self.apply_local_writes(previous.as_deref(), may_spill, now)?;
+            self.add_local_writes(previous.as_deref())?;
+            self.apply_tail(u64::MAX, may_spill, now)?;
             let next = self.build_published();
             if let Some(previous) = &previous {
                 // A write depends on the earlier ones, so it moves none of them.
@@ -247,21 +260,22 @@ impl ViewWorker {
             }
             held_lock = Some(lock).filter(|_| attempt >= MAX_UNLOCKED_ATTEMPTS);
         }
-        self.round = None;
+        let next_part = self.get_round().target.with_next_part();
+        self.round = next_part.map(|target| Round::new(target, 0));
         shared.notify_listener();
         Ok(())
     }
 
-    /// Adds the local writes of `published` that the round's target lacks, to it and to the overlay.
-    fn apply_local_writes(
-        &mut self,
-        published: Option<&Published>,
-        may_spill: bool,
-        now: Duration,
-    ) -> Result<(), ViewError> {
+    /// Adds the local writes of `published` that the round's target lacks, to it and to its order.
+    ///
+    /// If many unpublished entries follow them, every further write would move those again. The round then ends
+    /// after the first part of them: a later write depends on that part, and so moves only the next one.
+    fn add_local_writes(&mut self, published: Option<&Published>) -> Result<(), ViewError> {
+        let Some(published) = published else {
+            return Ok(());
+        };
         let round = self.round.as_mut().expect("a round is in progress");
-        let writes = published.map(|view| view.local_writes.skip(round.local_write_count));
-        let writes = writes.unwrap_or_default();
+        let writes = published.local_writes.skip(round.local_write_count);
         if writes.is_empty() || !self.shared.is_supported(round.target.chain()) {
             return Ok(());
         }
@@ -269,8 +283,17 @@ impl ViewWorker {
             round.target = round.target.with_local(write.header, &write.slice);
         }
         round.local_write_count += writes.len();
-        self.update_order()?;
-        self.apply_tail(u64::MAX, may_spill, now).map(drop)
+        let position = self.update_order()?;
+        let part_length = self.get_part_length();
+        // The overlay ends at or before `position`, so it is a prefix of the part's order too.
+        if let Some(part) =
+            (self.get_order()).build_first_part(&published.tail, position, part_length)
+        {
+            self.tracker = Some(OrderTracker::new(part.clone())?);
+            self.get_round().target = part;
+            self.scheduler.start_measurement(Duration::ZERO, None);
+        }
+        Ok(())
     }
 
     /// The caller holds the write lock.
@@ -334,6 +357,10 @@ impl ViewWorker {
         );
         events.extend((start < end).then_some(Event::Confirmed { start, end }));
         events
+    }
+
+    fn get_part_length(&self) -> u64 {
+        self.config.step_entry_count.min(MAX_PART_ENTRIES) as u64
     }
 
     fn get_round(&mut self) -> &mut Round {

@@ -130,7 +130,6 @@ fn a_write_that_is_ordered_after_a_merge_does_not_wait_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "a write waits for the merge")]
-fn known_issue_a_write_with_a_slow_clock_waits_for_a_whole_merge() {
+fn a_write_with_a_slow_clock_does_not_wait_for_a_whole_merge() {
     check_writes_during_merge(-HOUR_MS);
 }
