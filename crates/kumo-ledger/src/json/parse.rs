@@ -157,6 +157,9 @@ impl Encoder<'_> {
         if operation_type.tag == tag::HANDOFF_ACCEPT {
             check_waybill_content(&members)?;
         }
+        if operation_type.tag == tag::STOCK_COUNT && !self.is_recorded {
+            reset_resent_count(&mut members);
+        }
         let observations = self.encode_observations(&mut members, operation_type.tag)?;
         self.encode_fields(members, operation_type.fields, &observations)
     }
@@ -365,6 +368,21 @@ fn report_extra_member(name: &str, fields: &[Field]) -> ParseError {
         None if name == "type" => "is repeated or not allowed here",
         None => "is unknown",
     })
+}
+
+/// Only a count from history or a conflict has `observed_count_id`. Another count may have corrected the same error,
+/// so its `observed_quantity` is discarded too. Stock may have moved since, so it gets an `instance` that matches no
+/// row, which requests a recount.
+fn reset_resent_count(members: &mut Members<'_>) {
+    let has_quantity = members
+        .0
+        .iter()
+        .any(|(name, _)| name == "observed_quantity");
+    if has_quantity && members.take("observed_count_id").is_some() {
+        members.take("observed_quantity");
+        let instance = members.take("instance").unwrap_or("0");
+        members.0.push(("instance".into(), instance));
+    }
 }
 
 /// The names and unparsed values of an object's members.

@@ -166,6 +166,34 @@ fn second_concurrent_count_is_rejected_even_after_the_row_is_deleted() {
 }
 
 #[test]
+fn a_resent_count_sets_the_balance_once_and_requests_a_recount() {
+    for (has_earlier_count, is_batch) in [(false, true), (true, false)] {
+        let mut view = View::with_stock(100);
+        if has_earlier_count {
+            assert_eq!(view.write("ana", build_count(100)), APPLIED);
+        }
+        let count = build_stock("count", json!({"counted": 85, "note": "shelf 4"}));
+        let second = view.sign(
+            "bo",
+            if is_batch {
+                build_batch([count])
+            } else {
+                count
+            },
+        );
+        assert_eq!(view.write("ana", build_count(90)), APPLIED);
+        assert_eq!(view.merge(&second), "concurrent_count");
+        let recorded: Value = serde_json::from_str(format_operation(&second.bytes).get()).unwrap();
+        for _ in 0..2 {
+            assert_eq!(view.write("bo", recorded.clone()), APPLIED);
+            assert_eq!(view.get_balance("north"), Some((85, 0)));
+            let page = query::list_stock(&view.replay, Some("north"), None, ALL).unwrap();
+            assert!(page.items[0].needs_recount);
+        }
+    }
+}
+
+#[test]
 fn count_in_a_batch_observes_the_earlier_operations() {
     let mut view = View::with_stock(100);
     let noted_count = build_stock("count", json!({"counted": 60, "note": "shelf 4"}));
