@@ -26,6 +26,7 @@ That left conflicts, and values under versions 1 and 2, whose outcomes are relea
 - **Tests:** `one_entry_that_reads_or_deletes_many_large_rows_takes_bounded_memory` and
   `undoing_the_deletion_of_many_large_rows_takes_bounded_memory`. With a budget of 0,
   `batches_that_end_at_the_byte_limit_equal_a_plain_replay` caches no stored row at all.
+- **Result:** a hub confirmed an offline device's deletion of 2,000 values of 65 KB with a peak of 60 MiB instead of 407 (one run each).
 - **Cost:** those rows are read once more for each use. The overlay's format is version 4, so the first start executes a spilled tail again.
 - **Rejected:** a limit on conflicts in rules version 4 would leave versions 1 to 3, and every other application.
 
