@@ -2,8 +2,8 @@
 
 use super::*;
 
-/// Starts the hub of `fixture`, and imports the preview's raise to rules version 2 from `bundle_name`.
-fn start_raised_hub(fixture: &str, bundle_name: &str) -> TestNode {
+/// Starts the node of `fixture`, and imports the preview's raise to rules version 2 from `bundle_name`.
+fn start_raised_node(fixture: &str, bundle_name: &str) -> TestNode {
     let hub = start_preview_node(fixture, &[]);
     let path = get_fixture_path("../tombstones").join(bundle_name);
     hub.run_json(&["bundle", "import", path.to_str().unwrap()]);
@@ -13,7 +13,7 @@ fn start_raised_hub(fixture: &str, bundle_name: &str) -> TestNode {
 #[track_caller]
 fn assert_shows_same_rows(node: &TestNode, hub: &TestNode) {
     wait_until("the node has the hub's order_hash", || {
-        node.get("/v1/digest?view=confirmed").body["order_hash"] == get_hashes(hub, "latest")[0]
+        node.get("/v1/digest?view=confirmed").body["order_hash"] == get_hashes(hub, "confirmed")[0]
     });
     for path in ["/v1/stock?view=confirmed", "/v1/tasks", "/v1/conflicts"] {
         assert_eq!(node.get_items(path), hub.get_items(path));
@@ -22,7 +22,7 @@ fn assert_shows_same_rows(node: &TestNode, hub: &TestNode) {
 
 #[test]
 fn a_device_without_the_choice_shows_rows_after_two_decisions_of_a_task_conflict() {
-    let mut hub = start_raised_hub("unsnapshotted", "raised-unsnapshotted.kumo");
+    let mut hub = start_raised_node("unsnapshotted", "raised-unsnapshotted.kumo");
     let mut tablet = start_first_rules_tablet(&[]);
     trust_disk(&mut hub);
     let create =
@@ -54,7 +54,7 @@ fn a_device_without_the_choice_shows_rows_after_two_decisions_of_a_task_conflict
 
 #[test]
 fn hubs_without_the_previews_data_show_rows_offline_and_choose_without_an_operator() {
-    let hub = start_raised_hub("unsnapshotted", "raised-unsnapshotted.kumo");
+    let hub = start_raised_node("unsnapshotted", "raised-unsnapshotted.kumo");
     let [hub, mut second] = restore_one_of_two_hubs(hub);
     let get_status_code = || hub.get("/v1/stock?view=confirmed").status;
     wait_until("the offline hub serves its view", || {
@@ -68,4 +68,61 @@ fn hubs_without_the_previews_data_show_rows_offline_and_choose_without_an_operat
     wait_until("the hubs have chosen", || {
         get_status_code() == 200 && !has_unverified_view(&hub)
     });
+}
+
+#[test]
+fn a_linked_device_shows_rows_while_its_hub_has_no_quorum_and_no_choice() {
+    let hub = start_raised_node("unsnapshotted", "raised-unsnapshotted.kumo");
+    let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
+    wait_until("the tablet reports an unverified view", || {
+        has_unverified_view(&tablet)
+    });
+    assert_shows_same_rows(&tablet, &hub);
+}
+
+#[test]
+fn a_pruned_device_gets_an_empty_choice_from_the_bundle_of_a_hub_or_of_a_device() {
+    let mut hub = start_raised_node("../format-1/hub", "raised-format-1.kumo");
+    trust_disk(&mut hub);
+    let mut truck = start_raised_node("../format-1/tablet", "raised-format-1.kumo");
+    wait_until("the truck has derived the empty choice", || {
+        !has_unverified_view(&truck)
+    });
+    truck.terminate();
+    truck.start(&["--peer", &hub.listen_address]);
+    let mut device = enrol_device(&hub);
+    truck.wait_until_ready();
+    truck.write_confirmed(&[json!({"type": "kv.put", "key": "key", "value": 1})]);
+    truck.wait_for_same_view(&hub);
+    // With the genesis record, a node installs a stored snapshot offline.
+    let identity_path = device.data_directory().join("identity.json");
+    let read_identity =
+        |path| serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap();
+    let mut identity = read_identity(identity_path.clone());
+    identity["genesis"] = read_identity(get_fixture_path("hub/identity.json"))["genesis"].take();
+    std::fs::write(identity_path, identity.to_string()).unwrap();
+    let data_directory = device.data_directory().join("data");
+    for source in [&hub, &truck] {
+        std::fs::create_dir_all(&data_directory).unwrap();
+        copy_directory(
+            &get_fixture_path("hub/data/snapshot"),
+            &data_directory.join("snapshot"),
+        );
+        device.start(&[]);
+        wait_until("the device has fast-forwarded", || {
+            device.get("/v1/status").body["checkpoint_count"].as_u64() > Some(0)
+        });
+        // The truck fetches the hub's signature in the background.
+        wait_until("a bundle has verified the device's view", || {
+            let path = source.get_path("recent.kumo").to_str().unwrap().to_owned();
+            source.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
+            device.run_json(&["bundle", "import", &path]);
+            std::fs::remove_file(path).unwrap();
+            !has_unverified_view(&device)
+        });
+        assert_shows_same_rows(&device, &hub);
+        assert_eq!(device.get("/v1/history?limit=1").status, 410);
+        device.terminate();
+        std::fs::remove_dir_all(&data_directory).unwrap();
+    }
 }

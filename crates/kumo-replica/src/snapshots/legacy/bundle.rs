@@ -48,7 +48,7 @@ impl LegacyAgreement {
             return Vec::new();
         };
         let pages = match &self.record {
-            Record::Chosen(choice) if choice.rows.is_empty() => Vec::new(),
+            // An empty choice is exported too, since a pruned node cannot derive it.
             Record::Chosen(choice) if storage.is_confirmer(&env.key()) => {
                 choice.build_report().sign_pages(env)
             }

@@ -81,7 +81,7 @@ impl Choice {
     fn is_provable(&self, storage: &ChainStorage, env: &Environment) -> bool {
         let is_signed =
             (self.signed_pages.first()).is_some_and(|page| storage.is_confirmer(&page.signer));
-        !self.is_assumed && (self.rows.is_empty() || is_signed || storage.is_confirmer(&env.key()))
+        !self.is_assumed && (is_signed || storage.is_confirmer(&env.key()))
     }
 }
 
