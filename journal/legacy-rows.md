@@ -41,7 +41,7 @@ may have written, all outcomes and other rows are the same for every choice.
 - A missing tombstone counts only if its entry was a conflict with goods under rules 1, and was closed at the raise.
 - The position is a local row of the view, so it is published and flushed with its checkpoint. From there, a client's reader refuses rows and
   confirmed outcomes. Refusing the whole view was rejected: an admin needs it to remove a dead hub whose report the choice waits for.
-- Hubs that all replayed choose by themselves only if the check passes. Otherwise they wait for a signed choice, a bundle or `acknowledge-loss`.
+- Hubs that all replayed choose by themselves only if the check passes. Otherwise they wait for a signed choice, a bundle or `acknowledge-loss --legacy-rows`.
 - Devices and halted hubs export the rows that they showed. Refusing their exports was rejected, since those carry their writes.
   Adopting a linked device's rows automatically was rejected, since any member could then decide confirmed outcomes.
 
@@ -74,7 +74,7 @@ The checker's model has no rules 3, so the first two runs do not check rows and 
 
 - If nodes had shown different outcomes, the minority's change.
 - If no node keeps the preview's data, no fix exists: equal histories had different outcomes, depending on the release that applied
-  the first resolve. After `acknowledge-loss`, the outcomes are those without tombstones, until a node with the signed choice connects.
+  the first resolve. After `acknowledge-loss --legacy-rows`, the outcomes are those without tombstones, until a node with the signed choice connects.
 - If hubs assumed no tombstones while none mattered, a later second decision of such a conflict follows that assumption. A device that
   still runs the preview can show another outcome, and an earlier signed choice that returns before the next snapshot changes it.
 - The precheck and the tentative receipts of an unverified node use its rows.

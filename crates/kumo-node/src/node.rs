@@ -257,6 +257,13 @@ impl Node {
         self.send_request(Request::AcknowledgeLoss).await.map(drop)
     }
 
+    /// Ends this hub's wait for the rows of the 0.2.0 preview, if it has one. That can change confirmed outcomes.
+    pub async fn discard_legacy_rows(&self) -> Result<(), NodeError> {
+        self.send_request(Request::DiscardLegacyRows)
+            .await
+            .map(drop)
+    }
+
     /// Durably stops waiting for the merge of a bundle of [`follow_chain`](crate::follow_chain). It fails while
     /// that bundle is in the node's directory.
     pub fn discard_unmerged_writes(&self) -> Result<(), NodeError> {

@@ -210,6 +210,8 @@ pub enum Request {
     Recover(crate::OperatorRequest),
     /// Stops reporting the data that the disk has lost so far. Answered once durable.
     AcknowledgeLoss,
+    /// Lets this confirmer choose without the legacy rows, if it waits for them. That can change confirmed outcomes.
+    DiscardLegacyRows,
     /// Reads the next records of a bundle. Answered with [`Reply::Records`].
     ExportRecords {
         /// The `next` of the previous reply, or `None` to begin.

@@ -934,6 +934,9 @@ impl Replica {
             (Request::GetStatus, _) => Reply::Status(Box::new(self.get_status())),
             (Request::AcknowledgeLoss, _) => {
                 self.storage.acknowledge_losses()?;
+                return Ok(Some(Reply::Done));
+            }
+            (Request::DiscardLegacyRows, _) => {
                 self.snapshots.legacy_mut().acknowledge_loss();
                 return Ok(Some(Reply::Done));
             }

@@ -16,6 +16,8 @@ use super::state::ApiState;
 pub struct LossQuery {
     /// Acknowledges the loss of the bundle of `recover follow --merge-later` instead, so that the node writes again.
     unmerged_writes: Option<bool>,
+    /// Ends a hub's wait for the hidden rows of the 0.2.0 preview instead. That can change confirmed outcomes.
+    legacy_rows: Option<bool>,
 }
 
 /// Removes the reports of lost data from `problems`.
@@ -27,9 +29,19 @@ pub async fn acknowledge_loss(
     State(state): State<ApiState>,
     parameters: Parameters<LossQuery>,
 ) -> ApiResult<Json<Value>> {
-    match parameters.route.unmerged_writes {
-        Some(true) => state.node.discard_unmerged_writes()?,
-        _ => state.node.acknowledge_loss().await?,
+    let [unmerged_writes, legacy_rows] = [
+        parameters.route.unmerged_writes,
+        parameters.route.legacy_rows,
+    ]
+    .map(Option::unwrap_or_default);
+    if unmerged_writes {
+        state.node.discard_unmerged_writes()?;
+    }
+    if legacy_rows {
+        state.node.discard_legacy_rows().await?;
+    }
+    if !unmerged_writes && !legacy_rows {
+        state.node.acknowledge_loss().await?;
     }
     Ok(Json(json!({"acknowledged": true})))
 }

@@ -373,7 +373,7 @@ fn a_hub_that_is_restored_from_a_bundle_without_the_choice_regains_it_from_a_dev
         assert_waits_for_rows(&hub);
         assert_refuses_dependent_reads(&hub, &expected);
         if is_loss_acknowledged {
-            hub.run_json(&["storage", "acknowledge-loss"]);
+            hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
             wait_until("the hub has assumed other rows", || {
                 let digest = hub.get("/v1/digest?view=confirmed");
                 digest.status == 200
@@ -504,7 +504,7 @@ fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
     assert_refuses_dependent_reads(&hub, &history);
     trust_disk(&mut second);
     assert_waits_for_rows(&hub);
-    hub.run_json(&["storage", "acknowledge-loss"]);
+    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
     wait_until("the second hub has the choice", || {
         !has_unverified_view(&second)
     });
@@ -577,5 +577,32 @@ fn a_halted_hub_without_the_choice_exports_the_rows_that_it_showed() {
     });
     let path = export_bundle(&hub);
     restore_hub(&mut hub, &path);
+    wait_for_history(&hub, &expected);
+}
+
+#[test]
+fn acknowledging_lost_writes_does_not_end_the_wait_for_the_rows() {
+    let mut hub = start_preview_node("counted", &[]);
+    let expected = get_history(&hub);
+    let [backup_path, rows_path] =
+        ["backup.kumo", "rows.kumo"].map(|name| export_history(&hub, name));
+    remove_legacy_pages(&backup_path);
+    restore_hub(&mut hub, &backup_path);
+    hub.terminate();
+    std::fs::remove_file(hub.data_directory().join("data/integrity/synced-end")).unwrap();
+    hub.start(&[]);
+    trust_disk(&mut hub);
+    wait_until("the hub waits for the rows", || {
+        get_problems(&hub)
+            .to_string()
+            .contains("no hub has the preview's data")
+    });
+    let reports_lost_writes = || get_problems(&hub).to_string().contains("synced-end");
+    assert!(reports_lost_writes());
+    hub.run_json(&["storage", "acknowledge-loss"]);
+    assert!(!reports_lost_writes());
+    assert_waits_for_rows(&hub);
+    assert_refuses_dependent_reads(&hub, &expected);
+    hub.run_json(&["bundle", "import", &rows_path]);
     wait_for_history(&hub, &expected);
 }

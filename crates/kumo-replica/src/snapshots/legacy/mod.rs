@@ -252,7 +252,7 @@ impl LegacyAgreement {
             Record::Chosen(_) => "it is being recomputed",
             _ if self.assumption == Some(Assumption::Refused) => {
                 "no hub has the preview's data, so upgrade a device that has, and import its bundle here; if there is none, \
-                 run `kumo storage acknowledge-loss`, which can change confirmed outcomes, and count the rows that had conflicts"
+                 run `kumo storage acknowledge-loss --legacy-rows`, which can change confirmed outcomes, and count the rows that had conflicts"
             }
             _ => {
                 "upgrade every hub, keeping its data, and connect this node or import a new bundle of a hub"
