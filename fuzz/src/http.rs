@@ -18,6 +18,8 @@ use tower::ServiceExt;
 
 use crate::seeds::OPERATIONS;
 
+/// Starts an input that is a device's query to its hub, or the hub's answer.
+pub(crate) const HUB_QUERY_PREFIX: &str = "HUB ";
 /// Starting a node takes as long as many requests, but its history must stay short.
 const INPUTS_PER_NODE: usize = 500;
 /// An input may ask for an event stream or a long wait, which is abandoned after this time.
@@ -52,7 +54,16 @@ thread_local! {
 /// Sends `input` as a request: `METHOD PATH`, header lines, an empty line and the body.
 pub fn check_http(input: &[u8]) {
     let mut server = SERVER.take().unwrap_or_else(Server::start);
-    if let Some(request) = parse_request(input, server.log) {
+    if let Some(query) = input.strip_prefix(HUB_QUERY_PREFIX.as_bytes()) {
+        let check = async {
+            timeout(
+                INPUT_TIMEOUT,
+                kumo_cli::check_hub_query(&server.node, query),
+            )
+            .await
+        };
+        let _ = server.runtime.block_on(check);
+    } else if let Some(request) = parse_request(input, server.log) {
         server.runtime.block_on(server.check_request(request));
         server.input_count += 1;
     }
@@ -152,4 +163,14 @@ impl Server {
         }
         status
     }
+}
+
+#[test]
+fn hub_query_seeds_are_valid() {
+    let server = Server::start();
+    for query in crate::seeds::generate_hub_queries() {
+        let check = kumo_cli::check_hub_query(&server.node, query.as_bytes());
+        assert!(server.runtime.block_on(check), "{query}");
+    }
+    server.runtime.block_on(server.node.shutdown()).unwrap();
 }

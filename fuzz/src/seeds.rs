@@ -6,17 +6,23 @@ use std::time::Duration;
 use kumo_ledger::parse_operation;
 use kumo_log::batch::Batch;
 use kumo_log::{
-    DatabaseId, EntriesBuilder, EntryFields, Head, LogId, LogWriter, Payload, Run, codec, pack,
+    DatabaseId, EntriesBuilder, EntryFields, ForkProof, Head, LogId, LogWriter, Payload, Run,
+    codec, pack,
 };
+use kumo_node::Node;
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
-use kumo_sync::replication::{Envelope, Message};
+use kumo_sync::replication::{Envelope, Message, Query};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
 use crate::encode_step;
+use crate::http::HUB_QUERY_PREFIX;
 use crate::ledger::generate_ledger_steps;
-use crate::network::{DEFAULT_CONFIRMER_COUNT, NODE_COUNT, Network, create_genesis, get_keypair};
+use crate::network::{
+    DEFAULT_CONFIRMER_COUNT, NODE_COUNT, Network, STOLEN_WRITER, create_genesis, get_keypair,
+};
 use crate::peers::{ACTION_COUNT, action};
+use crate::recovery::{generate_choice_records, generate_lost_chain_bundles};
 
 /// Operations of every type, which apply in this order.
 pub(crate) const OPERATIONS: [&str; 19] = [
@@ -40,6 +46,9 @@ pub(crate) const OPERATIONS: [&str; 19] = [
     r#"{"type":"batch","operations":[{"type":"kv.delete","key":"k"},{"type":"handoff.cancel","handoff":"h"}]}"#,
     r#"{"type":"conflict.resolve","id":"00000000000000000000000000000000:11"}"#,
 ];
+
+/// A report of chosen legacy rows: one with a value, and one without.
+const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
 
 /// Returns the seeds of each target.
 pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
@@ -110,7 +119,19 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("ledger_operations", generate_ledger_steps(&operations)),
         ("records", generate_records(&network, &messages)),
         ("replica", generate_scripts(&operations, &messages)),
-        ("bundle", vec![export_bundle(&mut network)]),
+        (
+            "bundle",
+            vec![
+                export_bundle(&mut network),
+                encode_step(0, &sign_legacy_page(&network)),
+            ],
+        ),
+        (
+            "legacy_report",
+            vec![LEGACY_REPORT.to_vec(), encode_legacy_page()],
+        ),
+        ("choice_record", generate_choice_records()),
+        ("recovery_bundle", generate_lost_chain_bundles()),
         (
             "storage",
             (0..)
@@ -239,10 +260,65 @@ fn generate_scripts(operations: &[Vec<u8>], messages: &[Vec<u8>]) -> Vec<Vec<u8>
         ];
         scripts.push(steps.concat());
     }
+    // The queried branch is the confirmed one only if its entry has the body 7.
+    for (node, body) in [(0, 7), (0, 8), (2, 8)] {
+        let steps = [
+            step(action::SIGNED_ENTRY, 0, &[0, 0, 0, 0, 0, body]),
+            step(action::WAIT, 0, &[200]),
+            step(action::WRITER_MESSAGE, node, &encode_branch_query()),
+        ];
+        scripts.push(steps.concat());
+    }
     scripts
 }
 
-fn export_bundle(network: &mut Network) -> Vec<u8> {
+fn encode_legacy_page() -> Vec<u8> {
+    let hash = kumo_view::AdditiveHash::from_row(&[], LEGACY_REPORT);
+    codec::encode(&(
+        LogId::default(),
+        1_u64,
+        u64::MAX,
+        hash,
+        0_u64,
+        LEGACY_REPORT,
+    ))
+}
+
+/// Returns the bundle record in which a confirmer reports [`LEGACY_REPORT`].
+pub(crate) fn sign_legacy_page(network: &Network) -> bytes::Bytes {
+    let (keypair, page) = (get_keypair(0), encode_legacy_page());
+    let signature = keypair.sign(kumo_log::Domain::Outcomes, &network.database, &page);
+    let signed = codec::encode(&(1_u64, keypair.public_key(), page, signature));
+    let batch = [&b"\x01\x00legacy\x01"[..], &signed].concat();
+    assert!(kumo_replica::is_legacy_page(&batch));
+    Message::Batch(batch.into()).encode()
+}
+
+/// Returns a query about a branch of the log that the `replica` target's first writer signs.
+fn encode_branch_query() -> bytes::Bytes {
+    let database = create_genesis(DEFAULT_CONFIRMER_COUNT).compute_id();
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: 0,
+        heads: &[],
+        payload: Payload::from_parts(0, &[7]).unwrap(),
+    });
+    let mut writer = LogWriter::new(get_keypair(STOLEN_WRITER).clone(), database, [0; 16]);
+    let run = &writer.append(&builder.finish())[0];
+    let proof = ForkProof {
+        header: run.header,
+        losing_branch: run.signed_head(),
+    };
+    let query = Query {
+        nonce: [0; 16],
+        path: Vec::new(),
+        body: [&b"Branch1"[..], &codec::encode(&proof)].concat().into(),
+    };
+    Message::Query(query).encode()
+}
+
+pub(crate) fn export_bundle(network: &mut Network) -> Vec<u8> {
     let request = Request::ExportRecords {
         cursor: None,
         first_checkpoint: None,
@@ -292,10 +368,16 @@ fn generate_transport_steps(frames: &[u8]) -> Vec<Vec<u8>> {
         },
     );
     let gossip = [&[1, 1][..], &keys[0].0, &[1; 100]].concat();
+    let quic_parameters = [0xc0, 0, 0, 0, 0xff, 0x04, 0xde, 0x1b, 2, 0x43, 0xe8];
+    assert_eq!(
+        kumo_transport::fuzzing::read_min_ack_delays(&quic_parameters),
+        [Some(1000); 2]
+    );
     let others = [
         (0, frames),
         (1, b"hub=127.0.0.1:7400\n[::1]:7 # comment"),
         (2, &gossip),
+        (9, &quic_parameters),
     ];
     statuses
         .chain(others.map(|(opcode, payload)| encode_step(opcode, payload)))
@@ -361,5 +443,28 @@ fn generate_requests() -> Vec<Vec<u8>> {
             .chain(lists)
             .map(|path| format!("GET /v1/{path}")),
     );
+    requests.extend(generate_hub_queries().map(|query| format!("{HUB_QUERY_PREFIX}{query}")));
     requests.into_iter().map(Vec::from).collect()
+}
+
+/// Returns a query of each kind, and a page that answers one.
+pub(crate) fn generate_hub_queries() -> impl Iterator<Item = String> {
+    let searches = [
+        r#""Card":{"site":"north","item":"rice","skipped_count":1,"limit":2}"#,
+        r#""Writer":{"keys":[],"start":0,"limit":2}"#,
+        r#""DescendingWriter":{"keys":[],"start":9,"limit":2}"#,
+        r#""Unmarked":{"site":"north","start":0,"limit":2}"#,
+    ];
+    let others = [
+        r#""Releases1""#,
+        Node::MISSING_LOGS_QUERY,
+        Node::POSSIBLE_HOLDERS_QUERY,
+        r#"{"items":[{"balance":35}],"byte_count":14,"cursor":1,"is_full":false}"#,
+    ];
+    let format_query =
+        |search| format!(r#"{{"Version1":{{"search":{{{search}}},"confirmed_length":0}}}}"#);
+    searches
+        .map(format_query)
+        .into_iter()
+        .chain(others.map(String::from))
 }

@@ -11,7 +11,7 @@ use crate::split_steps;
 
 const MAX_ACTIONS_PER_STEP: usize = 10_000;
 
-/// Each step is a connection's stream, QUIC datagrams, a peers file, a gossip message or a member's link status.
+/// Each step is a connection's stream, QUIC datagrams or parameters, a peers file, a gossip message or a member's link status.
 pub fn check_transport(input: &[u8]) {
     let keys = [0, 1, 2, 3].map(|node| get_keypair(node).public_key());
     let members = MemberSet {
@@ -41,6 +41,11 @@ pub fn check_transport(input: &[u8]) {
             1 if parameter % 2 == 1 => {
                 let rates = fuzzing::apply_datagrams(payload);
                 assert!(rates.iter().all(|rate| (100.0..2e6).contains(rate)));
+            }
+            1 if parameter % 4 == 2 => {
+                if let [Some(client), Some(server)] = fuzzing::read_min_ack_delays(payload) {
+                    assert_eq!(client, server);
+                }
             }
             1 => drop(str::from_utf8(payload).map(parse_peers_file)),
             2 => assert!(fuzzing::decode_addresses(&config, &mut topology, payload) <= 1),
