@@ -94,6 +94,11 @@ pub(crate) fn is_unused_key_file(name: &str) -> bool {
     name.starts_with(UNUSED_KEY_FILE) || name.starts_with(".tmp")
 }
 
+/// Whether `data_path` has the original of that record, or is an image of it.
+pub(crate) fn has_unused_key_record(data_path: &Path) -> bool {
+    matches_inode_record(&data_path.join(UNUSED_KEY_FILE))
+}
+
 /// Durably deletes that record. Call it before the process sends anything.
 pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
     for extension in ["", INODE_EXTENSION] {
@@ -111,7 +116,7 @@ pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
 fn take_unused_marker(data_path: &Path, identity: &Identity, marker_path: &Path) -> bool {
     let record_path = data_path.join(UNUSED_KEY_FILE);
     let is_unused = |path: &Path| FileBootMarker::new(path).read_marker() == Some(Vec::new());
-    matches_inode_record(&record_path)
+    has_unused_key_record(data_path)
         && (is_unused(marker_path)
             || fs::read_to_string(&record_path).is_ok_and(|directory| {
                 let path = get_marker_path(Path::new(&directory), identity);

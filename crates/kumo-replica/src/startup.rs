@@ -9,7 +9,7 @@ use kumo_sync::replication::{Access, EntryExchange, Peers};
 use kumo_view::{LegacyState, ViewHandle, ViewKind};
 
 use crate::{
-    OpenError, ReplicaConfig,
+    OpenError, Replica, ReplicaConfig,
     confirmation::ConfirmerRole,
     environment::Environment,
     event::Event,
@@ -32,6 +32,16 @@ pub(crate) struct DiskReport {
     pub has_lost_data: bool,
     /// Whether this start found the loss. Only a confirmer deletes the record of an earlier one.
     pub is_loss_new: bool,
+}
+
+impl Replica {
+    /// Declares, before [`Self::open`], that `storage` is empty because it is new, and was not wiped. Without a
+    /// boot marker it may still be an image, so the node then starts as after a reboot, and does not vote.
+    pub fn record_first_disk(storage: &mut Storage) {
+        if storage.chain().is_none() {
+            sync_record(storage, RecordKind::FirstDisk);
+        }
+    }
 }
 
 /// Compares the disk with the marker, and durably records a loss before anything can hide it.
@@ -68,9 +78,12 @@ pub(crate) fn inspect_disk(
         // If this fails, the next process recovers once more.
         let _ = storage.mark_loss_handled();
     }
+    let is_first_disk = stored_length.is_none()
+        && RecordKind::FirstDisk.is_present(storage)
+        && !(has_lost_data || RecordKind::DataLoss.is_present(storage));
     let origin = if has_usable_view(config, storage)? {
         Origin::View
-    } else if config.genesis.is_some() && marker.is_unused_key() {
+    } else if config.genesis.is_some() && (marker.is_unused_key() || is_first_disk) {
         Origin::NewKey
     } else {
         Origin::NoView

@@ -418,6 +418,24 @@ fn failed_starts_do_not_hide_a_truncated_wal() {
 }
 
 #[test]
+fn a_founder_that_reboots_before_its_first_start_saves_writes_and_does_not_vote() {
+    let mut hub = TestNode::initialize(&["--name", "hub"]);
+    fs::remove_dir_all(hub.get_path(hub.runtime_name)).unwrap();
+    hub.start(&[]);
+    wait_until("the hub has a view", || {
+        hub.get("/v1/stock?timeout_ms=100").status == 200
+    });
+    hub.write(build_receive("north", "rice", 1));
+    let status = get_status(&hub);
+    assert_eq!(status["confirmer_state"], "recovering");
+    assert_eq!(status["confirmed_length"], 0);
+
+    hub.run_json(&["confirmer", "trust-disk"]);
+    receive_rice(&hub);
+    assert_eq!(hub.get_items("/v1/stock?view=confirmed")[0]["quantity"], 2);
+}
+
+#[test]
 fn an_image_from_before_the_first_start_does_not_vote() {
     for runtime_name in ["runtime", "other-runtime"] {
         let mut hub = TestNode::initialize(&["--name", "hub"]);

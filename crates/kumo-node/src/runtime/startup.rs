@@ -22,7 +22,7 @@ use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
 use crate::directory::{RunMode, sync_directory};
-use crate::marker::{open_marker, record_key_use};
+use crate::marker::{has_unused_key_record, open_marker, record_key_use};
 use crate::origin::{is_data_copied, record_data_origin, renew_data_origin};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
@@ -58,8 +58,11 @@ pub(crate) fn start_runtime(
     locks.extend(marker_lock);
 
     let file_system = DiskFileSystem::open(&data_path).map_err(SetupError::for_file(&data_path))?;
-    let storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
+    let mut storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
     check_application(identity, &storage, &*application)?;
+    if identity.genesis.is_some() && duplicate_key.is_none() && has_unused_key_record(&data_path) {
+        Replica::record_first_disk(&mut storage);
+    }
     let members = storage.chain().map(collect_members).unwrap_or_default();
     let (shared, view_worker) =
         open_shared_state(&storage, application, &data_path, clock_offset_ms)?;
