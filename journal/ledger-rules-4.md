@@ -33,7 +33,7 @@ Rejected options:
 ## Promises that no rules can keep
 
 - **"Accepting a waybill again is `not_found`."** With another quantity, the entry equals that of a second shipment that precedes its offer. Names are promised to be
-  reusable and such goods to be usable at once, so refusing it was a bug ([K19](bugs/k19.md)). The last quantity is refused, and any other applies with a flag.
+  reusable and such goods to be usable at once, so refusing it was a bug ([K19](bugs/k19.md)). The rules refuse the last quantity, and the precheck [every earlier one](bugs/contract-2.md). Any other applies with a flag.
 - **A second report of one truck, while the next is under way.** On a device that has every record, it has the bytes of the next truck's right report, which must
   apply and have no flag. The releases end that handoff too.
 - **A general repair of a false loss** needs a new operation. Guessing which handoff a retry meant [failed](bugs/goods-model-seeds.md).

@@ -1,8 +1,8 @@
 //! The ledger as an [`Application`] of the view engine.
 
 use kumo_view::{
-    Application, Context, KeyList, Outcome, Reason, RequestPart, Rows, Transaction, ViewError,
-    Writer,
+    Application, Context, KeyList, Outcome, Reason, RequestPart, RowReader, Rows, Transaction,
+    ViewError, Writer,
 };
 
 use crate::entry_keys::{LazyTransaction, declare_entry_keys, may_exceed_value_limit};
@@ -14,6 +14,7 @@ use crate::operation::{
     visit_operations,
 };
 use crate::prefix::Prefix;
+use crate::query::waybills::repeats_delivery;
 use crate::reason;
 use crate::rows::{Table, encode_integer};
 use crate::rules::{ExactExecutor, Executor, check_reserved_withdrawal, declare_keys};
@@ -233,6 +234,14 @@ impl Application for Ledger {
             });
         prepared.extend_from_slice(&bytes[copied_length..]);
         (result.is_ok() && prepared != bytes).then_some(prepared)
+    }
+
+    fn find_refusal(
+        &self,
+        operation: &[u8],
+        read_row: &RowReader<'_>,
+    ) -> Result<Option<Reason>, ViewError> {
+        Ok(repeats_delivery(read_row, operation)?.then_some(reason::NOT_FOUND))
     }
 
     fn is_guaranteed(

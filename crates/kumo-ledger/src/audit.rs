@@ -27,7 +27,8 @@ use crate::rows::{Balance, Handoff, NAME_SEPARATOR, Table, decode_key, get_base_
 use crate::rules::{Executor, declare_keys, find_marker, is_marker_key};
 
 /// The tables in which rules version 3 and later keep an ended handoff.
-const ENDED_HANDOFF_TABLES: [Table; 5] = [
+const ENDED_HANDOFF_TABLES: [Table; 6] = [
+    Table::DeliveredQuantity,
     Table::Offer,
     Table::Waybill,
     Table::OfferedRoutes,

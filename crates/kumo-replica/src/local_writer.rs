@@ -512,8 +512,15 @@ fn build_entries(
         {
             return Err(RequestError::Rejected { index, reason });
         }
+        let bytes = evaluation.prepared.as_deref().unwrap_or(operation);
+        if precheck
+            && evaluation.outcome.is_applied()
+            && let Some(reason) = guard.find_refusal(bytes)?
+        {
+            return Err(RequestError::Rejected { index, reason });
+        }
         let payload = Payload::Operation {
-            bytes: evaluation.prepared.as_deref().unwrap_or(operation),
+            bytes,
             writer_applied: evaluation.outcome.is_applied(),
         };
         let heads = if index == 0 { heads } else { &[] };

@@ -104,6 +104,16 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Returns why a write with a precheck refuses the prepared `operation`, although it applies. `read_row` sees
+    /// its changes. Only its writer asks, so this is no part of the rules.
+    fn find_refusal(
+        &self,
+        _operation: &[u8],
+        _read_row: &RowReader<'_>,
+    ) -> Result<Option<Reason>, ViewError> {
+        Ok(None)
+    }
+
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
     /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
     fn may_use_escrow(&self, _operation: &[u8]) -> bool {
@@ -126,6 +136,9 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 }
+
+/// Returns the value of a key.
+pub type RowReader<'a> = dyn Fn(&[u8]) -> Result<Option<Vec<u8>>, ViewError> + 'a;
 
 /// One operation of a write that has an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

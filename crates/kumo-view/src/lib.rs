@@ -39,7 +39,7 @@ mod write;
 
 pub use application::{
     Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, RequestPart,
-    RowVisitor, Rows, Slot, Transaction, Writer,
+    RowReader, RowVisitor, Rows, Slot, Transaction, Writer,
 };
 pub use config::{RebaseStrategy, ViewConfig, ViewStores};
 pub use confirmed::ConfirmedPoint;

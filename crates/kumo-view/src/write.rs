@@ -6,7 +6,7 @@ use kumo_log::{EntryId, Head, LogHeader, Payload, Slice};
 use parking_lot::MutexGuard;
 
 use crate::{
-    Context, Event, Outcome, OutcomeCode, ViewError, Writer,
+    Context, Event, Outcome, OutcomeCode, Reason, Rows, ViewError, Writer,
     digest::EntryHash,
     execution::{ChangeTracker, DeclaredSlots, Executor},
     handle::Shared,
@@ -127,6 +127,20 @@ impl<'a> WriteGuard<'a> {
     /// the outcome is applied.
     pub fn evaluate(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {
         let result = self.execute_operation(operation);
+        self.shared.report_damage(&self.published, result)
+    }
+
+    /// Returns why a precheck refuses `operation`, which was evaluated last and applied, in its prepared form.
+    pub fn find_refusal(&self, operation: &[u8]) -> Result<Option<Reason>, ViewError> {
+        let table = &self.executor.table;
+        let read_row = |key: &[u8]| {
+            let slot = table.find_slot(key);
+            match slot.filter(|&slot| !table.get_value(slot).is_uncached()) {
+                Some(slot) => Ok(table.read_slot(slot).map(<[u8]>::to_vec)),
+                None => Rows::get(&self.rows, key),
+            }
+        };
+        let result = self.shared.application.find_refusal(operation, &read_row);
         self.shared.report_damage(&self.published, result)
     }
 

@@ -6,7 +6,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use bytes::Bytes;
-use kumo_ledger::reason::INSUFFICIENT_STOCK;
+use kumo_ledger::query::has_content_acceptance;
+use kumo_ledger::reason::{INSUFFICIENT_STOCK, NOT_FOUND};
 use kumo_log::{EntryId, Hash, PublicKey};
 use kumo_node::{
     Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, is_confirmed,
@@ -347,18 +348,18 @@ pub async fn post_operations(
     respond_with_receipts(reader, saved, is_ndjson).await
 }
 
-/// Says what stock there is, if `error` is that an operation of `body` lacks some.
+/// Says what stock there is, if `error` is that an operation of `body` lacks some, or how to save a refused acceptance.
 async fn explain_rejection(
     node: &Node,
     error: &NodeError,
     body: Bytes,
     is_ndjson: bool,
 ) -> Option<String> {
-    let index = match *error {
+    let (index, reason) = match *error {
         NodeError::Request(RequestError::Rejected { index, reason })
-            if reason == INSUFFICIENT_STOCK =>
+            if reason == INSUFFICIENT_STOCK || reason == NOT_FOUND =>
         {
-            index
+            (index, reason)
         }
         _ => return None,
     };
@@ -370,6 +371,11 @@ async fn explain_rejection(
         let mut operation = ParsedBody::parse(&body, is_ndjson, MAX_BULK_LINE_COUNT)?
             .operations
             .swap_remove(index);
+        if reason == NOT_FOUND {
+            let advice = "an acceptance without an open offer is refused if it repeats an earlier delivery of its waybill; \
+                if this is another shipment, send it with `precheck=false` (`kumo write --no-precheck`)";
+            return Ok(has_content_acceptance(&operation).then(|| advice.to_owned()));
+        }
         resolve_operation_names(&node, &mut operation)?;
         Ok(describe_shortage(
             &node.read_view(ViewKind::Latest)?,

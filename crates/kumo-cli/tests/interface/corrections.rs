@@ -415,3 +415,40 @@ fn a_group_whose_resolution_exceeds_one_write_is_resolved() {
     );
     assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
 }
+
+#[test]
+fn the_precheck_refuses_an_acceptance_that_repeats_any_earlier_delivery() {
+    let hub = TestNode::start_founder();
+    let build_step = |verb: &str, quantity: u64| {
+        json!({"type": format!("handoff.{verb}"), "handoff": "WB-17", "from": "depot", "to": "camp",
+            "item": "rice", "quantity": quantity})
+    };
+    let build_acceptance = |quantity| build_step("accept", quantity);
+    hub.write_confirmed(&[
+        build_receive("depot", "rice", 1000),
+        build_step("offer", 200),
+        json!({"type": "handoff.accept", "handoff": "WB-17", "quantity": 190}),
+        // An open or cancelled offer takes an equal quantity.
+        build_step("offer", 50),
+        build_acceptance(50),
+        build_step("offer", 50),
+        build_acceptance(50),
+        build_step("offer", 50),
+        json!({"type": "handoff.cancel", "handoff": "WB-17"}),
+        build_acceptance(50),
+        // Other quantities may precede their offers.
+        build_acceptance(7),
+        build_acceptance(8),
+    ]);
+    let unsaved = [1, 2, 1].map(build_acceptance);
+    let batch = json!({"type": "batch", "operations": unsaved});
+    let repetitions = [200, 190, 50, 7, 8].map(build_acceptance);
+    for operation in repetitions.iter().chain([&batch]) {
+        (hub.post("/v1/operations", operation)).assert_error(409, "not_found", "precheck=false");
+    }
+    (hub.post_lines("", format_lines(&unsaved))).assert_error(409, "not_found", "precheck=false");
+    assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 355);
+
+    (hub.post("/v1/operations?precheck=false", &build_acceptance(200))).expect_ok();
+    assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 555);
+}

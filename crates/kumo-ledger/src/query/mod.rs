@@ -35,6 +35,7 @@ pub use self::items::{
 pub use self::opened::OpenedRows;
 pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
+pub use self::waybills::has_content_acceptance;
 use crate::json::normalize_name;
 use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
 

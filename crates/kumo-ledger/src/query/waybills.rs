@@ -3,22 +3,27 @@
 use std::collections::BTreeSet;
 
 use kumo_log::codec;
-use kumo_view::{Rows, ViewError};
+use kumo_view::{RowReader, Rows, ViewError};
 
+use crate::application::contains_operation;
 use crate::identity::Identity;
 use crate::observed::{Fact, Observed};
+use crate::operation::{Acceptance, Malformed, Operation, visit_operations};
 use crate::rows::{
-    Deliveries, Handoff, LegacyOffer, Route, Shipment, ShipmentState, StockKey, Table, WaybillRow,
-    get_base_name,
+    Deliveries, Delivery, Handoff, LegacyOffer, Route, Shipment, ShipmentState, StockKey, Table,
+    WaybillRow, get_base_name,
 };
 
+/// An acceptance is compared with this many of the newest early receipts of its waybill.
+const MAX_COMPARED_RECEIPTS: usize = 64;
+
 fn read_waybill(
-    rows: &dyn Rows,
+    read_row: &RowReader<'_>,
     name: &[u8],
     Route { source, to }: Route<'_>,
 ) -> Result<Option<WaybillRow>, ViewError> {
     let id = Identity::from_value(&[name, source.site, to, source.item, source.lot]);
-    let row = rows.get(&[&[Table::Waybill as u8][..], &id.to_bytes()].concat())?;
+    let row = read_row(&[&[Table::Waybill as u8][..], &id.to_bytes()].concat())?;
     Ok(row.map(|row| codec::decode("waybill", &row)).transpose()?)
 }
 
@@ -45,7 +50,58 @@ pub(crate) fn has_waybill(
     {
         return Ok(true);
     }
-    Ok(read_waybill(rows, name, route)?.is_some())
+    Ok(read_waybill(&|key| rows.get(key), name, route)?.is_some())
+}
+
+/// Whether the operation in `bytes`, or one of its batch, is an acceptance with the content of a waybill.
+pub fn has_content_acceptance(bytes: &[u8]) -> bool {
+    contains_operation(
+        bytes,
+        |operation| matches!(operation, Operation::AcceptHandoff(_, acceptance) if acceptance.route.is_some()),
+    )
+}
+
+/// Whether the entry `bytes`, whose changes `read_row` sees, has left an early receipt that repeats a delivery.
+pub(crate) fn repeats_delivery(read_row: &RowReader<'_>, bytes: &[u8]) -> Result<bool, ViewError> {
+    let (mut result, mut is_correction) = (Ok(false), false);
+    let _ = visit_operations::<false, Malformed>(bytes, |operation, observed| {
+        is_correction |= operation.is_decision();
+        if let Operation::AcceptHandoff(name, Acceptance { route, quantity }) = *operation
+            && let (Some(route), Some(quantity), Some(state)) = (route, quantity, observed.state)
+            && observed.handoff.is_none()
+            && matches!(result, Ok(false))
+        {
+            // `name` may be an alias.
+            let offer_name = Some(state.names).filter(|name| !name.is_empty());
+            result = has_repeated_receipt(read_row, offer_name.unwrap_or(name), route, quantity);
+        }
+        Ok(())
+    });
+    Ok(result? && !is_correction)
+}
+
+/// Whether a waybill has an early receipt of `quantity`, and another one or a delivered offer with that quantity.
+fn has_repeated_receipt(
+    read_row: &RowReader<'_>,
+    name: &[u8],
+    route @ Route { source, to }: Route<'_>,
+    quantity: u64,
+) -> Result<bool, ViewError> {
+    let names = [name, source.site, to, source.item, source.lot];
+    let waybill = read_waybill(read_row, name, route)?.unwrap_or_default();
+    let numbers = waybill.matched_receipt_count..waybill.early_receipt_count;
+    let mut receipt_count = 0;
+    for number in numbers.rev().take(1 + MAX_COMPARED_RECEIPTS) {
+        let number = format!("{number:016x}");
+        let key = Table::Shipments.encode_key(&[&names[..], &[number.as_bytes()]].concat());
+        if let Some(row) = read_row(&key)? {
+            let receipt: Delivery = codec::decode("early receipt", &row)?;
+            receipt_count += usize::from(receipt.quantity == quantity);
+        }
+    }
+    let id = Identity::from_value(&(names, quantity));
+    let key = [&[Table::DeliveredQuantity as u8][..], &id.to_bytes()].concat();
+    Ok(receipt_count + usize::from(read_row(&key)?.is_some()) > 1)
 }
 
 /// Returns the source of the cancelled or rejected offer that an acceptance of rules version 2 has `observed`.
@@ -101,7 +157,7 @@ pub(crate) fn find_cancelled_sources(
         };
         for name in [name, get_base_name(name)] {
             // The row has the cancellation of its last offer only.
-            if read_waybill(rows, name, route)?
+            if read_waybill(&|key| rows.get(key), name, route)?
                 .is_some_and(|row| row.cancelled_offer.is_some() || row.offer_count > 1)
             {
                 keys.insert(Table::Stock.encode_key(&source.names()));

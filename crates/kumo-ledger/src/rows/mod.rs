@@ -32,6 +32,9 @@ pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
 pub(crate) enum Table {
     /// By stock key, from version 4 on: the last `observed_quantity` that an applied count found wrong.
     CorrectedQuantity = b'C',
+    /// By a hash of a handoff's name and route and of a quantity, from version 4 on: an empty row if a delivered
+    /// offer had or was accepted with that quantity. Only the precheck reads it.
+    DeliveredQuantity = b'D',
     /// By the identity of a rejected legacy acceptance or cancellation: the offer that it means.
     LegacyMatch = b'a',
     /// By a hash of a rejected acceptance by content: the offer that it means.

@@ -235,6 +235,7 @@ impl ExactExecutor<'_, '_> {
         row.quantity = offer.handoff.quantity;
         self.write_record(slot, &row);
         self.index_alias(&row, offer.handoff.route)?;
+        self.index_delivered_quantities(offer.get_waybill(), &row);
         if offer.handoff.id == Identity::ZERO {
             self.index_legacy_offer(offer, writer)?;
         }
@@ -312,7 +313,20 @@ impl ExactExecutor<'_, '_> {
         }
         let slot = self.resolve_record(Table::Offer, id);
         self.write_record(slot, &new);
+        self.index_delivered_quantities(offer.get_waybill(), &new);
         Ok(())
+    }
+
+    /// Records the offered and the accepted quantity of `row`, if it is delivered.
+    fn index_delivered_quantities(&mut self, waybill: Waybill<'_>, row: &OfferRow) {
+        let Some(delivery) = row.delivery.filter(|_| self.base.is_version_4) else {
+            return;
+        };
+        for quantity in [row.quantity, delivery.quantity] {
+            let id = Identity::from_value(&(waybill.list_names(), quantity));
+            let slot = self.resolve_record(Table::DeliveredQuantity, id);
+            self.base.transaction.put(slot, &[]);
+        }
     }
 
     /// Lets an acceptance by content find the offer in `row` by its alias, also after it has ended.
