@@ -16,6 +16,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, value::RawValue};
 
+use crate::http::limits::DEFAULT_TIMEOUT;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a refused connection is retried, so that a command can directly follow `kumo serve &`.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -216,8 +218,11 @@ impl Client {
             Some(None) => UPLOAD_PROBE_TIMEOUT,
             _ => PROBE_TIMEOUT,
         };
+        let requested_timeout = get_requested_timeout(request.url());
         let send = send_when_listening(RequestBuilder::from_parts(self.http.clone(), request));
-        let response = (self.wait_while_responsive(probe_timeout, send).await)
+        let response = (self
+            .wait_while_responsive(probe_timeout, requested_timeout, send)
+            .await)
             .map_err(|error| mark_unknown_result(error, is_write))?
             .map_err(|error| {
                 let is_sent = !(error.is_builder() || error.is_connect());
@@ -245,12 +250,14 @@ impl Client {
         })
     }
 
-    /// Awaits `step` of a request, which may take any time while the node answers probes.
+    /// Awaits `step` of a request, which may take `requested_timeout`, and any longer while the node answers probes.
     async fn wait_while_responsive<T>(
         &self,
         probe_timeout: Duration,
+        requested_timeout: Duration,
         step: impl Future<Output = T>,
     ) -> Result<T> {
+        let started_at = Instant::now();
         let wait_for_silence = async {
             loop {
                 tokio::time::sleep(PROBE_INTERVAL).await;
@@ -260,6 +267,7 @@ impl Client {
                     .send()
                     .await
                     .is_err_and(|error| error.is_timeout())
+                    && started_at.elapsed() >= requested_timeout
                 {
                     break;
                 }
@@ -275,7 +283,11 @@ impl Client {
     /// Returns the next part of the body of `response`, or `None` at its end.
     pub async fn read_chunk(&self, response: &mut Response) -> Result<Option<Bytes>> {
         (self
-            .wait_while_responsive(PROBE_TIMEOUT, response.chunk())
+            .wait_while_responsive(
+                PROBE_TIMEOUT,
+                get_requested_timeout(response.url()),
+                response.chunk(),
+            )
             .await?)
             .map_err(|error| describe_failure(&self.api_url, error))
     }
@@ -358,6 +370,15 @@ impl Client {
     /// Sends a `GET` request to `path` and parses the JSON response.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.fetch_json(self.build_request(Method::GET, path)).await
+    }
+}
+
+/// Returns how long the request to `url` asks the node to wait.
+fn get_requested_timeout(url: &reqwest::Url) -> Duration {
+    let find_parameter = |name: &str| url.query_pairs().find(|(key, _)| key == name);
+    match find_parameter("timeout_ms").and_then(|(_, value)| value.parse().ok()) {
+        Some(timeout_ms) => Duration::from_millis(timeout_ms),
+        None => find_parameter("wait").map_or(Duration::ZERO, |_| DEFAULT_TIMEOUT),
     }
 }
 

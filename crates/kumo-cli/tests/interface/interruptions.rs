@@ -147,6 +147,34 @@ fn commands_fail_if_the_node_accepts_connections_and_never_answers() {
     }
 }
 
+#[test]
+fn commands_wait_for_a_paused_node_as_long_as_their_timeout_asks() {
+    let node = TestNode::start_founder();
+    let receive = build_receive("north", "rice", 5);
+    let id = node.write(receive.clone())["id"].take();
+    node.send_signal(rustix::process::Signal::STOP);
+    let children = [
+        ["write", &receive.to_string()],
+        ["receipt", id.as_str().unwrap()],
+    ]
+    .map(|arguments| {
+        (node.build_command(&arguments))
+            .args(["--wait", "--timeout-ms=120000"])
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    });
+    // Longer than a probe's timeout and the retries of a write together.
+    std::thread::sleep(std::time::Duration::from_secs(24));
+    node.send_signal(rustix::process::Signal::CONT);
+    for child in children {
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_eq!(node.get_items("/v1/stock")[0]["quantity"], 10);
+}
+
 /// Runs `kumo stock --json` on two pages of rows, and calls `interrupt` between the pages.
 fn list_stock_with_interruption(interrupt: impl FnOnce(&mut TestNode)) -> (Option<i32>, Value) {
     let mut node = TestNode::start_founder();

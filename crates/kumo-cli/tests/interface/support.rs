@@ -242,6 +242,11 @@ impl TestNode {
         }
     }
 
+    pub fn send_signal(&self, signal: rustix::process::Signal) {
+        let process_id = rustix::process::Pid::from_child(self.process.as_ref().unwrap());
+        rustix::process::kill_process(process_id, signal).unwrap();
+    }
+
     /// Sends SIGTERM and returns whether the process exited with status 0.
     pub fn terminate(&mut self) -> bool {
         let mut process = self.process.take().unwrap();
