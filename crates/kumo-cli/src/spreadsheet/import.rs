@@ -137,7 +137,11 @@ fn read_table(
     let mut title_row_numbers = Vec::new();
     for (number, record, source) in &records[..header_index] {
         ensure!(
-            !has_row_form(record.iter(), &header, schema),
+            !has_row_form(record.iter(), &header, schema)
+                || quantity_index.is_some_and(|index| {
+                    let rows = records[header_index + 1..].iter().map(|(_, row, _)| row);
+                    is_numbered_title(record, index, rows)
+                }),
             "row {number}: it looks like data, but is above the header in row {}; move the header to the top, or delete this row if it is a title",
             records[header_index].0
         );
@@ -172,6 +176,34 @@ fn has_row_form<'a>(
             }
             _ => false,
         })
+}
+
+/// Whether the cell of `record` at `quantity_index` is a year or a page number, as the cell before it shows. A site
+/// or an item can have such a name too, so `record` must share no other cell with `rows`.
+fn is_numbered_title<'a>(
+    record: &StringRecord,
+    quantity_index: usize,
+    mut rows: impl Iterator<Item = &'a StringRecord>,
+) -> bool {
+    const NUMBER_LABELS: &str = "page week month quarter year version";
+    const YEAR_LABELS: &str = "january february march april may june july august september october november december \
+        jan feb mar apr jun jul aug sep sept oct nov dec q1 q2 q3 q4 report inventory";
+    let (Some(label_index), Ok(number)) = (
+        quantity_index.checked_sub(1),
+        record[quantity_index].parse::<u16>(),
+    ) else {
+        return false;
+    };
+    let label = record[label_index].to_lowercase();
+    let label = label.trim_end_matches([':', '.']);
+    let is_year = (2000..2100).contains(&number)
+        && (YEAR_LABELS.split(' ')).any(|word| label.rsplit(' ').next() == Some(word));
+    let shares_cell = |row: &StringRecord| {
+        (record.iter().zip(row).enumerate()).any(|(index, (cell, other))| {
+            index != quantity_index && !cell.is_empty() && cell == other
+        })
+    };
+    (is_year || NUMBER_LABELS.split(' ').any(|word| word == label)) && !rows.any(shares_cell)
 }
 
 /// Whether `cell` is a valid or an invalid number, and neither a date nor a time.
@@ -606,6 +638,25 @@ mod tests {
         ] {
             let file = format!("site,item,quantity,note,lot,other\nnorth,rice,5,{cells}\n");
             assert_eq!(count_stock_rows(&file).unwrap(), 1);
+        }
+    }
+
+    #[test]
+    fn a_year_or_page_number_in_a_title_is_no_quantity() {
+        for (line, is_title) in [
+            ("Stock report,January,2027", true),
+            ("Stock report,8 Jan.,2027", true),
+            ("Opening stock,Page,1", true),
+            ("camp,nets,2027", false),
+            ("camp,may,5", false),
+            ("north,page,1", false),
+        ] {
+            let file = format!("{line}\nsite,item,quantity\nnorth,rice,5\n");
+            assert_eq!(
+                count_stock_rows(&file).ok(),
+                is_title.then_some(1),
+                "{line}"
+            );
         }
     }
 
