@@ -136,9 +136,17 @@ pub async fn write_operations(
         .query(&arguments.wait)
         .query(&[("precheck", !arguments.no_precheck)])
         .body(text.into_owned());
-    let response = client
-        .send_write(request, arguments.idempotency_key)
-        .await?;
+    let keyless_request = (request.try_clone()).filter(|_| arguments.idempotency_key.is_none());
+    let result = client.send_write(request, arguments.idempotency_key).await;
+    let is_too_large = |error: &anyhow::Error| {
+        (error.downcast_ref::<ResponseError>())
+            .is_some_and(|error| error.code == "too_large" && !error.possibly_saved)
+    };
+    let response = match (result, keyless_request) {
+        // A key adds bytes to every entry, so the write may fit without the random one.
+        (Err(error), Some(request)) if is_too_large(&error) => client.fetch_json(request).await?,
+        (result, _) => result?,
+    };
     let expectation = arguments.wait.get_expectation(match arguments.no_precheck {
         true => Expectation::Saved,
         false => Expectation::Applied,

@@ -255,3 +255,17 @@ fn interface_benchmark_verifies_every_case() {
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["results"].as_array().unwrap().len(), 31);
 }
+
+#[test]
+fn a_file_that_fits_only_without_an_idempotency_key_is_saved_unless_a_key_is_given() {
+    let node = TestNode::start_founder();
+    let put = json!({"type": "kv.put", "key": "k0", "value": "v".repeat(1640)});
+    let lines = format!("{put}\n").repeat(10_000);
+    node.assert_command_fails(
+        &["write", "--idempotency-key=a"],
+        lines.as_bytes(),
+        "too_large",
+    );
+    let receipts = node.run_text(&["write"], lines.as_bytes());
+    assert_eq!(receipts.matches(" applied").count(), 10_000);
+}
