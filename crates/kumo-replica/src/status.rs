@@ -43,7 +43,7 @@ pub struct Status {
     pub leader: Option<String>,
     /// The state of a confirmer, or `None` on any other node.
     pub confirmer_state: Option<ConfirmerState>,
-    /// Whether an admin has recently asked to make this node a confirmer.
+    /// Whether an admin has recently asked to make this node a confirmer, and it lacks history for that.
     pub is_candidate: bool,
     /// Why confirmation waits, and what to do about it.
     pub confirmation_wait: Option<String>,
@@ -168,7 +168,8 @@ impl StatusSources<'_> {
         }
         status.name = storage.find_name(&self.env.key());
         status.roles = storage.get_roles(&self.env.key());
-        status.is_candidate = self.snapshots.catalog().is_candidate(self.env);
+        status.is_candidate = self.snapshots.catalog().is_candidate(self.env)
+            && storage.history().find_missing_range(0).is_some();
         status.has_quorum = local.quorum_distance.is_some();
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
         status.confirmer_state = confirmer.map(|machine| {

@@ -161,3 +161,26 @@ fn wait_for_removal_report(device: &TestNode) {
         text.contains("Problem: member \"hub\" reports that this node was removed")
     });
 }
+
+#[test]
+fn a_demoted_hub_refuses_to_trust_its_disk() {
+    let founder = TestNode::start_founder();
+    let [hub, _other_hub] = crate::lost_disks::add_two_hubs(&founder);
+    let key = hub.identity["public_key"].as_str().unwrap();
+    founder.run_json(&[
+        "member",
+        "add",
+        key,
+        "--name=hub-1",
+        "--role=writer",
+        "--demote",
+    ]);
+    wait_until("the hub is demoted", || {
+        hub.get("/v1/status").expect_ok()["confirmer_state"].is_null()
+    });
+    (hub.post("/v1/confirmer/trust-disk", &json!({}))).assert_error(
+        403,
+        "not_confirmer",
+        "confirmer",
+    );
+}
