@@ -187,7 +187,7 @@ impl ConfirmationDriver {
                 });
         let requested = (requests.chosen_index.take_if(|index| *index < count))
             .and_then(|index| storage.history().read_header(index).ok())
-            .map(|(checkpoint, _)| ChosenCheckpoint::new(&checkpoint));
+            .map(|(checkpoint, _)| ChosenCheckpoint::new(&checkpoint, storage));
         if (is_obsolete || requested.is_some()) && requested != storage.chosen_checkpoint {
             self.marker.write_chosen_checkpoint(&requested);
             storage.chosen_checkpoint = requested;

@@ -165,7 +165,14 @@ fn a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_th
         indexes: run.start..run.end,
     });
     relay.send_message(Message::Have(ranges.collect()).encode());
-    relay.receive_message(|message| matches!(message, Message::Want { .. }));
+    let started_at = std::time::Instant::now();
+    relay.receive_message(|message| {
+        assert!(
+            started_at.elapsed() < crate::support::TIMEOUT,
+            "the laptop requests no entry"
+        );
+        matches!(message, Message::Want { .. })
+    });
     relay.send_message(Message::Batch(batch).encode());
     wait_until("the laptop has the write", || {
         laptop.get_quantities("")["north/rice/"] == 1
@@ -304,6 +311,84 @@ fn a_wiped_or_restored_hub_refuses_the_checkpoints_and_the_snapshot_of_an_abando
         restore_backup(&hubs[2], "node");
         check_hub_refuses_device(&mut hubs, device);
     }
+}
+
+#[test]
+fn a_wiped_hub_refuses_the_snapshot_of_an_abandoned_chain_with_the_same_device_writes() {
+    let mut hub = TestNode::start_founder();
+    let [mut writer, mut carrier, mut pruned] =
+        ["writer", "carrier", "pruned"].map(|name| hub.start_member(name, &["writer"]));
+    pruned.kill();
+    writer.disconnect();
+    back_up_hub(&mut hub);
+    let import_next_write = |hub: &TestNode, expected_quantity: u64| {
+        writer.write(build_receive("north", "rice", 1));
+        hub.run_json(&["bundle", "import", &export_bundle(&writer)]);
+        fs::remove_file(writer.get_path("lost.kumo")).unwrap();
+        wait_until("the write is confirmed", || {
+            let items = hub.get_items("/v1/stock?view=confirmed&site=north");
+            items[0]["quantity"] == expected_quantity
+        });
+    };
+    import_next_write(&hub, 1);
+    carrier.wait_for_same_view(&hub);
+    carrier.disconnect();
+
+    start_second_chain(&mut hub);
+    import_next_write(&hub, 2);
+    hub.write_until_snapshot();
+    restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
+    pruned.wait_for_same_view(&hub);
+    assert_eq!(pruned.get("/v1/history?from=10").status, 410);
+    pruned.disconnect();
+    check_moved_hub_refuses_device(hub, &carrier, &pruned);
+}
+
+#[test]
+#[should_panic(expected = "the hub took the abandoned chain")]
+fn known_issue_a_hub_that_followed_a_pruned_device_takes_the_abandoned_chain_after_a_wipe() {
+    let mut hub = TestNode::start_founder();
+    let [mut tablet, mut pruned] =
+        ["tablet", "pruned"].map(|name| hub.start_member(name, &["writer"]));
+    tablet.kill();
+    pruned.kill();
+    back_up_hub(&mut hub);
+    hub.write_until_snapshot();
+    restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
+    pruned.wait_for_same_view(&hub);
+    pruned.disconnect();
+    start_second_chain(&mut hub);
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    check_moved_hub_refuses_device(hub, &pruned, &tablet);
+}
+
+/// Moves `hub` to the chain of `carrier`, wipes it, and starts it with `device` of its former chain as its only peer.
+fn check_moved_hub_refuses_device(mut hub: TestNode, carrier: &TestNode, device: &TestNode) {
+    hub.kill();
+    let summary = run_recovery(
+        &hub,
+        &["follow", "--peer", &carrier.listen_address, "--merge-later"],
+    );
+    start_trusted_hub(&mut hub);
+    run_recovery(
+        &hub,
+        &["choose-chain", summary["unmerged_bundle"].as_str().unwrap()],
+    );
+    hub.kill();
+    wipe_data(&hub);
+    start_node(&mut hub, "hub", &[&device.listen_address]);
+    wait_until("the hub reports the other chain", || {
+        assert_ne!(
+            get_checkpoint_count(&hub),
+            get_checkpoint_count(device),
+            "the hub took the abandoned chain"
+        );
+        get_status(&hub)["problems"]
+            .to_string()
+            .contains("another confirmed chain")
+    });
 }
 
 #[test]
