@@ -124,6 +124,30 @@ fn removed_member_may_show_only_the_entries_after_its_removal_as_revoked() {
 }
 
 #[test]
+fn revocation_with_a_rejection_of_an_applied_entry_violates_p4() {
+    let show_claim = |reason: Option<&'static str>| {
+        move |record: &mut Record| {
+            // The claim of `OTHER_HUB` is applied only after an entry that it lacks.
+            let creation = json!({"type": "task.create", "task": "a", "site": "a", "title": "a", "note": "1/0"});
+            record.writes.get_mut(&1).unwrap()[0] = creation.to_string();
+            record.history[2] = create_entry(create_id(OTHER_HUB, 0), 2, create_operation(0, 0));
+            record.history[0] = create_entry(create_id(HUB, 0), 0, creation);
+            let other_claim = json!({"type": "task.claim", "task": "b", "note": "1/1"});
+            record.writes.get_mut(&1).unwrap()[1] = other_claim.to_string();
+            record.history[1] = create_entry(create_id(HUB, 1), 1, other_claim);
+            (record.history[0].reason, record.history[2].reason) = (None, None);
+            confirm_revoked_write(record);
+            add_revoked_page(record, 1);
+            if let Ok((_, Body::Entries(page))) = &mut record.events.last_mut().unwrap().response {
+                page[0].reason = reason.map(Into::into);
+            }
+        }
+    };
+    assert_passes(show_claim(None));
+    assert_violates(Promise::P4, show_claim(Some("not_found")));
+}
+
+#[test]
 fn revocation_before_any_hub_has_the_removal_violates_p4() {
     let show_later_length = |length| {
         move |record: &mut Record| {
