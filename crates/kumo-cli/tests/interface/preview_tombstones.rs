@@ -606,3 +606,21 @@ fn acknowledging_lost_writes_does_not_end_the_wait_for_the_rows() {
     hub.run_json(&["bundle", "import", &rows_path]);
     wait_for_history(&hub, &expected);
 }
+
+#[test]
+fn a_bundle_of_a_node_that_showed_no_legacy_row_does_not_end_the_wait_for_them() {
+    let mut hub = start_preview_node("counted", &[]);
+    let (expected, rows_path) = (get_history(&hub), export_history(&hub, "rows.kumo"));
+    // With this file, the view is inherited, and its replay writes no tombstone under rules version 1.
+    let mut source = copy_preview_node("counted");
+    std::fs::write(source.data_directory().join("data/has-synced-end"), "").unwrap();
+    start_without_view(&mut source);
+    assert_ne!(get_history(&source), expected);
+
+    restore_hub(&mut hub, &export_history(&source, "bundle.kumo"));
+    wait_for_counted_length(&hub);
+    assert_waits_for_rows(&hub);
+    assert_refuses_dependent_reads(&hub, &expected);
+    hub.run_json(&["bundle", "import", &rows_path]);
+    wait_for_history(&hub, &expected);
+}

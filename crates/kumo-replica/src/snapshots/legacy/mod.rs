@@ -135,7 +135,7 @@ pub(crate) struct LegacyAgreement {
     imported_rows: Option<Arc<LegacyRows>>,
     /// That selection, which this node reports instead of its replayed rows.
     exported_rows: Option<Arc<LegacyRows>>,
-    /// `None` unless every confirmer has reported replayed rows.
+    /// `None` unless every confirmer has reported replayed rows, or an export without any.
     assumption: Option<Assumption>,
     is_job_running: bool,
     /// Whether the running job began before the last adoption.
@@ -440,7 +440,11 @@ impl LegacyAgreement {
                 Provenance::Replayed | Provenance::Exported
             )
         });
-        if (reports.iter()).all(|report| report.provenance == Provenance::Replayed) {
+        // A device that ran 0.1.0 under rules version 1 exports no row, whichever ones the confirmers had.
+        let is_export_empty = is_assumed && rows.values().all(Option::is_none);
+        if is_export_empty
+            || (reports.iter()).all(|report| report.provenance == Provenance::Replayed)
+        {
             let checkpoint_count = (peers.iter())
                 .filter(|(_, peer)| storage.is_confirmer(&peer.key) && !peer.is_diverged())
                 .map(|(_, peer)| peer.checkpoint_count())
