@@ -112,12 +112,23 @@ fn a_pruned_device_gets_an_empty_choice_from_the_bundle_of_a_hub_or_of_a_device(
         wait_until("the device has fast-forwarded", || {
             device.get("/v1/status").body["checkpoint_count"].as_u64() > Some(0)
         });
-        // The truck fetches the hub's signature in the background.
-        wait_until("a bundle has verified the device's view", || {
+        // With the checkpoints before the snapshot, the device would derive the choice.
+        let first_index = device.get("/v1/status").body["checkpoint_count"].to_string();
+        let import_bundle = |keeps_choice: bool| {
             let path = source.get_path("recent.kumo").to_str().unwrap().to_owned();
-            source.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
+            source.run_json(&["bundle", "export", &path, "--from-checkpoint", &first_index]);
+            if !keeps_choice {
+                remove_legacy_pages(&path);
+            }
             device.run_json(&["bundle", "import", &path]);
             std::fs::remove_file(path).unwrap();
+        };
+        import_bundle(false);
+        assert_shows_same_rows(&device, &hub);
+        assert!(has_unverified_view(&device));
+        // The truck fetches the hub's signature in the background.
+        wait_until("a bundle has verified the device's view", || {
+            import_bundle(true);
             !has_unverified_view(&device)
         });
         assert_shows_same_rows(&device, &hub);
