@@ -22,7 +22,8 @@ The rule does not depend on what caused the doubt, which is where five earlier p
 doubt ends only if its final position has the same hash.
 
 A model tester found two holes. A missing offer is a leftover too, so each rejected acceptance without an offer extends the doubt by one trip ([depots-4](bugs/depots-4.md)).
-A waybill whose doubt has ended counts as reused ([depots-1](bugs/depots-1.md)). The goods model now has refused offers, late offers and reuse before a raise.
+A waybill whose doubt has ended counts as reused ([depots-1](bugs/depots-1.md)). After a refused end with no route, doubt stays permanent ([convoys-6](bugs/convoys-6.md)).
+The goods model now has refused offers, late offers and reuse before a raise.
 
 Rejected options:
 

@@ -1,7 +1,6 @@
-# depots-7: a refused acceptance by name flags one more trip after the counts
+# depots-7: counts do not end the doubt after a refused acceptance by name (open)
 
-A model tester found it on real processes.
+A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
 
-- **Cause.** The next offer may be the late record of those goods. Its entry equals that of a new trip, and not flagging it was [depots-4](depots-4.md).
-- **Fix.** The rules stay. The manual had promised that the next trip is ordinary, and now names this case.
-- **Test.** `late_offer_of_a_refused_acceptance_stays_in_doubt`.
+- **Failed attempt.** Ending that doubt gave wrong stock with no flag ([convoys-6](convoys-6.md)), so it is permanent. The next shipment needs a new name.
+- **Test.** `doubt_after_a_refused_acceptance_by_name_is_permanent`.

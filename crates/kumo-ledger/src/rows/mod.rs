@@ -30,8 +30,11 @@ pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
-    /// By stock key, from version 4 on: the last `observed_quantity` that an applied count found wrong.
+    /// By stock key, from version 4 on: the last `observed_quantity` that an applied count found wrong, and
+    /// the row's movements then.
     CorrectedQuantity = b'C',
+    /// By name, from version 4 on: the [`Handoff`]s of other routes that `NamedOffer` had before.
+    DisplacedOffers = b'N',
     /// By a hash of a handoff's name and route and of a quantity, from version 4 on: an empty row if a delivered
     /// offer had or was accepted with that quantity. Only the precheck reads it.
     DeliveredQuantity = b'D',

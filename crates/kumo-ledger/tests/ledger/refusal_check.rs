@@ -96,7 +96,10 @@ pub fn assert_only_flags_changed(before: &Replay<'_>, after: &Replay<'_>, bytes:
                 decode_waybill_without_doubt(old),
                 decode_waybill_without_doubt(new)
             ),
-            b'j' if old.is_none() && !handoff_names.is_empty() => {}
+            b'j' | b'N'
+                if operations
+                    .iter()
+                    .any(|operation| operation["type"] == "handoff.offer") => {}
             b'g' | b'z' if !handoff_names.is_empty() => {}
             table => panic!("{entry} changed table {}", char::from(table)),
         }

@@ -565,3 +565,46 @@ fn end_of_a_handoff_of_an_earlier_version_flags_the_counted_rows() {
         },
     );
 }
+
+#[test]
+fn stale_count_of_a_row_that_was_restocked_to_its_corrected_balance_applies() {
+    let count = build_stock("count", json!({"counted": 60, "observed_quantity": 100}));
+    let hub = create_hub(
+        4,
+        &[build_count(90), build_receipt(10), build_issue(5), count],
+    );
+    assert_eq!(hub.format_stock(), ["north rice 55?"]);
+}
+
+#[test]
+fn refused_acceptance_flags_every_route_of_its_name() {
+    let other_offer = build_transfer(
+        "handoff.offer",
+        json!({"handoff": "h", "to": "east", "quantity": 140}),
+    );
+    let mut operations = [other_offer, build_offer(140), build_acceptance("h", 140)];
+    for _ in 0..operations.len() {
+        let mut hub = create_hub(4, &[]);
+        for operation in &operations {
+            hub.write_with_options(operation, UNCHECKED).unwrap();
+        }
+        assert_eq!(
+            hub.format_stock(),
+            ["east rice 0?", "north rice 100?", "south rice 0?"]
+        );
+        operations.rotate_left(1);
+    }
+}
+
+#[test]
+fn doubt_after_a_refused_acceptance_by_name_is_permanent() {
+    let mut hub = create_hub(4, &[]);
+    hub.write_with_options(build_acceptance("h", 10), UNCHECKED)
+        .unwrap();
+    for _ in 0..3 {
+        count_site(&mut hub, "north", 70);
+        count_site(&mut hub, "south", 30);
+        write_trip(&mut hub, 10);
+        assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 40?"]);
+    }
+}

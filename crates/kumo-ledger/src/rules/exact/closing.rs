@@ -227,7 +227,7 @@ impl ExactExecutor<'_, '_> {
         self.update_offer(offer, |row| row.delivery = Some(delivery))?;
         // A refused acceptance may show that the goods arrived before a count.
         if delivery.counts != Identity::ZERO {
-            self.index_offer_name(offer);
+            self.index_offer_name(offer)?;
         }
         let was_in_doubt = self.update_waybill(waybill, |row| {
             row.last_delivery = Some(delivery);
@@ -263,7 +263,7 @@ impl ExactExecutor<'_, '_> {
             return self.skip_credit(&route.source, quantity, report);
         }
         self.check_other_open_offers(offer, &route.source, report)?;
-        self.index_offer_name(offer);
+        self.index_offer_name(offer)?;
         self.check_refused_name(offer.get_waybill(), report)?;
         if self.read_waybill(offer.get_waybill())?.may_hide_delivery && !is_corrected {
             self.request_recount(&route.source)?;

@@ -211,10 +211,10 @@ impl ExactExecutor<'_, '_> {
                 stamp: 0,
                 id: Identity::UNKNOWN,
             };
-            self.index_unused_name(Offer {
+            self.index_offer_name(Offer {
                 name: waybill.name,
                 handoff,
-            });
+            })?;
         }
         self.set_unmatched(waybill, true)?;
         self.update_receipt_flags(waybill)?;

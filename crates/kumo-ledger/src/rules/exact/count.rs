@@ -69,7 +69,7 @@ impl ExactExecutor<'_, '_> {
             let slot = self
                 .base
                 .resolve_row(Table::CorrectedQuantity, &count.stock.names());
-            self.write_record(slot, &observed_quantity);
+            self.write_record(slot, &(observed_quantity, row.history.movements));
         }
         let mut value = Vec::new();
         write_entry_id(&mut value, self.base.id);

@@ -35,6 +35,12 @@ impl ExactExecutor<'_, '_> {
         Ok(self.read_doubt(waybill)?.1.is_some_and(|row| row.has_ended))
     }
 
+    /// A refused end without a route leaves the number of missing offers unknown, so no doubt of `name` ends.
+    fn has_refused_name(&mut self, name: &[u8]) -> bool {
+        let slot = self.base.resolve_row(Table::RefusedAcceptance, &[name]);
+        self.base.transaction.get(slot).is_some()
+    }
+
     fn read_last_counts(&mut self, route: Route<'_>) -> [Identity; 2] {
         [route.source, route.destination()].map(|stock| {
             let slot = self.base.resolve_row(Table::LastCount, &stock.names());
@@ -73,6 +79,7 @@ impl ExactExecutor<'_, '_> {
     ) -> Verdict<Option<Identity>> {
         let row = self.read_waybill(waybill)?;
         if !row.may_hide_delivery
+            || self.has_refused_name(waybill.name)
             || !row.open_offers.is_empty()
             || row.has_unmatched_receipt()
             || self.find_rejected_offer(&row)?.is_some()

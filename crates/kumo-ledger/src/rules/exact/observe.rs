@@ -276,13 +276,17 @@ impl ExactExecutor<'_, '_> {
         if count.observed_quantity.is_none() {
             write_integer(output, tag::BALANCE, row.balance.quantity);
         }
-        // A client that still shows the balance that a count has corrected did not see that count.
+        // Without a movement since a count, a client that shows the balance before it cannot have seen it.
         let slot = self
             .base
             .resolve_row(Table::CorrectedQuantity, &count.stock.names());
-        let has_missed_count = self.read_record::<u64>(slot)?.is_some_and(|quantity| {
-            count.observed_quantity == Some(quantity) && quantity != row.balance.quantity
-        });
+        let has_missed_count = self
+            .read_record(slot)?
+            .is_some_and(|(quantity, movements)| {
+                count.observed_quantity == Some(quantity)
+                    && quantity != row.balance.quantity
+                    && row.history.movements == movements
+            });
         let slot = self
             .base
             .resolve_row(Table::LastCount, &count.stock.names());

@@ -153,7 +153,7 @@ impl ExactExecutor<'_, '_> {
         self.insert_offer(offer, row, self.base.writer)?;
         if state == OfferState::Conflict {
             self.remove_counted_receipts(offer, report)?;
-            self.index_offer_name(offer);
+            self.index_offer_name(offer)?;
             self.match_early_receipt(offer)?;
         }
         self.record_waybill_step(offer.get_waybill(), report)

@@ -1,13 +1,20 @@
 //! Entries that their own writer saw rejected and saved anyway. They set flags, and never change a quantity.
 
+use kumo_log::codec;
+use kumo_view::Slot;
+
 use super::offer::{Offer, Waybill};
 use super::rejection::list_changes;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
+use crate::identity::Identity;
 use crate::operation::Operation;
 use crate::prefix::Prefix;
 use crate::rows::{Handoff, Route, StockKey, Table};
 use crate::rules::{Mode, Verdict, decode_row};
+
+/// The routes that are kept for one name. Each change copies them all.
+const MAX_ROUTE_COUNT: usize = 32;
 
 impl ExactExecutor<'_, '_> {
     /// Records the entry `bytes`, whose goods may have moved. It is no conflict, so no flag can be deferred.
@@ -39,7 +46,7 @@ impl ExactExecutor<'_, '_> {
                 }
                 Operation::OfferHandoff(name, transfer) if executor.base.is_version_4 => {
                     let offer = executor.build_offer(name, &transfer, report);
-                    executor.index_unused_name(offer);
+                    executor.index_offer_name(offer)?;
                     executor.check_refused_name(offer.get_waybill(), report)
                 }
                 Operation::CancelHandoff(name) if report.observed.handoff.is_none() => {
@@ -69,14 +76,14 @@ impl ExactExecutor<'_, '_> {
             .handoff
             .and_then(|handoff| handoff.get_route());
         for route in [route, observed_route].into_iter().flatten() {
-            self.mark_in_doubt(Waybill { name, route })?;
+            self.mark_missing_offers(Waybill { name, route }, observed_route.is_none().into())?;
         }
         Ok(())
     }
 
     fn record_refused_acceptance(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
         self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)?;
-        self.mark_missing_offers(waybill, report.observed.handoff.is_none().into())?;
+        self.mark_in_doubt(waybill)?;
         let row = self.read_waybill(waybill)?;
         // The cancellations of an earlier version may be in no waybill row.
         let has_cancellation = row.cancelled_offer.is_some()
@@ -107,9 +114,17 @@ impl ExactExecutor<'_, '_> {
             .transaction
             .get(slot)
             .map(<[u8]>::to_vec)
-            .or(legacy_row);
+            .or(legacy_row.clone());
+        let mut other_rows = self.read_displaced_offers(name)?.1;
+        other_rows.extend(
+            legacy_row.filter(|row| self.base.is_version_4 && Some(row) != ended_row.as_ref()),
+        );
         let open_row = self.read_open_offer(name)?.map(|buffer| buffer.handoff);
-        for row in [ended_row, open_row].into_iter().flatten() {
+        for row in [ended_row, open_row]
+            .into_iter()
+            .flatten()
+            .chain(other_rows)
+        {
             let route = decode_row(Some(&row), Handoff::decode)?.route;
             self.record_refused_acceptance(Waybill { name, route }, report)?;
             self.record_refusal(&route.source, Direction::Inflow, report)?;
@@ -117,18 +132,32 @@ impl ExactExecutor<'_, '_> {
         Ok(())
     }
 
-    /// Lets a refused acceptance find `offer` by its name while it is not open.
-    pub(super) fn index_offer_name(&mut self, offer: Offer<'_>) {
-        let slot = self.base.resolve_row(Table::NamedOffer, &[offer.name]);
-        self.base.transaction.put(slot, &offer.handoff.encode());
+    fn read_displaced_offers(&mut self, name: &[u8]) -> Verdict<(Slot, Vec<Vec<u8>>)> {
+        let slot = self.base.resolve_row(Table::DisplacedOffers, &[name]);
+        Ok((slot, self.read_record(slot)?.unwrap_or_default()))
     }
 
-    /// Like [`index_offer_name`](Self::index_offer_name), unless the name has an indexed offer already.
-    pub(super) fn index_unused_name(&mut self, offer: Offer<'_>) {
+    /// Lets a refused acceptance find `offer` by its name while it is not open.
+    pub(super) fn index_offer_name(&mut self, offer: Offer<'_>) -> Verdict {
         let slot = self.base.resolve_row(Table::NamedOffer, &[offer.name]);
-        if self.base.transaction.get(slot).is_none() {
-            self.index_offer_name(offer);
+        let has_other_route =
+            |row: &[u8]| Handoff::decode(row).is_ok_and(|other| other.route != offer.handoff.route);
+        if self.base.is_version_4
+            && let Some(row) = self
+                .base
+                .transaction
+                .get(slot)
+                .filter(|row| has_other_route(row))
+                .map(<[u8]>::to_vec)
+        {
+            let (slot, mut rows) = self.read_displaced_offers(offer.name)?;
+            rows.retain(|row| has_other_route(row));
+            rows.drain(..rows.len().saturating_sub(MAX_ROUTE_COUNT - 1));
+            rows.push(row);
+            self.write_record(slot, &rows);
         }
+        self.base.transaction.put(slot, &offer.handoff.encode());
+        Ok(())
     }
 
     /// Requests recounts for goods that are in no sum of movements. A count that has not seen `report` keeps them.
@@ -174,10 +203,22 @@ impl ExactExecutor<'_, '_> {
         let slot = self
             .base
             .resolve_row(Table::RefusedAcceptance, &[waybill.name]);
-        if self.base.transaction.get(slot).is_none() {
+        let Some(row) = self.base.transaction.get(slot) else {
             return Ok(());
-        }
-        if report.mode == Mode::Normal {
+        };
+        if self.base.is_version_4 {
+            // It may mean the next offer of any route. The row lists the routes that have had one, and starts empty.
+            let mut ids: Vec<Identity> = codec::decode("offered routes", row).unwrap_or_default();
+            let id = Identity::from_value(&waybill.list_names());
+            if report.mode == Mode::Normal {
+                if ids.contains(&id) {
+                    return Ok(());
+                }
+                ids.drain(..ids.len().saturating_sub(MAX_ROUTE_COUNT - 1));
+                ids.push(id);
+                self.write_record(slot, &ids);
+            }
+        } else if report.mode == Mode::Normal {
             self.base.transaction.delete(slot);
         }
         self.mark_in_doubt(waybill)?;
