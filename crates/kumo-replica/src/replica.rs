@@ -500,7 +500,8 @@ impl Replica {
                     .exchange_entries(storage, peers, &self.writer, env)
             }
             (Step::UploadAsRemovedMember, Running(storage)) => {
-                self.revocations.advance(storage, peers, &self.view, env);
+                self.revocations
+                    .advance(storage, peers, &self.view, &mut self.writer, env);
                 self.removed_upload
                     .advance(storage, peers, &self.writer, env)
             }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kumo_chain::{Membership, Role};
-use kumo_log::{Domain, EntryId, LogId, PublicKey, Signature, codec};
+use kumo_log::{Domain, EntryId, LogId, Payload, PublicKey, Signature, codec};
 use kumo_store::Storage;
 use kumo_sync::{
     replication::{Access, Peer, Peers},
@@ -23,6 +23,7 @@ use crate::{
     event::Event,
     fleet::FleetMonitor,
     jobs::JobOutput,
+    local_writer::LocalWriter,
     records::RecordKind,
     routed_messages::{MessageBody, send_message},
     storage::ChainStorage,
@@ -54,13 +55,23 @@ impl SignedRevocation {
         }
     }
 
-    /// Whether a confirmer of the stored chain has signed it, and that chain does not show the revocation itself.
+    /// Whether a confirmer of the stored chain has signed it, and that chain neither shows nor contradicts the revocation.
     fn is_applicable(&self, storage: &Storage, env: &Environment) -> bool {
         self.revocation.writer == env.key()
             && storage.chain().is_some_and(|chain| {
                 chain.confirmers().find_index(&self.signer).is_some()
                     && chain.checkpoint_count() < self.revocation.checkpoint_count
+                    && !chain.logs().iter().any(|(log, state)| {
+                        state.header.writer == self.revocation.writer
+                            && self.is_exceeded_by(log, state.length)
+                    })
             })
+    }
+
+    /// Whether the first `length` entries of the writer's `log` include a revoked one.
+    fn is_exceeded_by(&self, log: &LogId, length: u64) -> bool {
+        let lengths = &self.revocation.confirmed_lengths;
+        length > lengths.get(log).copied().unwrap_or(0)
     }
 
     fn verify_signature(&self, env: &Environment) -> bool {
@@ -78,7 +89,7 @@ impl SignedRevocation {
 pub(crate) struct Revocations {
     /// This node's revocation, which its view applies.
     own: Option<SignedRevocation>,
-    /// This node's checkpoint count when it received or restored `own`, or a peer last reported its removal.
+    /// This node's checkpoint count when it received, restored or last checked `own`, or a peer last reported its removal.
     count_at_receipt: u64,
     /// Whether storage refused the last change of `own`, and when to repeat that write.
     is_record_stale: bool,
@@ -119,6 +130,7 @@ impl Revocations {
         storage: &mut ChainStorage,
         peers: &mut Peers,
         view: &ViewHandle,
+        writer: &mut LocalWriter,
         env: &mut Environment,
     ) {
         let reports_removal = |peer: &Peer| {
@@ -127,15 +139,24 @@ impl Revocations {
         if self.own.is_some() && peers.iter().any(|(_, peer)| reports_removal(peer)) {
             self.count_at_receipt = storage.checkpoint_count();
         }
-        // A quorum is reported to members only. The hubs may have left the chain that removed this node.
-        let is_obsolete = |own: &SignedRevocation| {
-            !own.is_applicable(storage, env)
-                || (storage.checkpoint_count() > self.count_at_receipt
-                    && peers.local_status().quorum_distance.is_some())
-        };
-        if self.own.as_ref().is_some_and(is_obsolete) {
+        if (self.own.as_ref()).is_some_and(|own| !own.is_applicable(storage, env)) {
             self.query_times.clear();
             self.set_own_revocation(storage, view, None);
+        }
+        // A quorum is reported to members only. Either the peer lags, or the hubs have left the chain that removed
+        // this node. Only in the second case does a checkpoint that confirms a revoked entry arrive.
+        if let Some(own) = &self.own
+            && storage.checkpoint_count() > self.count_at_receipt
+            && peers.local_status().quorum_distance.is_some()
+        {
+            self.count_at_receipt = storage.checkpoint_count();
+            let has_revoked_entry = (storage.graph().tail().iter_writer_ends(env.key()))
+                .any(|end| own.is_exceeded_by(&end.log, end.length));
+            if !has_revoked_entry
+                && let Err(error) = writer.write_control_entry(storage, env, &[], Payload::Empty)
+            {
+                tracing::debug!("cannot append an entry to check this node's revocation: {error}");
+            }
         }
         if self.is_record_stale && env.is_due(self.store_at) {
             self.store_at = env.now() + QUERY_INTERVAL;

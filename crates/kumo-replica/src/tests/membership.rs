@@ -146,7 +146,8 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
         };
         peers.handle_status(link, status);
         let (fleet, storage) = (FleetMonitor::open(storage, env), get_running(storage));
-        revocations.advance(storage, peers, view, env);
+        let mut local_writer = crate::local_writer::LocalWriter::new(view.clone(), env);
+        revocations.advance(storage, peers, view, &mut local_writer, env);
         let revocation = kumo_view::Revocation {
             writer: get_keypair(writer).public_key(),
             checkpoint_count: 1,

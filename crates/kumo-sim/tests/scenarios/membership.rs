@@ -287,3 +287,49 @@ fn a_role_change_does_not_revert_a_concurrent_removal() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_removed_device_keeps_its_revocation_after_checkpoints_from_a_lagging_peer() -> TestResult {
+    let (relay, tablet) = (3, 4);
+    let is_revoked =
+        |cluster: &kumo_sim::Cluster| read_view(cluster, tablet).revocation().is_some();
+    for has_write in [true, false] {
+        let mut cluster = start_cluster_with(kumo_sim::ClusterConfig {
+            camp_count: std::num::NonZeroUsize::new(1),
+            ..kumo_sim::ClusterConfig::new(3, 2)
+        })?;
+        cluster.isolate_nodes(&[tablet]);
+        run_seconds(&mut cluster, 40)?;
+        let write =
+            (has_write.then(|| save_operations(&mut cluster, tablet, &[PUT]))).transpose()?;
+        confirm_write(&mut cluster, relay)?;
+        run_seconds(&mut cluster, 5)?;
+        let lagging_count = get_status(&cluster, relay).checkpoint_count;
+        cluster.stop_node(relay, false);
+        confirm_roles(&mut cluster, 0, &[(tablet, &[])])?;
+        run_seconds(&mut cluster, 5)?;
+        cluster.heal_network();
+        cluster.run_until(TIMEOUT, |cluster| is_revoked(cluster))?;
+        assert!(get_status(&cluster, tablet).checkpoint_count < lagging_count);
+
+        for hub in 0..relay {
+            cluster.block_direction(hub, tablet);
+            cluster.stall_bulk_lane(hub);
+        }
+        run_seconds(&mut cluster, 60)?;
+        cluster.start_node(relay)?;
+        run_seconds(&mut cluster, 60)?;
+        assert_eq!(get_status(&cluster, tablet).checkpoint_count, lagging_count);
+        assert!(is_revoked(&cluster), "the revocation has ended");
+        if let Some(write) = write {
+            assert!(
+                !find_receipt(&cluster, tablet, write)
+                    .unwrap()
+                    .outcome
+                    .is_applied()
+            );
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}

@@ -222,3 +222,28 @@ fn a_pruned_removal_that_only_the_chosen_chain_has_stays() {
     assert!(!has_member(&hub, &stolen));
     assert_eq!(hub.get_quantities("")["south/salt/"], 1);
 }
+
+#[test]
+fn a_revocation_ends_on_a_shorter_chain_without_the_removal() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.kill();
+    back_up_hub(&mut hub);
+    for _ in 0..20 {
+        confirm_write(&hub, build_receive("north", "rice", 1));
+    }
+    hub.run_json(&["member", "remove", "tablet"]);
+    // The precheck refuses this issue in either state, so it saves no entry.
+    let wait_for_reason = |tablet: &TestNode, reason: &str| {
+        wait_until(reason, || {
+            let response = tablet.post("/v1/operations", &build_issue("north", "flour", 1));
+            response.body.to_string().contains(reason)
+        })
+    };
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    wait_for_reason(&tablet, "writer_revoked");
+    tablet.kill();
+    start_second_chain(&mut hub);
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    wait_for_reason(&tablet, "insufficient_stock");
+}
