@@ -6,4 +6,5 @@
   every row had a trailing comma, and ignored the quotes of a cell without a space.
 - **Fix:** it looks for commas only in a comma file, accepts a column of long codes, and honours two quoted cells.
 - **Test:** `a_short_row_or_a_trailing_delimiter_does_not_make_other_cells_ambiguous`.
-- **Cost:** if every quantity has an unquoted decimal comma with four or more digits, they read as the next column.
+- **Cost:** if every quantity has an unquoted decimal comma with six or more digits, they read as the next column.
+  The first limit, four digits, caused [convoys-4](convoys-4.md).

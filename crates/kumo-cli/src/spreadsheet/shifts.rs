@@ -63,7 +63,18 @@ pub fn check_shifts(
                 header.len()
             );
         }
-        if exceeds_other_row
+        if exceeds_header
+            && delimiter == b','
+            && find_text(required_end).is_some()
+            && let Some(text) =
+                quantity_index.and_then(|index| find_comma_before_number(line, index))
+        {
+            bail!(
+                "row {number}: {text:?} may be one cell or two; quote it if it is one, or else give every row {} cells",
+                header.len()
+            );
+        }
+        if (exceeds_other_row || (exceeds_header && find_text(required_end).is_some()))
             && delimiter == b','
             && quantity_index.is_some()
             && let Some(text) = find_punctuation(header, line)
@@ -76,14 +87,35 @@ pub fn check_shifts(
     Ok(())
 }
 
-/// Whether `cells` are no digit groups or fractions, which have up to 3 digits apart from trailing zeros.
+/// Whether `cells` are no digit groups or fractions, which have up to 3 digits apart from trailing zeros,
+/// and no shifted quantities of up to 5 digits.
 fn are_long_codes<'a>(cells: impl Iterator<Item = &'a str> + Clone) -> bool {
     let mut numbers = cells.filter(|cell| count_integer_digits(cell).is_some());
     let is_long = |cell: &str| count_integer_digits(cell) > Some(3);
     numbers
         .clone()
-        .all(|cell| is_long(cell) && !cell.trim_end_matches('0').is_empty())
+        .all(|cell| count_integer_digits(cell) > Some(5) && !cell.trim_end_matches('0').is_empty())
         && numbers.any(|cell| is_long(cell.trim_end_matches('0')))
+}
+
+/// Returns two adjacent cells that may be one text with a comma before a number, such as `size 7,5`.
+fn find_comma_before_number(line: &str, quantity_index: usize) -> Option<String> {
+    let mut is_quoted = false;
+    let cells = Vec::from_iter(line.split(|character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    }));
+    // Joining two cells before the quantity makes the next cell the quantity.
+    let next_digit_count =
+        (cells.get(quantity_index + 1)).and_then(|cell| count_integer_digits(cell));
+    let (_, pair) = cells.windows(2).enumerate().find(|(index, pair)| {
+        (*index > quantity_index || (*index < quantity_index && next_digit_count.is_some()))
+            && (pair[0].ends_with(char::is_numeric)
+                || (pair[1].starts_with(' ') && !pair[0].starts_with(' ')))
+            && count_integer_digits(pair[1].trim_start())
+                .is_some_and(|digit_count| digit_count <= 3)
+    })?;
+    Some(pair.join(","))
 }
 
 /// Returns two adjacent text cells that `line` separates with a comma and a space, unlike its other cells.

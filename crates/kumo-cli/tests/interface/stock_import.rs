@@ -251,3 +251,46 @@ fn known_issue_stray_quotes_join_an_incomplete_row_to_a_note() {
     let file = "site,item,quantity,note\nnorth,rice,5,\"dry\nnorth,pipe 5\"\n";
     assert!(!is_imported(file), "two rows are joined");
 }
+
+#[test]
+fn a_comma_in_a_name_is_ambiguous_if_every_row_exceeds_the_header() {
+    let node = TestNode::create();
+    let arguments = ["import", "stock", "--dry-run", "-"];
+    for (file, fragment) in [
+        (
+            "site,item,quantity,lot\nnorth,needle 0,8,1251,\nnorth,gloves,7,3000,\n",
+            "row 2: 8,1251 may be",
+        ),
+        (
+            "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,gloves,7,3000,\n",
+            "give every row 4 cells",
+        ),
+        (
+            "site,item,quantity,lot\nnorth,rice,40,240115,\n\"a,b\",size 7,5,300000,\n",
+            "row 3: \"size 7,5\" may be one cell",
+        ),
+        (
+            "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,gloves, 7,300000,\n",
+            "row 3: \"gloves, 7\" may be one cell",
+        ),
+        (
+            "site,quantity,item,lot\nnorth,5,size 7,5,\nnorth,9,needle 0,8,\n",
+            "row 2: \"size 7,5\" may be one cell",
+        ),
+        (
+            "site,quantity,item,lot\nnorth,5,rice, red,\nnorth,9,oil,A1,\n",
+            "row 2: \"rice, red\" may be one cell",
+        ),
+    ] {
+        node.assert_command_fails(&arguments, file.as_bytes(), fragment);
+    }
+    for file in [
+        "site,item,lot,quantity,note\nnorth,rice,A1,40,dry,\nnorth,oil,A2,5,,\n",
+        "site,item,quantity,lot\nnorth,\"size 7\",5,240115,\nnorth,oil,5,240116,\n",
+    ] {
+        assert_eq!(
+            node.run_text(&arguments, file.as_bytes()).lines().count(),
+            2
+        );
+    }
+}
