@@ -7,4 +7,4 @@
   all are saved.
 - **Test:** `a_group_whose_resolution_exceeds_one_write_is_resolved`.
 - **Cost:** such an action is not atomic. After a crash between its writes, the remaining conflicts stay listed and need
-  another action.
+  another action, or a retry ([convoys-5](convoys-5.md)).

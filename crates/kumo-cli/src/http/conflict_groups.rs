@@ -183,6 +183,7 @@ async fn close_group(
             &[&codec::encode(&request)],
         ),
     });
+    let has_saved_part = has_saved_part(&state.node, idempotency).await;
     let mut writes = Vec::new();
     let saved = loop {
         let reader = state.node.read_view(ViewKind::Latest)?;
@@ -194,6 +195,8 @@ async fn close_group(
         let operations = Cost::Heavy
             .run(move || build_operations(&node, &reader, id, action, &fields))
             .await?;
+        // The order of corrections can split the remaining conflicts into several groups.
+        let operations = operations.filter(|_| !has_saved_part || action == GroupAction::Resolve);
         let has_changed = operations.is_none();
         let options = WriteOptions {
             precheck: true,
@@ -209,6 +212,11 @@ async fn close_group(
         .await
         {
             Err(error) if !writes.is_empty() => return Err(ApiError::from(error).mark_saved()),
+            Err(NodeError::Request(RequestError::ItemCount(0))) if has_saved_part => {
+                let message = "an earlier attempt closed only part of the group; list the groups for its remaining conflicts";
+                let error = ApiError::new(StatusCode::CONFLICT, CONDITION_FAILED.name(), message);
+                return Err(error.mark_possibly_saved());
+            }
             Err(NodeError::Request(RequestError::ItemCount(0))) if has_changed => {
                 let message = "the group's conflicts have changed since they were listed; check the new preview";
                 return Err(ApiError::new(
@@ -238,6 +246,21 @@ async fn close_group(
         .map_err(ApiError::mark_saved)
 }
 
+/// Derives the key of the first of several writes from that of their request.
+fn derive_part_key(Idempotency { key, body }: Idempotency) -> Idempotency {
+    let key = Hash::compute("kumo idempotency group part 1", &[&key.0, &body.0]);
+    Idempotency { key, body }
+}
+
+/// Whether a request with `idempotency` has saved the first of several writes.
+async fn has_saved_part(node: &Node, idempotency: Option<Idempotency>) -> bool {
+    let options = WriteOptions {
+        precheck: true,
+        idempotency: idempotency.map(derive_part_key),
+    };
+    idempotency.is_some() && node.write_operations(Vec::new(), options).await.is_ok()
+}
+
 /// Saves `operations` in as few writes as their size permits, and adds all but the last to `earlier_writes`.
 ///
 /// Only the last has the idempotency key, so that a replayed response proves that all are saved.
@@ -255,11 +278,21 @@ async fn write_in_parts(
             })) if byte_count > MAX_BATCH_BYTES => {
                 // One entry less leaves room for new heads.
                 let (part, rest) = operations.split_at(index - 1);
-                let options = WriteOptions {
-                    idempotency: None,
-                    ..options
+                let write_part = |idempotency| {
+                    node.write_operations(
+                        part.to_vec(),
+                        WriteOptions {
+                            idempotency,
+                            ..options
+                        },
+                    )
                 };
-                earlier_writes.push(node.write_operations(part.to_vec(), options).await?);
+                let mut saved = write_part(options.idempotency.map(derive_part_key)).await?;
+                if saved.is_retry {
+                    // An earlier part has the key.
+                    saved = write_part(None).await?;
+                }
+                earlier_writes.push(saved);
                 operations = rest;
             }
             result => return result,

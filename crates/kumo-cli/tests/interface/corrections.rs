@@ -4,7 +4,8 @@ use serde_json::{Value, json};
 
 use crate::formats::start_with_first_rules;
 use crate::support::{
-    TestNode, build_issue, build_receive, copy_directory, format_lines, send_request,
+    Response, TestNode, build_issue, build_receive, copy_directory, format_lines, send_request,
+    wait_until,
 };
 
 /// Corrects every group of conflicts with the CLI, and returns their number.
@@ -377,8 +378,8 @@ fn a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
     );
 }
 
-#[test]
-fn a_group_whose_resolution_exceeds_one_write_is_resolved() {
+/// Returns a hub and its group of `conflict_count` conflicts. Closing 24 of them exceeds one write.
+fn start_with_large_group(conflict_count: u64) -> (TestNode, Value) {
     let [from, to, item] = ["a", "b", "c"].map(|letter| letter.repeat(128));
     let build_batch = |operation: Value| {
         let operations = (0..1000).map(|index| {
@@ -388,16 +389,70 @@ fn a_group_whose_resolution_exceeds_one_write_is_resolved() {
         });
         json!({"type": "batch", "operations": Vec::from_iter(operations)})
     };
-    let (hub, [mut device]) = start_partitioned(&[build_batch(build_receive(&from, &item, 24))]);
-    hub.write_confirmed(&[build_batch(build_issue(&from, &item, 24))]);
-    for _ in 0..24 {
+    let (hub, [mut device]) =
+        start_partitioned(&[build_batch(build_receive(&from, &item, conflict_count))]);
+    hub.write_confirmed(&[build_batch(build_issue(&from, &item, conflict_count))]);
+    for _ in 0..conflict_count {
         device.write(build_batch(
             json!({"type": "stock.move", "from": from, "to": to, "item": item, "quantity": 1}),
         ));
     }
     device.reconnect(&hub);
     let group = hub.get_items("/v1/conflict-groups?instances=true")[0].take();
-    assert_eq!(group["conflict_count"], 24);
+    assert_eq!(group["conflict_count"], conflict_count);
+    (hub, group)
+}
+
+/// Kills a hub once it has saved a part of a resolution. Returns the retry's response and the number of open conflicts.
+fn retry_interrupted_resolution(has_instance: bool) -> (Response, usize) {
+    let (mut hub, group) = start_with_large_group(45);
+    let path = format!(
+        "/v1/conflict-groups/{}/resolve",
+        group["id"].as_str().unwrap()
+    );
+    let build_request = |hub: &TestNode| {
+        hub.build_request(reqwest::Method::POST, &path)
+            .header("Idempotency-Key", "k")
+            .json(&json!({"instance": has_instance.then_some(&group["instance"])}))
+    };
+    let get_length = |hub: &TestNode| {
+        hub.get("/v1/digest").expect_ok()["length"]
+            .as_u64()
+            .unwrap()
+    };
+    let (length, request) = (get_length(&hub), build_request(&hub));
+    let sender = std::thread::spawn(move || drop(request.send()));
+    wait_until("the first write", || get_length(&hub) > length);
+    hub.kill();
+    sender.join().unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    let response = send_request(build_request(&hub));
+    (
+        response,
+        hub.get_items("/v1/conflicts").as_array().unwrap().len(),
+    )
+}
+
+#[test]
+fn the_retry_of_an_interrupted_resolution_closes_the_remaining_conflicts() {
+    let (response, open_count) = retry_interrupted_resolution(false);
+    assert_ne!(response.expect_ok()["items"], json!([]));
+    assert_eq!(open_count, 0);
+}
+
+#[test]
+fn the_retry_of_an_interrupted_resolution_of_an_instance_reports_the_remaining_conflicts() {
+    match retry_interrupted_resolution(true) {
+        // The kill followed the last write.
+        (response, 0) => assert_ne!(response.expect_ok()["items"], json!([])),
+        (response, _) => response.assert_error(409, "condition_failed", "only part of the group"),
+    }
+}
+
+#[test]
+fn a_group_whose_resolution_exceeds_one_write_is_resolved() {
+    let (hub, group) = start_with_large_group(24);
     let path = format!(
         "/v1/conflict-groups/{}/resolve",
         group["id"].as_str().unwrap()

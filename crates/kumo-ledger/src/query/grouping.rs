@@ -46,21 +46,7 @@ struct Resource {
 pub(super) fn read_groups(rows: &dyn Rows) -> Result<Vec<Vec<ConflictRecord>>, ViewError> {
     let (mut records, mut resources) = (Vec::new(), BTreeMap::<_, Resource>::new());
     Conflict::scan(rows, None, |conflict| {
-        let [consumed_keys, supplied_keys] = list_resource_keys(&conflict);
-        for key in consumed_keys {
-            resources
-                .entry(key)
-                .or_default()
-                .consumers
-                .push(records.len());
-        }
-        for key in supplied_keys {
-            resources
-                .entry(key)
-                .or_default()
-                .suppliers
-                .push(records.len());
-        }
+        add_resources(&mut resources, list_resource_keys(&conflict), records.len());
         records.push(ConflictRecord {
             id: conflict.id,
             outcome: conflict.outcome,
@@ -107,6 +93,52 @@ pub(super) fn read_groups(rows: &dyn Rows) -> Result<Vec<Vec<ConflictRecord>>, V
         .collect();
     groups.sort_by_key(|members| members[0].id);
     Ok(groups)
+}
+
+/// Sorts `group` so that the conflict `id` is last, and every suffix is still one group.
+pub(super) fn sort_for_resolution(group: Vec<ConflictRecord>, id: EntryId) -> Vec<ConflictRecord> {
+    let list_keys = |index: usize| list_resource_keys(&group[index].as_conflict());
+    let mut resources = BTreeMap::new();
+    for index in 0..group.len() {
+        add_resources(&mut resources, list_keys(index), index);
+    }
+    // A breadth-first search from `id`. Consumers go first, because two suppliers alone are not linked.
+    let mut is_visited = Vec::from_iter(group.iter().map(|record| record.id == id));
+    let mut order = Vec::from_iter(group.iter().position(|record| record.id == id));
+    let mut expanded_count = 0;
+    while let Some(&index) = order.get(expanded_count) {
+        expanded_count += 1;
+        for key in list_keys(index).iter().flatten() {
+            if let Some(resource) = resources.remove(key)
+                && !resource.consumers.is_empty()
+            {
+                let indexes = resource.consumers.into_iter().chain(resource.suppliers);
+                order.extend(
+                    indexes.filter(|&index| !std::mem::replace(&mut is_visited[index], true)),
+                );
+            }
+        }
+    }
+    let mut records = Vec::from_iter(group.into_iter().map(Some));
+    Vec::from_iter(
+        order
+            .iter()
+            .rev()
+            .filter_map(|&index| records[index].take()),
+    )
+}
+
+fn add_resources(
+    resources: &mut BTreeMap<Vec<u8>, Resource>,
+    [consumed_keys, supplied_keys]: [Vec<Vec<u8>>; 2],
+    index: usize,
+) {
+    for key in consumed_keys {
+        resources.entry(key).or_default().consumers.push(index);
+    }
+    for key in supplied_keys {
+        resources.entry(key).or_default().suppliers.push(index);
+    }
 }
 
 fn find_root(parents: &mut [usize], mut index: usize) -> usize {

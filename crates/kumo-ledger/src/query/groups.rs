@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
 use super::ended_offers::EndedOffers;
-use super::grouping::{ConflictRecord, read_groups};
+use super::grouping::{ConflictRecord, read_groups, sort_for_resolution};
 use super::items::{ConflictGroupItem, OtherChangeItem, StockChangeItem};
 use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, count_json_bytes};
@@ -122,13 +122,14 @@ pub fn build_group_operations(
     note: Option<&str>,
     operator: Option<&str>,
 ) -> Result<Vec<Vec<u8>>, GroupError> {
-    let group = find_group(rows, id)?;
-    let operation_type = match action {
-        GroupAction::Correct => "conflict.correct",
-        GroupAction::Resolve => "conflict.resolve",
+    let group = find_group(rows, id)?.unwrap_or_default();
+    let (operation_type, records) = match action {
+        GroupAction::Correct => ("conflict.correct", sort_for_correction(group)),
+        // The retry of an interrupted resolution finds the remaining conflicts through `id`.
+        GroupAction::Resolve => ("conflict.resolve", sort_for_resolution(group, id)),
     };
     let (mut batches, mut batch, mut corrected_count) = (Vec::new(), Vec::new(), 0);
-    for record in sort_for_correction(group.unwrap_or_default()) {
+    for record in records {
         let operation_count = count_operations(&record.operation)
             .unwrap_or(1)
             .max(ended_offers.list_offers(record.id).len());

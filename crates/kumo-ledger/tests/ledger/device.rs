@@ -110,7 +110,7 @@ impl Device {
         })
     }
 
-    fn write_bytes(
+    pub fn write_bytes(
         &mut self,
         bytes: &[u8],
         options: WriteOptions,

@@ -1,9 +1,12 @@
 //! A `conflict.resolve` and a `conflict.correct` of the same conflict.
 
+use kumo_ledger::query::{
+    EndedOffers, GroupAction, build_group_operations, compute_group_instance,
+};
 use kumo_log::EntryId;
 use serde_json::{Value, json};
 
-use super::device::Device;
+use super::device::{Device, WriteOptions};
 use super::fixture::{build_batch, build_transfer, select_by_version};
 use super::instances::build_acceptance;
 use super::stock::{build_count, build_issue, build_offer, build_receipt};
@@ -154,5 +157,37 @@ fn batch_that_repeats_the_movement_agrees_with_a_correction_and_not_with_a_resol
         }
         hub.exchange_entries(&mut tablet);
         assert_eq!(hub.format_stock().last().unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_partly_resolved_group_stays_one_group_with_its_named_conflict() {
+    for named_index in 0..5 {
+        let mut hub = Device::new("hub", super::RULES_VERSION);
+        let build_stock = |kind: &str, index: usize, quantity: u64| json!({"type": kind, "site": "north", "item": format!("item {index}"), "quantity": quantity});
+        hub.write(build_batch(
+            (0..6).map(|index| build_stock("stock.receive", index, 600)),
+        ));
+        let mut truck = hub.create_peer("truck", 1);
+        hub.write(build_batch(
+            (0..6).map(|index| build_stock("stock.issue", index, 600)),
+        ));
+        // Each conflict shares an item only with its neighbours, and its resolution fills one entry.
+        let ids = Vec::from_iter((0..5).map(|index| {
+            let issues = (0..600).map(|offset| build_stock("stock.issue", index + offset % 2, 1));
+            truck.write(build_batch(issues))
+        }));
+        hub.pull_entries(&truck);
+        let (id, offers) = (ids[named_index], EndedOffers::default());
+        let operations =
+            build_group_operations(&hub.replay, &offers, id, GroupAction::Resolve, None, None)
+                .unwrap();
+        assert_eq!(operations.len(), 5);
+        for bytes in operations {
+            assert_eq!(hub.list_groups().len(), 1, "named_index {named_index}");
+            assert!(compute_group_instance(&hub.replay, id).unwrap().is_some());
+            hub.write_bytes(&bytes, WriteOptions::default()).unwrap();
+        }
+        assert!(hub.list_conflicts().is_empty());
     }
 }
