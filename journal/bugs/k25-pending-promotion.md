@@ -14,3 +14,6 @@
 - **Cost:** in those doubtful cases the request must be repeated, as before.
 - **Limit:** under rules version 3, an admin on 0dcaae3 can withdraw a promotion unseen in one request that also changes
   other members. A running process has the same gap.
+  Its entry is byte for byte that of a request without the withdrawal, so no node can tell them apart. Ending the promotion
+  at every membership entry would instead drop promotions that nobody withdrew. The expected failure is
+  `known_issue_a_promotion_survives_a_withdrawal_that_the_preview_omits_from_a_larger_change`.

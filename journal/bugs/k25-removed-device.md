@@ -17,3 +17,6 @@
   [intake-3](intake-3.md).
 - **Open:** the receipts stay `tentative`. A device
   that knows none of the present hubs gets no answer, since the proofs of their role name other members.
+  A confirmed receipt needs a position and a checkpoint, which a removed key may not receive. Without those proofs, the
+  device would trust any key's signature. The expected failures are `known_issue_the_last_receipts_of_a_removed_device_stay_tentative` and
+  `known_issue_a_removed_device_that_knows_no_present_hub_shows_a_rejected_write_as_applied`.

@@ -1,9 +1,9 @@
-//! Promises that do not hold yet. Each test fails at its last assertion.
+//! Promises that do not hold yet. Each `known_issue_*` test fails at its last assertion.
 
 use kumo_chain::Role;
 use kumo_log::Hash;
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
-use kumo_sim::{Cluster, Violation, WriteState};
+use kumo_sim::{Cluster, ClusterConfig, Violation, WriteState};
 
 use crate::snapshots::{create_config, write_history};
 use crate::support::*;
@@ -100,6 +100,79 @@ fn known_issue_a_restored_device_that_reaches_no_hub_writes_on_its_old_data() {
         assert!(
             !matches!(wait_for_reply(cluster, late_write)?, WriteState::Saved(_)),
             "the restored device issued the same unit again"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the removed device shows a rejected write as applied")]
+fn known_issue_a_removed_device_that_knows_no_present_hub_shows_a_rejected_write_as_applied() {
+    check_rejection_on_removed_device(true);
+}
+
+#[test]
+fn a_removed_device_that_knows_one_present_hub_shows_its_rejected_write() {
+    check_rejection_on_removed_device(false);
+}
+
+fn check_rejection_on_removed_device(is_known_hub_removed: bool) {
+    let config = ClusterConfig {
+        spare_count: 1,
+        ..ClusterConfig::new(1, 1)
+    };
+    run_scenario(start_cluster_with(config), |cluster| {
+        let [old_hub, device, new_hub] = [0, 1, 2];
+        save_operations(cluster, old_hub, &[format_stock_operation("receive", 100)])?;
+        run_seconds(cluster, 5)?;
+        // The device uploads its issue, and receives neither the hub's issue nor a checkpoint.
+        cluster.stall_bulk_lane(old_hub);
+        let issue = [format_stock_operation("issue", 100)];
+        save_operations(cluster, old_hub, &issue)?;
+        run_seconds(cluster, 1)?;
+        let write = save_operations(cluster, device, &issue)?;
+        wait_until_confirmed(cluster, write)?;
+        cluster.heal_network();
+        cluster.isolate_nodes(&[device]);
+        run_seconds(cluster, 40)?;
+        confirm_roles(cluster, old_hub, &[(new_hub, CONFIRMER_ROLES)])?;
+        if is_known_hub_removed {
+            confirm_roles(cluster, new_hub, &[(old_hub, &[])])?;
+            cluster.stop_node(old_hub, false);
+        }
+        confirm_roles(cluster, new_hub, &[(device, &[])])?;
+        cluster.heal_network();
+        run_seconds(cluster, 60)?;
+        let is_applied = |node| {
+            find_receipt(cluster, node, write)
+                .unwrap()
+                .outcome
+                .is_applied()
+        };
+        assert!(!is_applied(new_hub));
+        assert!(
+            !is_applied(device),
+            "the removed device shows a rejected write as applied"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the removed device's receipt stays tentative")]
+fn known_issue_the_last_receipts_of_a_removed_device_stay_tentative() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        cluster.isolate_nodes(&[1]);
+        confirm_roles(cluster, 0, &[(1, &[])])?;
+        let write = save_operations(cluster, 1, &[PUT])?;
+        cluster.heal_network();
+        wait_until_confirmed(cluster, write)?;
+        run_seconds(cluster, 60)?;
+        let receipt = find_receipt(cluster, 1, write).unwrap();
+        assert!(!receipt.outcome.is_applied());
+        assert!(
+            receipt.is_confirmed,
+            "the removed device's receipt stays tentative"
         );
         Ok(())
     });

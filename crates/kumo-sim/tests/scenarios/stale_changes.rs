@@ -317,6 +317,46 @@ fn a_pending_promotion_completes_after_a_restart() -> TestResult {
     Ok(())
 }
 
+/// Confirms an entry with `change_count` changes of the tablet, and none of the spare node, while the laptop is down.
+/// Returns the spare node's final roles.
+fn resume_promotion_after_changes(
+    rules_version: u32,
+    change_count: usize,
+) -> Result<Roles, Violation> {
+    let mut cluster = start_pending_promotion(rules_version)?;
+    cluster.stop_node(LAPTOP, true);
+    let changes = vec![cluster.build_change(TABLET, &[Role::Writer]); change_count];
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: cluster.chain().checkpoint_count(),
+        heads: &[],
+        payload: Payload::Membership(&codec::encode(&changes)),
+    });
+    let (keypair, database) = (
+        cluster.get_keypair(HUB).clone(),
+        *cluster.chain().database(),
+    );
+    let run = LogWriter::new(keypair, database, [0; 16]).append(&builder.finish());
+    cluster.import_batch(HUB, &Batch::encode(run))?.unwrap();
+    run_seconds(&mut cluster, 2)?;
+    cluster.start_node(LAPTOP)?;
+    cluster.resume_node(SPARE)?;
+    run_seconds(&mut cluster, 30)?;
+    Ok(get_roles(&cluster, SPARE))
+}
+
+/// The 0.2.0 preview writes this entry for a request that withdraws the promotion and also changes the tablet.
+#[test]
+#[should_panic(expected = "the withdrawn promotion completed")]
+fn known_issue_a_promotion_survives_a_withdrawal_that_the_preview_omits_from_a_larger_change() {
+    let roles = resume_promotion_after_changes(3, 1).unwrap();
+    assert!(
+        !roles.contains(Role::Confirmer),
+        "the withdrawn promotion completed"
+    );
+}
+
 /// An admin of an earlier release omits the withdrawn member from its entry, whatever the rules' version.
 #[test]
 fn a_stored_promotion_ends_after_an_entry_that_may_hide_its_withdrawal() -> TestResult {
@@ -328,28 +368,8 @@ fn a_stored_promotion_ends_after_an_entry_that_may_hide_its_withdrawal() -> Test
         (4, 0, false),
         (4, 1, true),
     ] {
-        let mut cluster = start_pending_promotion(rules_version)?;
-        cluster.stop_node(LAPTOP, true);
-        let changes = vec![cluster.build_change(TABLET, &[Role::Writer]); change_count];
-        let mut builder = EntriesBuilder::default();
-        builder.push(&EntryFields {
-            timestamp_ms: 0,
-            checkpoint_count: cluster.chain().checkpoint_count(),
-            heads: &[],
-            payload: Payload::Membership(&codec::encode(&changes)),
-        });
-        let (keypair, database) = (
-            cluster.get_keypair(HUB).clone(),
-            *cluster.chain().database(),
-        );
-        let run = LogWriter::new(keypair, database, [0; 16]).append(&builder.finish());
-        cluster.import_batch(HUB, &Batch::encode(run))?.unwrap();
-        run_seconds(&mut cluster, 2)?;
-        cluster.start_node(LAPTOP)?;
-        cluster.resume_node(SPARE)?;
-        run_seconds(&mut cluster, 30)?;
         assert_eq!(
-            get_roles(&cluster, SPARE).contains(Role::Confirmer),
+            resume_promotion_after_changes(rules_version, change_count)?.contains(Role::Confirmer),
             is_promotion_expected,
             "rules_version {rules_version}, change_count {change_count}"
         );
