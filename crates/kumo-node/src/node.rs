@@ -78,6 +78,7 @@ pub struct Node {
 
 struct Inner {
     runtime: Runtime,
+    run_id: u64,
     data_path: PathBuf,
     database: DatabaseId,
     keypair: Keypair,
@@ -127,6 +128,7 @@ impl Node {
             unmerged_bundles: directory.list_unmerged_bundles(),
             unmerged_writes: crate::recovery::UnmergedWrites::read_file(directory),
             runtime,
+            run_id: u64::from_le_bytes(crate::generate_random_bytes()),
             data_path: directory.data_path(),
             database: identity.database,
             keypair: identity.keypair,
@@ -142,6 +144,11 @@ impl Node {
     /// The id of the node's database.
     pub fn database(&self) -> DatabaseId {
         self.inner.database
+    }
+
+    /// A random number that changes at each start. While it is the same, the node has every write that it saved.
+    pub fn run_id(&self) -> u64 {
+        self.inner.run_id
     }
 
     /// The node's member key.

@@ -49,6 +49,7 @@
  * @property {Merge | null} merge
  * @typedef {object} Status
  * @property {string} public_key
+ * @property {string} run_id
  * @property {string | null} name
  * @property {string[]} roles
  * @property {string} state

@@ -11,7 +11,7 @@ import { describeNotes } from "./text.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
- * @typedef {Pick<Status, "public_key" | "name" | "length">} NodeState
+ * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length">} NodeState
  * @typedef {WriteRequest & {key: string, dialogId: string, node?: NodeState}} Attempt `node` precedes the first request.
  */
 
@@ -22,9 +22,9 @@ const RESULTS_KEY = "kumo.results";
 let currentNode;
 
 /** Returns whether another member has answered than before. @param {Status} status */
-export function recordStatus({ public_key, name, length }) {
+export function recordStatus({ public_key, run_id, name, length }) {
   const isOtherMember = public_key !== currentNode?.public_key;
-  currentNode = { public_key, name, length };
+  currentNode = { public_key, run_id, name, length };
   return isOtherMember;
 }
 
@@ -47,6 +47,15 @@ export class SupersededError extends Error {
   constructor(savedAttempt) {
     super("another request was saved with the idempotency key");
     this.savedAttempt = savedAttempt;
+  }
+}
+
+/** A retry is not saved, but an earlier request of its attempt may be. The message is for the user. */
+export class UnknownResultError extends Error {
+  /** @param {string} message @param {Attempt} firstAttempt @param {ApiError | SupersededError} cause */
+  constructor(message, firstAttempt, cause) {
+    super(message, { cause });
+    this.firstAttempt = firstAttempt;
   }
 }
 
@@ -133,18 +142,21 @@ async function mayBeInHistory(attempt, receipt) {
 }
 
 /**
- * Adds the result of `attempt`, whose key another request has.
+ * Returns a message unless it is certain that `attempt`, which the node does not have under its key, is not saved.
+ *
+ * Only the run that was sent the request knows that. A later one may have started on a restored disk image.
  *
  * @param {Attempt} attempt
- * @param {string} unsavedMessage The result if `attempt` is not in history. An empty one is not added.
- * @param {Receipt} [receipt] That of the other request.
+ * @param {Receipt} [receipt] That of another request with its key.
  */
-export async function reportSupersededAttempt(attempt, unsavedMessage, receipt) {
+async function describeDoubt(attempt, receipt) {
   if (await mayBeInHistory(attempt, receipt)) {
-    addResult(`Possibly saved: ${describeAttempt(attempt)}. Check History before you enter it again.`);
-  } else if (unsavedMessage) {
-    addResult(`${unsavedMessage} If this device was wiped or restored meanwhile, check History after its next merge.`);
+    return `Possibly saved: ${describeAttempt(attempt)}. Check History before you enter it again.`;
   }
+  const runId = attempt.node?.run_id;
+  const status = await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)).catch(() => undefined);
+  if (runId && runId === status?.run_id) return undefined;
+  return `No record: ${describeAttempt(attempt)}. If this device was wiped or restored meanwhile, check History after its next merge. Otherwise that attempt had no effect.`;
 }
 
 /** Whether `attempt` equals one of another dialog whose result is unknown. @param {Attempt} attempt */
@@ -176,16 +188,16 @@ async function postAttempt(attempt, dialogId) {
   const receipt = receipts.find(({ reason }) => reason) ?? receipts.at(-1);
   if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
   recordWrite(attempt.description, receipt, attempt.body);
-  removeResults(`Not saved: ${describeAttempt(attempt)}.`);
+  for (const label of ["Not saved", "No record"]) removeResults(`${label}: ${describeAttempt(attempt)}.`);
   for (const other of listAttempts()) {
     if (other.key !== attempt.key) continue;
     const [saved, earlier] = [attempt, other].map(describeAttempt);
     if (!isSameRequest(other, attempt)) {
-      const message =
-        other.description === attempt.description
-          ? `Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`
-          : `Not saved: ${earlier}.`;
-      await reportSupersededAttempt(other, other.dialogId === dialogId ? "" : message, receipt);
+      const doubt = await describeDoubt(other, receipt);
+      if (doubt) [`Saved: ${saved}.`, doubt].forEach(addResult);
+      else if (other.dialogId === dialogId) continue;
+      else if (other.description !== attempt.description) addResult(`Not saved: ${earlier}.`);
+      else addResult(`Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`);
     } else if (other.dialogId !== dialogId) addResult(`Saved once: ${earlier}.`);
   }
   removeAttempts(({ key }) => key === attempt.key);
@@ -199,6 +211,21 @@ async function postAttempt(attempt, dialogId) {
  * @param {Attempt[]} ownAttempts The earlier attempts of its dialog, which another tab may have removed from storage.
  */
 export async function sendAttempt(attempt, ownAttempts = []) {
+  const firstAttempt = [...listAttempts(), ...ownAttempts].find((other) => isSameRequest(other, attempt));
+  try {
+    await storeAndPostAttempt(attempt, ownAttempts);
+  } catch (error) {
+    const isFinal = error instanceof SupersededError || (isRefusal(error) && isFinalRefusal(error));
+    if (!firstAttempt || !isFinal) throw error;
+    const doubt = await describeDoubt(firstAttempt);
+    if (doubt) addResult(doubt);
+    discardAttempt(attempt);
+    throw doubt ? new UnknownResultError(doubt, firstAttempt, error) : error;
+  }
+}
+
+/** Leaves a failed retry in storage. @param {Attempt} attempt @param {Attempt[]} ownAttempts */
+async function storeAndPostAttempt(attempt, ownAttempts) {
   const storedAttempts = listAttempts();
   const isEqual = (/** @type {Attempt} */ other) => isSameRequest(other, attempt);
   const isRetry = storedAttempts.some(isEqual);
@@ -206,10 +233,10 @@ export async function sendAttempt(attempt, ownAttempts = []) {
   try {
     if (await postAttempt(attempt, attempt.dialogId)) return;
   } catch (error) {
-    if (isRefusal(error) && (!isRetry || isFinalRefusal(error))) removeAttempts(isEqual);
+    if (isRefusal(error) && !isRetry) removeAttempts(isEqual);
     throw error;
   }
-  removeAttempts(isEqual);
+  if (!isRetry) removeAttempts(isEqual);
   // The key is in use, so these requests save nothing. Only the saved one gets a receipt.
   for (const other of [...ownAttempts, ...storedAttempts]) {
     if (other.key === attempt.key && (await postAttempt(other, attempt.dialogId))) throw new SupersededError(other);

@@ -17,10 +17,10 @@ import {
   listAttempts,
   listResults,
   refreshCurrentNode,
-  reportSupersededAttempt,
   SupersededError,
   selectIdempotencyKey,
   sendAttempt,
+  UnknownResultError,
 } from "./attempts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, readFields } from "./fields.js";
@@ -50,7 +50,7 @@ async function retryAttempt(attempt) {
     if (isOfCurrentNode(attempt)) await sendAttempt({ ...attempt, dialogId: "" });
   } catch (error) {
     if (error instanceof SupersededError) {
-      await reportSupersededAttempt(attempt, `Not saved: ${describeAttempt(attempt)}.`);
+      addResult(`Not saved: ${describeAttempt(attempt)}.`);
     } else if (isRefusal(error) && isFinalRefusal(error)) {
       addResult(`Not saved: ${describeAttempt(attempt)}: ${describeReason(error.code, attempt.body, error.message)}.`);
     }
@@ -244,8 +244,10 @@ class WriteDialog {
     return true;
   }
 
-  /** Returns the message for `error`. @param {unknown} error @param {Attempt} [attempt] Absent if no write was sent. */
-  #recordFailure(error, attempt) {
+  /** Returns the message for `failure`. @param {unknown} failure @param {Attempt} [attempt] Absent if no write was sent. */
+  #recordFailure(failure, attempt) {
+    const doubt = failure instanceof UnknownResultError ? failure : undefined;
+    const error = doubt?.cause ?? failure;
     if (error instanceof SupersededError) {
       refreshPage();
       const saved = error.savedAttempt;
@@ -253,7 +255,12 @@ class WriteDialog {
         return `An earlier attempt was saved instead: ${describeAttempt(saved)}. Cancel, and check the figures.`;
       }
       this.#attempts = [];
-      return `Another write was saved${saved ? `: ${describeAttempt(saved)}` : ""}. This one is not saved. If you need both, press Save again.`;
+      const result = doubt?.message ?? "This one is not saved. If you need both, press Save again.";
+      return `Another write was saved${saved ? `: ${describeAttempt(saved)}` : ""}. ${result}`;
+    }
+    if (doubt && isRefusal(error)) {
+      this.#attempts.unshift(doubt.firstAttempt);
+      return `The retry is refused: ${describeReason(error.code, attempt?.body, error.message)}. ${doubt.message}`;
     }
     if (isRefusal(error) && (this.#attempts.length === 0 || (attempt && isFinalRefusal(error)))) {
       return `Not saved: ${describeReason(error.code, attempt?.body, error.message)}.`;

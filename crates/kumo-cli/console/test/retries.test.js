@@ -1,7 +1,7 @@
 // A write whose response is lost is saved once, and the console reports its result truthfully.
 
 import assert from "node:assert/strict";
-import { rmSync } from "node:fs";
+import { cpSync, rmSync } from "node:fs";
 import { afterEach, beforeEach, test } from "node:test";
 import {
   buildIssue,
@@ -118,6 +118,61 @@ test("an edited write after a wipe reports the first attempt", async () => {
   await waitForBanner("Possibly saved: Issue 10");
 });
 
+for (const isInDialog of [false, true]) {
+  test(`a refused retry after a wipe is not reported as unsaved, in the ${isInDialog ? "dialog" : "banner"}`, async () => {
+    await interruptWrite(() => issueRice("60"));
+    if (!isInDialog) await findButton(page, "Cancel").tap();
+    await waitForConvergence();
+    hub.runCommand(["member", "add", device.runCommand(["status"]).public_key, "--name", device.name, "--role=reader"]);
+    await wipeDevice();
+    await findButton(page, isInDialog ? "Save" : "Retry").tap();
+    await waitForBanner("Possibly saved: Issue 60");
+    if (isInDialog) await waitForAlert(/The retry is refused.*Possibly saved: Issue 60/);
+    assert.doesNotMatch(await page.locator("body").innerText(), /not saved/i);
+    assert.deepEqual(device.listStock(), ["north/rice: 40"]);
+  });
+}
+
+test("a restored device that lacks a confirmed write does not report it as unsaved", async () => {
+  const [dataPath, backupPath] = [`${device.dataDirectory}/data`, `${device.dataDirectory}.backup`];
+  await device.stop();
+  cpSync(dataPath, backupPath, { recursive: true });
+  await restartDevice();
+  await page.reload();
+  await interruptWrite(() => issueRice("10"));
+  await findButton(page, "Cancel").tap();
+  await waitForConvergence();
+  await Promise.all([device.stop(), hub.stop()]);
+  rmSync(dataPath, { recursive: true });
+  cpSync(backupPath, dataPath, { recursive: true });
+  await restartDevice();
+  await issueRice("3");
+  await waitForBanner("No record: Issue 10");
+  assert.doesNotMatch(await page.locator("#attempts").innerText(), /not saved/i);
+  await hub.start();
+  await findRow("rice", "87 confirmed").waitFor();
+});
+
+test("a request that never reached a node that still runs is reported as unsaved", async () => {
+  const loseIssue = async (/** @type {Record<string, string>} */ values) => {
+    await page.route("**/v1/operations", (route) => route.abort(), { times: 1 });
+    await submitDialog(findRow("rice"), "Issue", values);
+    await findButton(page, "Cancel").tap();
+  };
+  await loseIssue({ quantity: "10", note: "family 7" });
+  await submitDialog(findRow("rice"), "Issue", { quantity: "10", note: "Family 7" });
+  await waitForBanner("Saved once: Issue 10 × rice at north (Family 7). It replaces");
+  await loseIssue({ quantity: "20" });
+  await issueRice("4");
+  await waitForBanner("Not saved: Issue 20");
+  await issueRice("20");
+  await page.locator("#attempts", { hasText: "Not saved" }).waitFor({ state: "detached" });
+  await loseIssue({ quantity: "70" });
+  await findButton(page, "Retry").tap();
+  await waitForBanner("Not saved: Issue 70");
+  assert.deepEqual(device.listStock(), ["north/rice: 66"]);
+});
+
 test("a write is not retried on another member at the same address", async () => {
   await interruptWrite(() => issueRice("10"));
   await waitForConvergence();
@@ -195,7 +250,7 @@ test("a different write reports the result of the interrupted one", async () => 
   await findButton(page, "Cancel").tap();
   await restartDevice();
   await issueRice("4");
-  await waitForBanner("Not saved: Issue 20");
+  await waitForBanner("No record: Issue 20");
   assert.deepEqual(device.listStock(), ["north/rice: 83"]);
 });
 
@@ -276,11 +331,11 @@ test("a saved write is not reported as unsaved", async () => {
   };
   await failIssue({ quantity: "10", note: "family 7" });
   await submitDialog(findRow("rice"), "Issue", { quantity: "10", note: "Family 7" });
-  await waitForBanner("Saved once: Issue 10 × rice at north (Family 7). It replaces");
+  await waitForBanner("Saved: Issue 10 × rice at north (Family 7). No record: Issue 10 × rice at north (family 7)");
   await failIssue({ quantity: "20" });
   await issueRice("4");
-  await waitForBanner("Not saved: Issue 20");
+  await waitForBanner("No record: Issue 20");
   await issueRice("20");
-  await page.locator("#attempts", { hasText: "Not saved" }).waitFor({ state: "detached" });
+  await page.locator("#attempts", { hasText: /Not saved|No record: Issue 20/ }).waitFor({ state: "detached" });
   assert.deepEqual(device.listStock(), ["north/rice: 66"]);
 });

@@ -73,6 +73,9 @@ pub struct Status {
     pub listen: String,
     /// The version of the program.
     pub version: String,
+    /// Changes at each start of the node, and so after a wipe or a restore.
+    #[serde(default)]
+    pub run_id: String,
     /// The version of the ledger's rules that the database uses. Null while the node has no view.
     pub rules_version: Option<u32>,
     /// The newest version of the rules that this node implements.
@@ -166,6 +169,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         site: node.settings().site.clone(),
         public_key: node.public_key(),
         database_id: node.database(),
+        run_id: format!("{:016x}", node.run_id()),
         listen: node.listen_address().to_string(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
         state,
