@@ -21,7 +21,8 @@ doubtful step.** That offer is a new shipment, and no older report can take it u
 The rule does not depend on what caused the doubt, which is where five earlier patches failed. The offer records a hash of the causes and the counts, and the
 doubt ends only if its final position has the same hash.
 
-A model tester found two holes. A missing offer is a leftover too, so each rejected acceptance without an offer extends the doubt by one trip ([depots-4](bugs/depots-4.md)).
+A model tester found two holes. A missing offer is a leftover too, and can follow any number of trips. Counting them
+failed three times, so a dropped step or a removed early receipt makes the doubt permanent ([depots-4](bugs/depots-4.md)).
 A waybill whose doubt has ended counts as reused ([depots-1](bugs/depots-1.md)). After a refused end with no route, doubt stays permanent ([convoys-6](bugs/convoys-6.md)).
 The goods model now has refused offers, late offers and reuse before a raise.
 

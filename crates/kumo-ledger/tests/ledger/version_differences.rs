@@ -2,6 +2,8 @@
 
 use kumo_ledger::query;
 use kumo_log::EntryId;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::device::{Device, WriteOptions};
@@ -607,4 +609,80 @@ fn doubt_after_a_refused_acceptance_by_name_is_permanent() {
         write_trip(&mut hub, 10);
         assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 40?"]);
     }
+}
+
+/// Returns the entries of one random event, and updates the `shelves` of `north` and `south`. The offers of
+/// `late_quantities` are still to be written.
+fn generate_event(
+    random: &mut ChaCha8Rng,
+    shelves: &mut [u64; 2],
+    late_quantities: &mut Vec<u64>,
+) -> Vec<Value> {
+    let mut operations = Vec::new();
+    match random.random_range(0..10) {
+        0..4 => {
+            let quantity = random.random_range(2..5);
+            let delivered_quantity = quantity - u64::from(random.random_bool(0.2));
+            *shelves = [shelves[0] - quantity, shelves[1] + delivered_quantity];
+            match random.random_bool(0.4) {
+                true => late_quantities.push(quantity),
+                false => operations.push(build_offer(quantity)),
+            }
+            operations.push(match random.random_bool(0.2) {
+                true => build_acceptance("h", delivered_quantity),
+                false => build_content_acceptance(delivered_quantity),
+            });
+        }
+        4 | 5 => operations.extend(late_quantities.pop().map(build_offer)),
+        6 => operations.push(build_cancellation()),
+        _ => {
+            return Vec::from_iter(std::iter::zip(["north", "south"], *shelves).map(
+                |(site, counted)| build_stock("count", json!({"site": site, "counted": counted})),
+            ));
+        }
+    }
+    for operation in operations.iter_mut().filter(|_| random.random_bool(0.05)) {
+        *operation = build_batch([operation.take(), build_issue(1000)]);
+    }
+    operations
+}
+
+#[test]
+fn version_4_flags_every_wrong_row_that_version_3_flags() {
+    let (mut wrong_row_count, mut saved_flag_count) = (0, 0);
+    for seed in 0..2000 {
+        let (mut random, mut hubs) = (
+            ChaCha8Rng::seed_from_u64(seed),
+            [3, 4].map(|version| create_hub(version, &[])),
+        );
+        let (mut shelves, mut late_quantities, mut trace) = ([100, 0], Vec::new(), String::new());
+        for _ in 0..20 {
+            for operation in generate_event(&mut random, &mut shelves, &mut late_quantities) {
+                // A crew cancels only a leftover handoff that it sees.
+                if operation != build_cancellation() || !hubs[1].list_handoffs().is_empty() {
+                    trace += &format!("{operation}\n");
+                    for hub in &mut hubs {
+                        hub.write_with_options(&operation, UNCHECKED).unwrap();
+                    }
+                }
+            }
+            for (site, shelf) in std::iter::zip(["north", "south"], shelves) {
+                let [(_, was_flagged), (quantity, is_flagged)] = hubs.each_ref().map(|hub| {
+                    let row = hub.list_stock().into_iter().find(|row| row.site == site);
+                    row.map_or((0, false), |row| (row.quantity, row.needs_recount))
+                });
+                // The source cannot be right while an offer is unwritten.
+                let is_wrong = was_flagged
+                    && quantity != shelf
+                    && (site == "south" || late_quantities.is_empty());
+                assert!(
+                    is_flagged || !is_wrong,
+                    "seed {seed}: {site} has {quantity}, expected {shelf}\n{trace}"
+                );
+                wrong_row_count += u32::from(is_wrong);
+                saved_flag_count += u32::from(was_flagged && !is_flagged);
+            }
+        }
+    }
+    assert!(wrong_row_count > 1000 && saved_flag_count > 100);
 }

@@ -19,8 +19,8 @@ struct DoubtRow {
     causes: Identity,
     /// The last applied counts of the source and the destination at the last of those entries.
     last_counts: [Identity; 2],
-    /// The removed early receipts and the rejected acceptances without an offer, less the offers since.
-    missing_offer_count: u64,
+    /// Whether a step was dropped or an early receipt removed.
+    is_permanent: bool,
     /// Whether a doubt has ended. The waybill may then have had shipments without an offer row.
     has_ended: bool,
 }
@@ -50,22 +50,22 @@ impl ExactExecutor<'_, '_> {
 
     /// Records that the steps of `waybill` may not correspond to its shipments.
     pub(super) fn mark_in_doubt(&mut self, waybill: Waybill<'_>) -> Verdict {
-        self.mark_missing_offers(waybill, 0)
+        self.record_doubt(waybill, false)
     }
 
-    /// Like [`mark_in_doubt`](Self::mark_in_doubt), and extends the doubt to `offer_count` more offers.
-    pub(super) fn mark_missing_offers(
-        &mut self,
-        waybill: Waybill<'_>,
-        offer_count: u64,
-    ) -> Verdict {
+    /// Call it for a step that no row records. Any later step may repeat it.
+    pub(super) fn mark_in_permanent_doubt(&mut self, waybill: Waybill<'_>) -> Verdict {
+        self.record_doubt(waybill, true)
+    }
+
+    fn record_doubt(&mut self, waybill: Waybill<'_>, is_permanent: bool) -> Verdict {
         self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
         if self.base.is_version_4 {
             let (slot, row) = self.read_doubt(waybill)?;
             let mut row = row.unwrap_or_default();
             row.causes += Identity::from_value(&(self.base.id.log.0, self.base.id.index));
             row.last_counts = self.read_last_counts(waybill.route);
-            row.missing_offer_count += offer_count;
+            row.is_permanent |= is_permanent;
             self.write_record(slot, &row);
         }
         Ok(())
@@ -91,7 +91,7 @@ impl ExactExecutor<'_, '_> {
             self.read_doubt(waybill)?,
         );
         let is_settled = |doubt: &DoubtRow| {
-            doubt.missing_offer_count == 0
+            !doubt.is_permanent
                 && std::iter::zip(doubt.last_counts, counts).all(|(old, new)| old != new)
         };
         Ok(doubt
@@ -106,8 +106,7 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         let row = self.read_waybill(waybill)?;
-        // An offer that may belong to an early receipt is none of the missing ones.
-        if !row.may_hide_delivery || row.has_unmatched_receipt() {
+        if !row.may_hide_delivery {
             return Ok(());
         }
         let (slot, Some(mut doubt)) = self.read_doubt(waybill)? else {
@@ -118,8 +117,6 @@ impl ExactExecutor<'_, '_> {
             self.write_record(slot, &doubt);
             return self.update_waybill(waybill, |row| row.may_hide_delivery = false);
         }
-        doubt.missing_offer_count = doubt.missing_offer_count.saturating_sub(1);
-        self.write_record(slot, &doubt);
         Ok(())
     }
 }
