@@ -1,17 +1,22 @@
-# T6: the model check of two elections across epochs was narrowed (partly open)
+# T6: the model check of two elections across epochs was narrowed (one part is sampled, not searched)
 
 - **Found by** the project's records (4eff93b). The unrestricted search never finished, so it had never passed.
-- **Change.** Of three entries, two are role changes that a restore needs. The third comes before, between or after them, so
-  the executions with a restore divide into three searches:
+- **The original** has one founder, two elections, one disk loss and three proposed entries. Each entry is a role change (R) or a
+  write (W), which includes the fresh entry of a recovering hub. A disk is lost only while there are three confirmers, so after two R.
+- **The three searches of 4eff93b** allow W only as the first entry, only as the second, or only after the loss. They omit the first
+  two rows below. 5a3469c7 then restricted the second search to a restore of the founder to its first state, which omits the third.
 
-  | The write is | Restores | States | CPU seconds |
+  | Omitted executions | Now checked by | Size | CPU seconds |
   | --- | --- | ---: | ---: |
-  | Before the growth | Any | 3,370,979 | 29 |
-  | After it (new; only a write after the restore was covered) | Any | 19,586,036 | 292 |
-  | During it | Only the founder, to its first state | 17,948,718 | 163 |
+  | Two or three W (WWR, WRW, RWW, WWW). They have no loss. | An exhaustive search with any writes and no loss | 2,595,051 states | 38 |
+  | RRW, where W precedes the loss or there is no loss | An exhaustive search with a write after the growth | 19,586,036 states | 292 |
+  | RWR, then a wipe of any hub with or without a reboot, a restore of hub 1 or 2, or a restore of the founder with history | Seeded random walks of the original | 10,000 walks | About 4 |
 
-  None has a conflict.
-- **Failed attempt.** The last search with any restore was stopped after 15 minutes, 1,157 CPU seconds and 2.9 GB, with no result.
-  That part remains unchecked.
-- **Running them.** `cargo test --workspace --test protocol model:: -- --ignored --skip two_elections_and_a_wipe` takes about
-  760 CPU seconds. The skipped search has 92 million states.
+  None has a conflict. The search with W first has 3,370,979 states (29 s), and that with W second 17,948,718 (163 s).
+- **The walks** (`model/growth_walks.rs`) run in `cargo test`. They must reach all eight orders of R and W, and each of the 15 losses
+  (3 hubs; 2 wipes and 3 backup lengths) after RWR and before an election. With a planned count of 1, which is unsafe, they must
+  find the RWR conflict; seed 33 does. The third row has no exhaustive result.
+- **Failed attempts.** A search of the third row was stopped after 15 minutes, 1,157 CPU seconds and 2.9 GB. Walks that ended only
+  when no action had an effect did not finish, so a walk now skips visited states and has at most 120 steps.
+- **Running the searches.** `cargo test --workspace --test protocol model:: -- --ignored --skip two_elections_and_a_wipe` takes about
+  800 CPU seconds. The skipped search has 92 million states.

@@ -3,6 +3,8 @@
 //! A sent message can be delivered at any later time, any number of times, or never. Any confirmer may
 //! stand for election at any time, which subsumes every behaviour of timeouts and pre-votes.
 
+mod growth_walks;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, HashMap},
@@ -526,6 +528,24 @@ fn two_elections_and_a_restore_are_safe_with_a_write_after_the_growth() {
         ..GROWTH
     };
     assert!(!find_growth_conflict(growth, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_elections_are_safe_with_any_writes_during_a_growth_without_disk_loss() {
+    let protocol = Protocol {
+        budget: Budget {
+            election_count: 2,
+            write_count: 3,
+            restart_count: 0,
+        },
+        scope: Scope::Majorities,
+        growth: Some(GROWTH),
+    };
+    let checker = search_all_states(protocol);
+    checker.assert_no_discovery("certified chains agree");
+    checker.assert_no_discovery("a leader adopts what lower ballots certify");
+    checker.assert_any_discovery("a write is certified");
 }
 
 #[test]
