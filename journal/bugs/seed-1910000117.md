@@ -9,3 +9,4 @@
   view also gets its own `heads_hash`.
 - **Test.** `a_removed_device_shows_a_write_that_was_applied_between_two_losses_of_its_role`.
 - **Cost.** None.
+- **Duplicate.** Seed 1911002009, on 18ce523.

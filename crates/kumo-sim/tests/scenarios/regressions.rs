@@ -173,3 +173,37 @@ fn a_relay_that_passed_a_member_update_supplies_later_snapshots() -> TestResult 
         get_status(cluster, device).checkpoint_count == cluster.chain().checkpoint_count()
     })
 }
+
+#[test]
+fn a_readmitted_device_repeats_a_snapshot_request_that_its_relay_ignored() -> TestResult {
+    let (hub, device) = (0, 2);
+    // The readmission directly follows the device's retry, which is due after 5 s.
+    for removal_ms in (4900..5300).step_by(100) {
+        let mut config = ClusterConfig::new(1, 2);
+        config.snapshots.interval = 16;
+        config.snapshots.replay_limits.margin_bytes = 0;
+        let cluster = &mut start_cluster_with(config)?;
+        cluster.stop_node(device, false);
+        for _ in 0..40 {
+            confirm_write(cluster, hub)?;
+        }
+        run_seconds(cluster, 3)?;
+        cluster.block_direction(hub, device);
+        cluster.start_node(device)?;
+        // The request arrives after the removal.
+        cluster.set_queue_delay(device, Duration::from_millis(500));
+        step_until(cluster, |cluster| {
+            get_status(cluster, device).snapshot_download.is_some()
+        })?;
+        cluster.set_queue_delay(device, Duration::ZERO);
+        cluster.change_membership(hub, build_changes(cluster, &[(device, &[])]))?;
+        cluster.run_for(Duration::from_millis(removal_ms))?;
+        confirm_roles(cluster, hub, &[(device, ADMIN_ROLES)])?;
+        run_seconds(cluster, 15)?;
+        assert_eq!(
+            get_status(cluster, device).checkpoint_count,
+            cluster.chain().checkpoint_count()
+        );
+    }
+    Ok(())
+}

@@ -64,6 +64,8 @@ pub struct Peer {
     pub is_silent: bool,
     /// Its last report.
     pub status: Option<Status>,
+    /// The number of its reports that named this node as removed. It drops this node's requests meanwhile.
+    pub removal_report_count: u64,
     /// When the link opened.
     pub opened_at: Duration,
     /// When a part of an incomplete bulk message last arrived.
@@ -249,6 +251,7 @@ impl Peers {
             estimate: LinkEstimate::default(),
             is_silent: false,
             status: None,
+            removal_report_count: 0,
             opened_at: now,
             bulk_progress_at: Duration::ZERO,
             has_partial_bulk_message: false,
@@ -355,6 +358,7 @@ impl Peers {
     /// Records a peer's report.
     pub fn handle_status(&mut self, link: LinkId, status: Status) {
         if let Some(peer) = self.peers.get_mut(&link) {
+            peer.removal_report_count += u64::from(status.is_receiver_removed);
             let checkpoint_count = status.checkpoint_count.max(peer.checkpoint_count());
             let status = peer.status.insert(Status {
                 checkpoint_count,

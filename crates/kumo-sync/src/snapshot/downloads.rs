@@ -50,6 +50,8 @@ struct Download {
     request: RequestTracker,
     /// The chunks of that request that have not arrived.
     requested: BTreeSet<Hash>,
+    /// The source's `removal_report_count` at that request.
+    removal_report_count: u64,
     /// Whether a peer has refused its chunks since the last one arrived.
     is_refused: bool,
 }
@@ -280,6 +282,7 @@ impl Downloads {
             snapshot,
             request: RequestTracker::default(),
             requested: BTreeSet::new(),
+            removal_report_count: 0,
             is_refused: false,
         });
         self.interrupted = None;
@@ -312,13 +315,16 @@ impl Downloads {
         build_request: impl FnOnce(LinkId, u64, Vec<Hash>) -> SnapshotMessage,
     ) -> Duration {
         // A relay may pass a range in which this node was removed, and ignores its requests meanwhile.
-        let reports_removal = |link| {
-            let status = peers.get(link).and_then(|peer| peer.status);
-            status.is_some_and(|status| status.is_receiver_removed)
-        };
-        if let Some(Download { request, .. }) = self.download
-            && let Some(link) = request.source()
-            && (reports_removal(link) || request.get_deadline(peers, STALL_TIMEOUT) <= Some(now))
+        for (link, offer) in &mut self.offers {
+            let status = peers.get(*link).and_then(|peer| peer.status);
+            if status.is_some_and(|status| status.is_receiver_removed) {
+                offer.retry_at = offer.retry_at.max(now + RETRY_DELAY);
+            }
+        }
+        if let Some(download) = &self.download
+            && let Some(link) = download.request.source()
+            && (get_removal_report_count(peers, link) > download.removal_report_count
+                || download.request.get_deadline(peers, STALL_TIMEOUT) <= Some(now))
         {
             send_message(peers, link, SnapshotMessage::ChunkRequest(Vec::new()));
             self.postpone_source(now, link);
@@ -349,6 +355,7 @@ impl Downloads {
                 .copied()
                 .collect();
             download.request.start_request(now, link);
+            download.removal_report_count = get_removal_report_count(peers, link);
             download.requested = hashes.iter().copied().collect();
             let request = match peers.get(link).map(|peer| peer.protocol_version) {
                 Some(ROWS_PROTOCOL_VERSION..) => {
@@ -405,6 +412,10 @@ fn select_source(
             Some(link) != current,
         )
     })
+}
+
+fn get_removal_report_count(peers: &Peers, link: LinkId) -> u64 {
+    peers.get(link).map_or(0, |peer| peer.removal_report_count)
 }
 
 fn get_count(snapshot: &SharedSnapshot) -> u64 {

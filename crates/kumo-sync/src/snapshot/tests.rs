@@ -561,3 +561,43 @@ fn a_delayed_offer_of_the_source_does_not_restart_its_request() {
         assert_eq!(take_messages(&mut peers).len(), expected_count);
     }
 }
+
+#[test]
+fn a_request_is_repeated_after_its_source_has_reported_this_node_as_removed() {
+    for is_sent_during_removal in [true, false] {
+        let (mut peers, mut downloads) = (Peers::default(), Downloads::default());
+        add_peer(&mut peers, HUB, LinkKind::Upstream, 0..50);
+        let snapshot = create_snapshot(50);
+        downloads.handle_offer(HUB, snapshot.clone(), Supply::Recommended, Duration::ZERO);
+        let mut advance_download = |peers: &mut Peers, seconds| {
+            if downloads.target().is_none() {
+                downloads.start(snapshot.clone(), &BTreeSet::new());
+            }
+            downloads.advance(
+                Duration::from_secs(seconds),
+                peers,
+                |_| false,
+                build_request,
+            );
+            take_messages(peers)
+        };
+        for is_receiver_removed in [false, true] {
+            let status = Status {
+                is_receiver_removed,
+                ..Status::default()
+            };
+            peers.handle_status(HUB, status);
+            if is_receiver_removed == is_sent_during_removal {
+                advance_download(&mut peers, 0);
+            }
+        }
+        peers.handle_status(HUB, Status::default());
+        let messages = [1, 6].map(|seconds| advance_download(&mut peers, seconds));
+        let request_count = (messages.iter().flatten())
+            .filter(|(_, message)| {
+                matches!(message, SnapshotMessage::ChunkRequest(hashes) if !hashes.is_empty())
+            })
+            .count();
+        assert_eq!(request_count, 1, "{is_sent_during_removal}");
+    }
+}
