@@ -3,5 +3,5 @@
 A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
 
 - **Cause.** Such a refusal has no route, so no waybill counted its missing offer.
-- **Fix.** Doubt under that name is permanent, as under version 3. So is that of any other dropped step.
+- **Fix.** No doubt ends, as under version 3.
 - **Test.** `doubt_after_a_refused_acceptance_by_name_is_permanent`.

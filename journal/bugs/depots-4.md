@@ -3,5 +3,5 @@
 A model tester found it on real processes, before [rules version 4](../ledger-rules-4.md) was frozen.
 
 - **Cause.** A rejected acceptance did not count as a missing offer.
-- **Fix.** It makes the doubt permanent, as under version 3.
+- **Fix.** No doubt ends, as under version 3.
 - **Test.** `late_offer_of_a_refused_acceptance_stays_in_doubt`.

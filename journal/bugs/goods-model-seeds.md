@@ -8,10 +8,12 @@ New seeds found them. Those that are not marked open are fixed in [rules version
 - **Seeds 11,034,404, 14,060,020 and 22,031,627 are open:** a retry after a restore ends another handoff of its name, which books a loss and leaves the delivered one
   open. Both routes are flagged. The failed fix moved the acceptance to the handoff with exactly its quantity. That erased true losses (seed 22,013,945 and
   [depots-2](depots-2.md)), since the records do not show which attempt came first. It was removed.
+- **Seed 49,007,746 is open**, with the same cause. The hub accepts 2 nets by name, is restored, and receives the next offer of that name, for 4 rice. Its retry accepts
+  2 of those and merges first, which books a false loss. Both routes are flagged. Only the failed fix above would apply.
 - **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods
   with no flag. Such a conflict now puts the open or next handoff of its name in doubt. One that was rejected before the raise does not.
 - **Seed 30,085,047 is open** and not traced: after a raise, with reused waybills, a flagged quantity depends on the order of corrections.
 - **Seed 42,015,754:** a truck was reported by a refused acceptance by name, counted, and reported again by an early receipt. The refusal did not find that receipt, so
   nothing was flagged. An early receipt that follows a count is now indexed by its name, unless the name has an indexed offer.
-- **Tests.** `seeds_that_fail_under_version_3_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
+- **Tests.** `regression_seeds_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
   the model's `known_issue_*` tests.

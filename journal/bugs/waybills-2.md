@@ -1,6 +1,6 @@
-# waybills-2: an acceptance by a device that missed the raise flags every later trip
+# waybills-2: an acceptance by a device that missed the raise flags every later trip (open)
 
-A model tester found it on real processes. Version 3 is frozen, and keeps it.
+A model tester found it on real processes. Rules versions 3 and 4 have it.
 
-- **Cause and fix.** Those of [waybills-1](waybills-1.md).
-- **Test.** `counts_end_the_doubt_that_a_legacy_acceptance_caused`.
+- **Cause and failed attempt.** Those of [waybills-1](waybills-1.md).
+- **Test.** `known_issue_a_legacy_acceptance_of_a_reused_waybill_flags_every_later_trip`.

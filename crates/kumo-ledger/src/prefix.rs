@@ -15,8 +15,7 @@ pub(crate) struct ObservedState<'a> {
     /// The counts of the row that the operation debits or counts. For an acceptance by content, the recorded
     /// steps of all handoffs with its name and destination.
     pub source_counts: Identity,
-    /// The counts of the row that it credits. For a count, the row's refused counts. For an offer, the
-    /// identity of its waybill's settled doubt.
+    /// The counts of the row that it credits. For a count, the row's refused counts.
     pub destination_counts: Identity,
     /// For a count or an import, the row's movements. For a step of a handoff, the steps of its waybill.
     pub history: Identity,

@@ -89,8 +89,6 @@ pub(crate) enum Table {
     ConflictTombstone = b'x',
     /// By a hash of a handoff's name and route: a [`WaybillRow`].
     Waybill = b'y',
-    /// By the same hash, from version 4 on: what must happen before the waybill's doubt ends.
-    Doubt = b'z',
 }
 
 pub(crate) const NAME_SEPARATOR: u8 = 0;

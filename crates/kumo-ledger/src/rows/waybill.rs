@@ -89,7 +89,7 @@ pub(crate) struct WaybillRow {
     pub early_receipt_count: u64,
     pub matched_receipt_count: u64,
     /// Whether an open or later offer may be delivered already, after a dropped step or a guess between
-    /// offers. Every later step requests recounts. Version 3 never clears it. It never affects a quantity.
+    /// offers. Every later step requests recounts. It is never cleared, and never affects a quantity.
     pub may_hide_delivery: bool,
     /// Whether an unmatched early receipt may repeat another delivery, or have a mistyped route.
     pub has_doubtful_receipt: bool,

@@ -100,7 +100,7 @@ pub fn assert_only_flags_changed(before: &Replay<'_>, after: &Replay<'_>, bytes:
                 if operations
                     .iter()
                     .any(|operation| operation["type"] == "handoff.offer") => {}
-            b'g' | b'z' if !handoff_names.is_empty() => {}
+            b'g' if !handoff_names.is_empty() => {}
             table => panic!("{entry} changed table {}", char::from(table)),
         }
     }

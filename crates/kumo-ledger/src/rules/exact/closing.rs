@@ -408,7 +408,7 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
-            self.mark_in_permanent_doubt(waybill)?;
+            self.mark_in_doubt(waybill)?;
             if let ContentMatch::Offer(id) = self.take_content_match(waybill, report)? {
                 self.check_cancellation(id, waybill.route)?;
             }

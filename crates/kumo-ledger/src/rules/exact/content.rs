@@ -145,7 +145,7 @@ impl ExactExecutor<'_, '_> {
             }
             ContentMatch::Duplicate => {
                 // It may be the next shipment, whose offer is not in the order yet.
-                self.mark_in_permanent_doubt(waybill)?;
+                self.mark_in_doubt(waybill)?;
                 self.request_recount(destination)?;
                 self.skip_credit(destination, quantity, report)
             }
@@ -312,7 +312,7 @@ impl ExactExecutor<'_, '_> {
                 {
                     break;
                 }
-                self.mark_in_permanent_doubt(waybill)?;
+                self.mark_in_doubt(waybill)?;
             }
         }
         Ok(())

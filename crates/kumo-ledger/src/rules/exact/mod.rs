@@ -8,7 +8,6 @@ mod closing;
 mod content;
 mod count;
 mod decision;
-mod doubt;
 mod duplicate;
 mod import;
 mod legacy;

@@ -161,10 +161,6 @@ impl ExactExecutor<'_, '_> {
         }
         if let Some(waybill) = waybill {
             state.history = self.read_waybill(waybill)?.history;
-            if matches!(operation, Operation::OfferHandoff(..)) {
-                state.destination_counts =
-                    self.identify_settled_doubt(waybill)?.unwrap_or_default();
-            }
         }
         if let Some(movement) = GoodsMovement::from_operation(operation, &observed) {
             if let Some(stock) = movement.debited {

@@ -105,7 +105,6 @@ impl ExactExecutor<'_, '_> {
             let is_open = self.base.transaction.get(slot).is_some()
                 || self.read_offer(offer.compute_identity())?.is_open();
             ensure(!is_open, ALREADY_EXISTS)?;
-            self.update_doubt_for_offer(waybill, report)?;
             self.remove_counted_receipts(offer, report)?;
             delivery = self.take_misassigned_delivery(waybill, report)?;
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
@@ -125,8 +124,8 @@ impl ExactExecutor<'_, '_> {
             self.match_early_receipt(offer)?;
         }
         // It may be a second record of a shipment that is delivered.
-        if report.mode != Mode::Normal && self.update_waybill(waybill, |row| row.offer_count > 1)? {
-            self.mark_in_doubt(waybill)?;
+        if report.mode != Mode::Normal {
+            self.update_waybill(waybill, |row| row.may_hide_delivery |= row.offer_count > 1)?;
         }
         self.record_route_step(waybill, false, report)
     }
@@ -389,7 +388,7 @@ impl ExactExecutor<'_, '_> {
             (is_concurrent, row.may_hide_delivery)
         })?;
         if is_in_doubt {
-            self.request_waybill_recounts(waybill)?;
+            self.request_route_recounts(waybill.route)?;
         }
         match is_concurrent {
             true => self.request_recounts_if_reused(waybill),
@@ -399,9 +398,14 @@ impl ExactExecutor<'_, '_> {
 
     pub(super) fn request_recounts_if_reused(&mut self, waybill: Waybill<'_>) -> Verdict {
         match self.read_waybill(waybill)?.offer_count {
-            ..2 if !self.has_ended_doubt(waybill)? => Ok(()),
+            ..2 => Ok(()),
             _ => self.request_waybill_recounts(waybill),
         }
+    }
+
+    /// Records permanently that the steps of `waybill` may not correspond to its shipments.
+    pub(super) fn mark_in_doubt(&mut self, waybill: Waybill<'_>) -> Verdict {
+        self.update_waybill(waybill, |row| row.may_hide_delivery = true)
     }
 
     pub(super) fn request_waybill_recounts(&mut self, waybill: Waybill<'_>) -> Verdict {

@@ -76,7 +76,7 @@ impl ExactExecutor<'_, '_> {
             .handoff
             .and_then(|handoff| handoff.get_route());
         for route in [route, observed_route].into_iter().flatten() {
-            self.mark_in_permanent_doubt(Waybill { name, route })?;
+            self.mark_in_doubt(Waybill { name, route })?;
         }
         Ok(())
     }
