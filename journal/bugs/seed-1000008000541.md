@@ -11,3 +11,6 @@
 - **The checker was wrong about a retry** (498). A write that follows lost entries needs a waiver, but the checker noted that only at
   its first attempt, and here the retry made the entry. It now notes it at each attempt of an unanswered write.
   `confirm_blocked_writes` still requires that the write is confirmed after the waiver.
+  A model reviewer noted that this also excused a write whose entry an earlier attempt had made. Each retry now records its node's
+  stored lengths, and only the attempt that made the entry counts: the last one that began without it. The condition for that
+  attempt is the one for a first attempt.

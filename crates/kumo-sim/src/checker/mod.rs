@@ -22,7 +22,7 @@ use access::AccessChecker;
 pub(crate) use branches::StoredBranches;
 use model::{Model, ModelEntry};
 pub(crate) use staged::StagedAllowance;
-pub(crate) use writes::{Write, WriteLedger, format_tag};
+pub(crate) use writes::{Retry, Write, WriteLedger, format_tag};
 pub use writes::{WriteId, WriteState};
 
 /// A view could not be checked.

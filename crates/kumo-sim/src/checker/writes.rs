@@ -41,6 +41,8 @@ pub(crate) struct Write {
     /// For each attempt that its process did not answer, that process's own logs and `seen_lengths` at the time.
     /// A later process appends to none of those logs, so an entry in one was made by that attempt or an earlier one.
     pub interrupted_attempts: Vec<(BTreeSet<LogId>, Lengths)>,
+    /// Each retry that began while its result was unknown.
+    pub retries: Vec<Retry>,
     /// Whether its node may have lost some of `seen_lengths` while its result was unknown.
     pub has_lost_reads: bool,
     /// Whether a fault may have destroyed its only copy.
@@ -56,7 +58,23 @@ pub(crate) struct Write {
     pub is_expected_on_disk: bool,
 }
 
+/// The state of a write's node when a retry began.
+#[derive(Debug)]
+pub(crate) struct Retry {
+    /// The stored length of each log with unconfirmed entries.
+    pub stored_lengths: Lengths,
+    pub follows_lost_entries: bool,
+}
+
 impl Write {
+    /// Whether a retry that followed lost entries made the unconfirmed entry `first`.
+    pub fn is_made_by_retry_after_loss(&self, first: EntryId) -> bool {
+        let lacks_entry = |retry: &&Retry| {
+            (retry.stored_lengths.get(&first.log)).is_none_or(|length| *length <= first.index)
+        };
+        (self.retries.iter().rfind(lacks_entry)).is_some_and(|retry| retry.follows_lost_entries)
+    }
+
     /// The lengths that the write must follow if its entries are in `log`.
     fn get_seen_lengths(&self, log: &LogId) -> &Lengths {
         let attempt = (self.interrupted_attempts.iter()).find(|(logs, _)| logs.contains(log));

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::events::ProcessEvent;
 use super::operator::COMMAND_ID;
 use super::{Cluster, NodeId};
-use crate::checker::{Write, format_tag};
+use crate::checker::{Retry, Write, format_tag};
 use crate::violation::{ensure, violation};
 use crate::{Defect, Violation, WriteId, WriteState};
 
@@ -197,6 +197,10 @@ impl Cluster {
                         "{write:?} is both {first} and {expected}"
                     );
                 }
+                if *previous == WriteState::Unknown && !self.is_confirmed(write) {
+                    let record = &mut self.checker.ledger.writes[write.0];
+                    record.may_be_lost |= record.is_made_by_retry_after_loss(first);
+                }
                 if is_change {
                     self.check_majority_contact(&request)?;
                     (self.nodes[node].shown).extend_lengths([(first.log, first.index + 1)]);
@@ -296,6 +300,7 @@ impl Cluster {
             state: WriteState::Pending,
             seen_lengths: Default::default(),
             interrupted_attempts: Vec::new(),
+            retries: Vec::new(),
             has_lost_reads: false,
             may_be_lost: follows_lost_entries,
             is_forked: self.nodes[node].is_forked,
@@ -327,7 +332,15 @@ impl Cluster {
         let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
         record.is_first_attempt = previous_state == WriteState::Pending;
         if previous_state == WriteState::Unknown {
-            record.may_be_lost |= follows_lost_entries;
+            let process = self.nodes[node].process.iter();
+            let graph = process.filter_map(|process| process.replica.storage().graph());
+            let logs = graph.flat_map(|graph| graph.iter_logs());
+            record.retries.push(Retry {
+                stored_lengths: logs
+                    .map(|(log, _, lengths)| (log, lengths.stored))
+                    .collect(),
+                follows_lost_entries,
+            });
             record.is_forked |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
             record.is_expected_on_disk &= !self.nodes[node].is_forked;
