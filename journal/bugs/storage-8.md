@@ -11,6 +11,8 @@
 - **Cost.** Only while writes are ordered before a merge: a part may be applied four times, and a write may wait for one of those.
   A part has no records of covered heads, so a write on it may name each log that has loose entries.
 
+[parts-1](parts-1.md) and [parts-2](parts-2.md) later changed the size and the end of a part.
+
 ## Other options
 
 | Option | Why not |

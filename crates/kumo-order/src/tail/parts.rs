@@ -4,31 +4,43 @@
 
 use std::sync::Arc;
 
+use hashbrown::HashMap;
+
 use super::{ItemList, TailOrder};
 use crate::{LogSlot, TailSnapshot};
+
+/// The cost of an entry is its size in these units, rounded up, since a large entry may have many operations.
+const COST_UNIT_BYTES: u64 = 32;
 
 /// The loose entries that a snapshot omits: those of `items` from `start` on.
 #[derive(Clone)]
 pub(crate) struct OmittedSuffix {
     items: Arc<ItemList>,
     start: u64,
-    part_length: u64,
+    part_cost: u64,
 }
 
 impl TailOrder {
-    /// Returns the prefix that ends `part_length` entries after the last one that is anchored, that `base` has,
+    /// Whether the loose entries from `position` on fill more than two parts of `part_cost`, and the snapshot has
+    /// no staged writes. If so, that is also true for every earlier position.
+    pub fn can_divide_from(&self, position: u64, part_cost: u64) -> bool {
+        let offset = position.saturating_sub(self.anchored_length());
+        let find_end = |start| self.snapshot.find_part_end(&self.loose, start, part_cost);
+        find_end(find_end(offset)) < self.loose.len() && !self.snapshot.has_staged_writes()
+    }
+
+    /// Returns the prefix that ends one part of `part_cost` after the last entry that is anchored, that `base` has,
     /// or that precedes `min_position`. The omitted entries count as stored, but not held.
     ///
-    /// There is none if it would omit at most `part_length` entries, or if the snapshot has staged writes.
+    /// There is none if it would omit at most one part, or if the snapshot has staged writes.
     pub fn build_first_part(
         &self,
         base: &TailSnapshot,
         min_position: u64,
-        part_length: u64,
+        part_cost: u64,
     ) -> Option<TailSnapshot> {
-        let max_kept_count = self.loose.len().checked_sub(2 * part_length + 1)?;
         let min_offset = min_position.saturating_sub(self.anchored_length());
-        if min_offset > max_kept_count || self.snapshot.has_staged_writes() {
+        if !self.can_divide_from(min_position, part_cost) {
             return None;
         }
         let base_lengths: Vec<_> = (self.snapshot.iter_slots())
@@ -38,10 +50,11 @@ impl TailOrder {
             .filter(|(item, _)| item.index < base_lengths[item.key as usize])
             .last()
             .map_or(min_offset, |(_, count)| count);
-        if kept_count > max_kept_count {
+        if !self.can_divide_from(self.anchored_length() + kept_count, part_cost) {
             return None;
         }
-        let (mut part, start) = (self.snapshot.clone(), kept_count + part_length);
+        let mut part = self.snapshot.clone();
+        let start = part.find_part_end(&self.loose, kept_count, part_cost);
         let mut first_omitted_indexes = vec![u64::MAX; part.slot_count()];
         for item in self.loose.iter_from(start) {
             let index = &mut first_omitted_indexes[item.key as usize];
@@ -60,7 +73,7 @@ impl TailOrder {
         part.omitted_suffix = Some(OmittedSuffix {
             items: Arc::new(items),
             start,
-            part_length,
+            part_cost,
         });
         Some(part)
     }
@@ -76,16 +89,50 @@ impl TailSnapshot {
     pub fn with_next_part(&self) -> Option<Self> {
         let mut suffix = self.omitted_suffix.clone()?;
         let mut next = self.clone();
+        let end = self.find_part_end(&suffix.items, suffix.start, suffix.part_cost);
         let items = suffix.items.iter_from(suffix.start);
         let mut lengths = vec![0; next.slot_count()];
-        for item in items.take(suffix.part_length as usize) {
+        for item in items.take((end - suffix.start) as usize) {
             lengths[item.key as usize] = item.index + 1;
         }
         for (key, length) in (0..).zip(lengths).filter(|(_, length)| *length > 0) {
             next.get_tail_mut(LogSlot(key)).raise_held_length(length);
         }
-        suffix.start += suffix.part_length;
+        suffix.start = end;
         next.omitted_suffix = Some(suffix).filter(|suffix| suffix.start < suffix.items.len());
         Some(next)
+    }
+
+    /// The end of the part of `items` that begins at offset `start`: the first end of a request once it has reached
+    /// `part_cost`, of a run once it has reached twice that, or of `items`. It loads nothing.
+    ///
+    /// The entries of a request have one log and one timestamp. Ends of runs alone would not do, since those of
+    /// interleaved logs need never coincide.
+    fn find_part_end(&self, items: &ItemList, start: u64, part_cost: u64) -> u64 {
+        // For each log, the end of its current run and the mean cost of that run's entries.
+        let mut current_runs = HashMap::<u32, (u64, u64)>::new();
+        let mut remaining = items.iter_from(start).peekable();
+        let (mut end, mut cost) = (start, 0);
+        while let Some(item) = remaining.next() {
+            let (run_end, entry_cost) = current_runs.entry(item.key).or_default();
+            if item.index >= *run_end {
+                let tail = self.get_tail(LogSlot(item.key));
+                let run;
+                (*run_end, run) = tail.get_run(item.index);
+                let run_start = tail.runs.find_previous_end(*run_end);
+                let entry_count = *run_end - run_start.unwrap_or(tail.lengths.confirmed);
+                *entry_cost =
+                    u64::from(run.byte_count.max(1)).div_ceil(entry_count * COST_UNIT_BYTES);
+            }
+            (end, cost) = (end + 1, cost + *entry_cost);
+            let is_inside_request = (remaining.peek())
+                .is_some_and(|next| (next.key, next.timestamp_ms) == (item.key, item.timestamp_ms));
+            if (cost >= part_cost && !is_inside_request)
+                || (cost >= 2 * part_cost && item.index + 1 == *run_end)
+            {
+                break;
+            }
+        }
+        end
     }
 }

@@ -16,7 +16,8 @@ use crate::{
 const MAX_BATCH_ENTRIES: usize = 65_536;
 /// After local writes have overtaken this many attempts to publish, they wait for the next one.
 const MAX_UNLOCKED_ATTEMPTS: usize = 3;
-/// A merge that local writes are ordered before is published in parts of this size. A write may wait for one.
+/// A merge that local writes are ordered before is published in parts that cost as much as this many small entries.
+/// A write may wait for two.
 const MAX_PART_ENTRIES: usize = 16_384;
 /// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
@@ -113,9 +114,7 @@ impl ViewWorker {
     /// Applies the next unconfirmed entries, and publishes once there are no more.
     pub(super) fn advance_tail(&mut self, now: Duration) -> Result<Step, ViewError> {
         // Under these conditions a write that undoes an entry also divides the merge, so the round still ends.
-        if self.describe_tail_work().entry_count > 2 * self.get_part_length()
-            && !self.get_round().target.has_staged_writes()
-        {
+        if (self.get_order()).can_divide_from(self.overlay.end(), self.get_part_length()) {
             self.add_local_writes(self.shared.get_published().as_deref())?;
         }
         if self.apply_tail(

@@ -85,6 +85,8 @@ pub struct World {
     pub writers: Vec<LogWriter>,
     pub directory: TempDir,
     pub file_system: MemoryFileSystem,
+    /// The difference between the timestamps of consecutive entries of one append.
+    pub timestamp_step_ms: i64,
     /// The runs that each side has not received yet.
     undelivered: [VecDeque<Vec<Run>>; 2],
     batch_count: u64,
@@ -147,6 +149,7 @@ impl World {
             jobs: Arc::default(),
             directory,
             file_system,
+            timestamp_step_ms: 1,
             undelivered: Default::default(),
             batch_count: 0,
             config,
@@ -377,10 +380,10 @@ impl World {
         payloads: &[Payload<'_>],
     ) -> Slice {
         let mut builder = EntriesBuilder::default();
-        for (&payload, timestamp_ms) in payloads.iter().zip(timestamp_ms..) {
+        for (&payload, offset) in payloads.iter().zip(0..) {
             let heads = std::mem::take(&mut heads);
             builder.push(&EntryFields {
-                timestamp_ms,
+                timestamp_ms: timestamp_ms + offset * self.timestamp_step_ms,
                 checkpoint_count,
                 heads,
                 payload,
