@@ -36,7 +36,7 @@ pub(crate) struct DiskReport {
 
 impl Replica {
     /// Declares, before [`Self::open`], that `storage` is empty because it is new, and was not wiped. Without a
-    /// boot marker it may still be an image, so the node then starts as after a reboot, and does not vote.
+    /// boot marker it may still be an image, so the node then serves its view, and votes only as after a data loss.
     pub fn record_first_disk(storage: &mut Storage) {
         if storage.chain().is_none() {
             sync_record(storage, RecordKind::FirstDisk);
@@ -81,6 +81,14 @@ pub(crate) fn inspect_disk(
     let is_first_disk = stored_length.is_none()
         && RecordKind::FirstDisk.is_present(storage)
         && !(has_lost_data || RecordKind::DataLoss.is_present(storage));
+    // An image of a founder's first disk names no member that could report the checkpoints that it lacks.
+    let may_be_image = is_first_disk
+        && config.genesis.is_some()
+        && !marker.is_unused_key()
+        && marker.votes().is_none();
+    if may_be_image {
+        sync_record(storage, RecordKind::DataLoss);
+    }
     let origin = if has_usable_view(config, storage)? {
         Origin::View
     } else if config.genesis.is_some() && (marker.is_unused_key() || is_first_disk) {
@@ -92,7 +100,7 @@ pub(crate) fn inspect_disk(
         origin,
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
         is_loss_new: has_lost_data,
-        has_lost_data: has_lost_data || RecordKind::DataLoss.is_present(storage),
+        has_lost_data: has_lost_data || may_be_image || RecordKind::DataLoss.is_present(storage),
     })
 }
 

@@ -435,6 +435,32 @@ fn a_founder_that_reboots_before_its_first_start_saves_writes_and_does_not_vote(
     assert_eq!(hub.get_items("/v1/stock?view=confirmed")[0]["quantity"], 2);
 }
 
+/// Such a disk equals an image from before the first start.
+#[test]
+fn a_first_disk_without_its_marker_does_not_resume_under_a_plan_of_one_hub() {
+    let mut hub = TestNode::initialize(&["--name", "hub", "--planned-hubs", "1"]);
+    fs::remove_dir_all(hub.get_path(hub.runtime_name)).unwrap();
+    for _ in 0..2 {
+        hub.start(&[]);
+        wait_until("the hub has a view", || {
+            hub.get("/v1/stock?timeout_ms=100").status == 200
+        });
+        // A hub that resumes by its plan searches for peers for 5 s.
+        let path = "/v1/operations?wait=confirmed&timeout_ms=7000";
+        let receipt = hub.post(path, &build_receive("north", "rice", 1));
+        assert_eq!(receipt.body["status"], "tentative");
+        assert_eq!(get_status(&hub)["confirmer_state"], "recovering");
+        power_off(&mut hub);
+    }
+    hub.start(&[]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+    wait_until("all three writes are confirmed", || {
+        hub.get_items("/v1/stock?view=confirmed")[0]["quantity"] == 3
+    });
+}
+
 #[test]
 fn an_image_from_before_the_first_start_does_not_vote() {
     for runtime_name in ["runtime", "other-runtime"] {
