@@ -179,7 +179,8 @@ fn has_row_form<'a>(
 }
 
 /// Whether the cell of `record` at `quantity_index` is a year or a page number, as the cell before it shows. A site
-/// or an item can have such a name too, so `record` must share no other cell with `rows`.
+/// or an item can have such a name too, so `record` must also start with a title such as `Stock report`, have no
+/// word that may be a name, and share no other cell with `rows`.
 fn is_numbered_title<'a>(
     record: &StringRecord,
     quantity_index: usize,
@@ -187,23 +188,42 @@ fn is_numbered_title<'a>(
 ) -> bool {
     const NUMBER_LABELS: &str = "page week month quarter year version";
     const YEAR_LABELS: &str = "january february march april may june july august september october november december \
-        jan feb mar apr jun jul aug sep sept oct nov dec q1 q2 q3 q4 report inventory";
+        jan feb mar apr jun jul aug sep sept oct nov dec q1 q2 q3 q4";
+    const TITLE_WORDS: &str =
+        "stock inventory report opening closing count list sheet balance weekly monthly annual";
     let (Some(label_index), Ok(number)) = (
         quantity_index.checked_sub(1),
         record[quantity_index].parse::<u16>(),
     ) else {
         return false;
     };
-    let label = record[label_index].to_lowercase();
-    let label = label.trim_end_matches([':', '.']);
-    let is_year = (2000..2100).contains(&number)
-        && (YEAR_LABELS.split(' ')).any(|word| label.rsplit(' ').next() == Some(word));
+    let split_words = |cell: &str| {
+        Vec::from_iter(
+            (cell.split_whitespace()).map(|word| word.trim_end_matches([':', '.']).to_lowercase()),
+        )
+    };
+    let contains_word = |list: &str, word: &str| list.split(' ').any(|other| other == word);
+    let count_words = |index: usize, list| {
+        (split_words(&record[index]).iter())
+            .filter(|word| contains_word(list, word))
+            .count()
+    };
+    let is_year = (2000..2100).contains(&number) && count_words(label_index, YEAR_LABELS) > 0;
+    let has_name = record.iter().flat_map(split_words).any(|word| {
+        word.parse::<u16>().is_err()
+            && ![TITLE_WORDS, YEAR_LABELS, NUMBER_LABELS]
+                .iter()
+                .any(|list| contains_word(list, &word))
+    });
     let shares_cell = |row: &StringRecord| {
         (record.iter().zip(row).enumerate()).any(|(index, (cell, other))| {
             index != quantity_index && !cell.is_empty() && cell == other
         })
     };
-    (is_year || NUMBER_LABELS.split(' ').any(|word| word == label)) && !rows.any(shares_cell)
+    (is_year || count_words(label_index, NUMBER_LABELS) > 0)
+        && count_words(0, TITLE_WORDS) >= 2
+        && !has_name
+        && !rows.any(shares_cell)
 }
 
 /// Whether `cell` is a valid or an invalid number, and neither a date nor a time.
@@ -657,6 +677,21 @@ mod tests {
                 is_title.then_some(1),
                 "{line}"
             );
+        }
+    }
+
+    #[test]
+    fn a_row_above_the_header_that_may_be_data_is_refused() {
+        for file in [
+            "south,beans,Jan,2000\nsite,item,lot,quantity\nnorth,rice,Feb,5\n",
+            "south,beans,Jan,2027\nsite,item,lot,quantity\nnorth,rice,Feb,5\n",
+            "Opening stock,beans,Jan,2027\nsite,item,lot,quantity\nnorth,rice,Feb,5\n",
+            "south,Situation report,2027\nsite,item,quantity\nnorth,rice,5\n",
+            "south,page,1\nsite,item,quantity\nnorth,rice,5\n",
+            "stock,page,1\nsite,item,quantity\nnorth,rice,5\n",
+        ] {
+            let error = count_stock_rows(file).expect_err(file).to_string();
+            assert!(error.contains("row 1: it looks like data"), "{error}");
         }
     }
 
