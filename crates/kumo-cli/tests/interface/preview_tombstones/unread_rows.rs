@@ -13,8 +13,13 @@ fn start_raised_node(fixture: &str, bundle_name: &str) -> TestNode {
 #[track_caller]
 fn assert_shows_same_rows(node: &TestNode, hub: &TestNode) {
     wait_until("the node has the hub's order_hash", || {
-        node.get("/v1/digest?view=confirmed").body["order_hash"] == get_hashes(hub, "confirmed")[0]
+        node.get("/v1/digest?view=confirmed").body["order_hash"] == get_hashes(hub, "latest")[0]
     });
+    assert_equal_rows(node, hub);
+}
+
+#[track_caller]
+fn assert_equal_rows(node: &TestNode, hub: &TestNode) {
     for path in ["/v1/stock?view=confirmed", "/v1/tasks", "/v1/conflicts"] {
         assert_eq!(node.get_items(path), hub.get_items(path));
     }
@@ -77,7 +82,14 @@ fn a_linked_device_shows_rows_while_its_hub_has_no_quorum_and_no_choice() {
     wait_until("the tablet reports an unverified view", || {
         has_unverified_view(&tablet)
     });
-    assert_shows_same_rows(&tablet, &hub);
+    // Without a quorum, the hub cannot confirm its tail.
+    for view in ["confirmed", "latest"] {
+        wait_until("the tablet has the hub's order_hash", || {
+            let digest = tablet.get(&format!("/v1/digest?view={view}"));
+            digest.body["order_hash"] == get_hashes(&hub, view)[0]
+        });
+    }
+    assert_equal_rows(&tablet, &hub);
 }
 
 #[test]
