@@ -507,3 +507,25 @@ fn the_precheck_refuses_an_acceptance_that_repeats_any_earlier_delivery() {
     (hub.post("/v1/operations?precheck=false", &build_acceptance(200))).expect_ok();
     assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 555);
 }
+
+#[test]
+#[should_panic(expected = "the waybill was counted twice")]
+fn known_issue_a_waybill_that_was_delivered_under_the_first_rules_counts_twice() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    let build_step = |verb: &str| {
+        json!({"type": format!("handoff.{verb}"), "handoff": "WB-17", "from": "port", "to": "ward",
+            "item": "insulin", "quantity": 200})
+    };
+    hub.write_confirmed(&[
+        build_receive("port", "insulin", 200),
+        build_step("offer"),
+        json!({"type": "handoff.accept", "handoff": "WB-17"}),
+    ]);
+    hub.run_json(&["rules", "upgrade"]);
+    let get_quantity = || hub.get_items("/v1/stock?site=ward")[0]["quantity"].clone();
+    assert_eq!(get_quantity(), 200);
+    hub.post("/v1/operations", &build_step("accept"));
+    assert_eq!(get_quantity(), 200, "the waybill was counted twice");
+}
