@@ -77,8 +77,8 @@ The checker's model has no rules 3, so the first two runs do not check rows and 
   the first resolve. After `acknowledge-loss --legacy-rows`, the outcomes are those without tombstones, until a node with the signed choice connects.
 - If hubs assumed no tombstones while none mattered, a later second decision of such a conflict follows that assumption. A device that
   still runs the preview can show another outcome, and an earlier signed choice that returns before the next snapshot changes it.
-- Hubs without the preview's data trust a device's bundle that has [any legacy row](bugs/legacy-rows-empty-export.md). If that device
-  had only some of the lost hubs' rows, the outcomes become those that it showed.
+- Hubs without the preview's data trust bundles that [agree and have every row](bugs/fleets-3.md). If the lost hubs had fewer rows, the
+  outcomes become those that the devices showed.
 - An imported bundle's rows are kept only in memory until the choice. After a restart, the hub waits again, and a second import ends that.
 - The precheck and the tentative receipts of an unverified node use its rows.
 - A second decision can cause the refusals needlessly if rules 1 closed the conflict, and the node has pruned its entry, or its only goods

@@ -607,14 +607,19 @@ fn acknowledging_lost_writes_does_not_end_the_wait_for_the_rows() {
     wait_for_history(&hub, &expected);
 }
 
+fn start_node_without_legacy_rows() -> TestNode {
+    // With this file, the view is inherited, and its replay writes no tombstone under rules version 1.
+    let mut node = copy_preview_node("counted");
+    std::fs::write(node.data_directory().join("data/has-synced-end"), "").unwrap();
+    start_without_view(&mut node);
+    node
+}
+
 #[test]
 fn a_bundle_of_a_node_that_showed_no_legacy_row_does_not_end_the_wait_for_them() {
     let mut hub = start_preview_node("counted", &[]);
     let (expected, rows_path) = (get_history(&hub), export_history(&hub, "rows.kumo"));
-    // With this file, the view is inherited, and its replay writes no tombstone under rules version 1.
-    let mut source = copy_preview_node("counted");
-    std::fs::write(source.data_directory().join("data/has-synced-end"), "").unwrap();
-    start_without_view(&mut source);
+    let source = start_node_without_legacy_rows();
     assert_ne!(get_history(&source), expected);
 
     restore_hub(&mut hub, &export_history(&source, "bundle.kumo"));
@@ -622,5 +627,20 @@ fn a_bundle_of_a_node_that_showed_no_legacy_row_does_not_end_the_wait_for_them()
     assert_waits_for_rows(&hub);
     assert_refuses_dependent_reads(&hub, &expected);
     hub.run_json(&["bundle", "import", &rows_path]);
+    wait_for_history(&hub, &expected);
+}
+
+#[test]
+fn a_later_bundle_without_legacy_rows_does_not_discard_the_imported_ones() {
+    let mut hub = start_preview_node("counted", &[]);
+    let (expected, source) = (get_history(&hub), start_node_without_legacy_rows());
+    let paths = [&hub, &source].map(|node| export_history(node, "bundle.kumo"));
+    hub.terminate();
+    std::fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    hub.start(&[]);
+    for path in paths {
+        hub.run_json(&["bundle", "import", &path]);
+    }
+    trust_disk(&mut hub);
     wait_for_history(&hub, &expected);
 }

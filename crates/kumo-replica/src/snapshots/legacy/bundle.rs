@@ -110,7 +110,7 @@ impl LegacyAgreement {
         } else if storage.chain().membership().get_member(&signer).is_some()
             && let Some(rows) = self.import.get_rows()
         {
-            self.imported_rows = Some(rows);
+            self.imported_rows.insert(rows);
         }
     }
 }

@@ -8,7 +8,7 @@
 mod bundle;
 mod reports;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kumo_log::codec;
 use kumo_store::{PreviousRelease, Storage};
@@ -22,7 +22,10 @@ use serde::{Deserialize, Serialize};
 pub use self::bundle::is_legacy_page;
 #[cfg(feature = "fuzzing")]
 pub use self::reports::check_legacy_report;
-use self::reports::{Download, Provenance, Report, Reports, choose_rows, find_page};
+use self::reports::{
+    Download, ExportError, Provenance, Report, Reports, check_exports, choose_rows, find_page,
+    is_choice_assumed, merge_exports,
+};
 pub(super) use self::reports::{SignedPage, parse_page_request};
 use super::{
     RETRY_DELAY, SnapshotJobOutput, candidates::Candidates, catalog::Catalog,
@@ -101,7 +104,7 @@ pub(crate) enum LegacyJobOutput {
     Dependency(bool),
 }
 
-/// Whether confirmers that have only replayed rows may choose those.
+/// Whether confirmers that inherited no rows may choose despite an [`ExportError`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Assumption {
     /// That is checked once the view has this checkpoint count.
@@ -131,11 +134,13 @@ pub(crate) struct LegacyAgreement {
     /// The pages from a bundle, and the checkpoint count at which the exporter's chain reached rules version 2.
     import: Download,
     imported_end_index: u64,
-    /// The rows of a bundle that no confirmer signed, until `own_rows` has the keys to select.
-    imported_rows: Option<Arc<LegacyRows>>,
-    /// That selection, which this node reports instead of its replayed rows.
-    exported_rows: Option<Arc<LegacyRows>>,
-    /// `None` unless every confirmer has reported replayed rows, or an export without any.
+    /// The rows of each bundle that no confirmer signed, until `own_rows` has the keys to select.
+    imported_rows: BTreeSet<Arc<LegacyRows>>,
+    /// The union of those selections, which this node reports instead of its replayed rows.
+    exported_rows: Option<Report>,
+    /// Why the confirmers' reports, none of which has inherited rows, do not determine the choice.
+    export_error: Option<ExportError>,
+    /// `None` until there is an `export_error`.
     assumption: Option<Assumption>,
     is_job_running: bool,
     /// Whether the running job began before the last adoption.
@@ -193,7 +198,8 @@ impl LegacyAgreement {
             reports: Reports::default(),
             import: Download::default(),
             imported_end_index: 0,
-            imported_rows: None,
+            imported_rows: BTreeSet::new(),
+            export_error: None,
             exported_rows: None,
             assumption: None,
             is_job_running: false,
@@ -250,10 +256,22 @@ impl LegacyAgreement {
     pub fn describe_problem(&self) -> Option<String> {
         let remedy = match self.record {
             Record::Chosen(_) => "it is being recomputed",
-            _ if self.assumption == Some(Assumption::Refused) => {
-                "no hub has the preview's data, so upgrade a device that has, and import its bundle here; if there is none, \
-                 run `kumo storage acknowledge-loss --legacy-rows`, which can change confirmed outcomes, and count the rows that had conflicts"
-            }
+            _ if self.assumption == Some(Assumption::Refused) => match self.export_error {
+                Some(ExportError::Conflicting) => {
+                    "the imported bundles disagree about the preview's hidden rows; to use one bundle, restart the hubs and import \
+                     only that one; to use the rows of all, run `kumo storage acknowledge-loss --legacy-rows`; either can change \
+                     confirmed outcomes, so count the rows that had conflicts"
+                }
+                Some(ExportError::Incomplete) => {
+                    "the imported bundles have the preview's hidden rows for only some resolved conflicts, so import the bundle of a \
+                     device that ran the preview for longer; if there is none, run `kumo storage acknowledge-loss --legacy-rows`, \
+                     which uses the imported rows and can change confirmed outcomes, and count the rows that had conflicts"
+                }
+                Some(ExportError::Missing) | None => {
+                    "no hub has the preview's data, so upgrade a device that has, and import its bundle here; if there is none, \
+                     run `kumo storage acknowledge-loss --legacy-rows`, which can change confirmed outcomes, and count the rows that had conflicts"
+                }
+            },
             _ => {
                 "upgrade every hub, keeping its data, and connect this node or import a new bundle of a hub"
             }
@@ -264,7 +282,7 @@ impl LegacyAgreement {
         ))
     }
 
-    /// Lets the confirmers choose replayed rows, if [`Self::describe_problem`] offers that.
+    /// Lets the confirmers choose exported or replayed rows, if [`Self::describe_problem`] offers that.
     pub fn acknowledge_loss(&mut self) {
         if self.assumption == Some(Assumption::Refused) {
             self.assumption = Some(Assumption::Allowed);
@@ -292,10 +310,14 @@ impl LegacyAgreement {
                 && (self.view.read(ViewKind::Confirmed))
                     .is_some_and(|reader| reader.chain().checkpoint_count() >= snapshot_count);
             self.is_choice_certified = catalog.get_newest_count() > end_index;
-            if self.own_rows.is_some()
-                && let Some(rows) = self.imported_rows.take()
-            {
-                self.exported_rows = Some(Arc::new(select_rows(&rows, self.scanned_keys.clone())));
+            if self.own_rows.is_some() {
+                for rows in std::mem::take(&mut self.imported_rows) {
+                    let export = Report {
+                        provenance: Provenance::Exported,
+                        rows: Arc::new(select_rows(&rows, self.scanned_keys.clone())),
+                    };
+                    self.exported_rows = merge_exports(self.exported_rows.iter().chain([&export]));
+                }
             }
             match &self.record {
                 Record::Chosen(choice) if choice.is_provable(storage, env) => {
@@ -371,7 +393,7 @@ impl LegacyAgreement {
             _ if self.is_choice_certified => return None,
             Record::Inherited { .. } => (Provenance::Inherited, self.own_rows.clone()?),
             Record::Replayed => match self.exported_rows.clone() {
-                Some(rows) => (Provenance::Exported, rows),
+                Some(report) => return Some(report),
                 None => (Provenance::Replayed, self.own_rows.clone()?),
             },
         };
@@ -434,17 +456,9 @@ impl LegacyAgreement {
         });
         let reports = Vec::from_iter(reports);
         let rows = choose_rows(&reports, keys.len())?;
-        let is_assumed = (reports.iter()).all(|report| {
-            matches!(
-                report.provenance,
-                Provenance::Replayed | Provenance::Exported
-            )
-        });
-        // A device that ran 0.1.0 under rules version 1 exports no row, whichever ones the confirmers had.
-        let is_export_empty = is_assumed && rows.values().all(Option::is_none);
-        if is_export_empty
-            || (reports.iter()).all(|report| report.provenance == Provenance::Replayed)
-        {
+        let is_assumed = is_choice_assumed(&reports);
+        self.export_error = check_exports(&reports).err().filter(|_| is_assumed);
+        if self.export_error.is_some() {
             let checkpoint_count = (peers.iter())
                 .filter(|(_, peer)| storage.is_confirmer(&peer.key) && !peer.is_diverged())
                 .map(|(_, peer)| peer.checkpoint_count())

@@ -40,6 +40,8 @@ pub(super) enum Provenance {
     Assumed,
     /// A member that showed them has put them in a bundle.
     Exported,
+    /// They are the union of exports that differ.
+    Merged,
 }
 
 /// An encoded [`Page`], as a confirmer signed it in an outcome reply.
@@ -266,26 +268,74 @@ impl Reports {
     }
 }
 
-/// Returns the rows that most of `confirmer_count` confirmers inherited, once no missing report can change that.
+/// Combines the exports among `reports`, in any order. An export without any row is ignored: a device that ran 0.1.0
+/// under rules version 1 has none, whichever ones the confirmers had.
+pub(super) fn merge_exports<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Report> {
+    let mut exports = reports.into_iter().filter(|report| {
+        matches!(report.provenance, Provenance::Exported | Provenance::Merged)
+            && report.rows.values().any(Option::is_some)
+    });
+    let mut merged = exports.next()?.clone();
+    for export in exports {
+        if *export != merged {
+            merged.provenance = Provenance::Merged;
+            let rows = Arc::make_mut(&mut merged.rows);
+            for (key, value) in export.rows.iter() {
+                let row = rows.entry(key.clone()).or_default();
+                *row = row.take().max(value.clone());
+            }
+        }
+    }
+    Some(merged)
+}
+
+/// Whether no confirmer has shown the rows of any of `reports`.
+pub(super) fn is_choice_assumed(reports: &[&Report]) -> bool {
+    reports.iter().all(|report| match report.provenance {
+        Provenance::Replayed | Provenance::Exported | Provenance::Merged => true,
+        Provenance::Inherited | Provenance::Chosen | Provenance::Assumed => false,
+    })
+}
+
+/// Why rows that no confirmer inherited may differ from those that the confirmers showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ExportError {
+    Missing,
+    Incomplete,
+    Conflicting,
+}
+
+/// Checks that the exports among `reports` are equal, and have a row for every key.
+pub(super) fn check_exports(reports: &[&Report]) -> Result<(), ExportError> {
+    let export = merge_exports(reports.iter().copied()).ok_or(ExportError::Missing)?;
+    if export.provenance == Provenance::Merged {
+        Err(ExportError::Conflicting)
+    } else if export.rows.values().any(Option::is_none) {
+        Err(ExportError::Incomplete)
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns the rows that most of `confirmer_count` confirmers inherited, or else all exported ones, once no missing
+/// report can change that.
 pub(super) fn choose_rows(reports: &[&Report], confirmer_count: usize) -> Option<Arc<LegacyRows>> {
     let rank_report = |report: &&Report| {
         let equal = reports.iter().filter(|other| other.rows == report.rows);
-        let [inherited_count, exported_count] =
-            [Provenance::Inherited, Provenance::Exported].map(|provenance| {
-                equal
-                    .clone()
-                    .filter(|other| other.provenance == provenance)
-                    .count()
-            });
+        let inherited = (equal.clone()).filter(|other| other.provenance == Provenance::Inherited);
+        let exported = (equal.clone()).filter(|other| other.provenance == Provenance::Exported);
         (
-            inherited_count,
-            exported_count,
+            inherited.count(),
+            exported.count(),
             equal.count(),
             report.rows.clone(),
         )
     };
     let (inherited_count, .., rows) = reports.iter().map(rank_report).max()?;
-    (2 * inherited_count > confirmer_count || reports.len() == confirmer_count).then_some(rows)
+    (2 * inherited_count > confirmer_count || reports.len() == confirmer_count).then(|| {
+        let export = merge_exports(reports.iter().copied()).filter(|_| inherited_count == 0);
+        export.map_or(rows, |export| export.rows)
+    })
 }
 
 /// Downloads `input` as one page, and as an encoded report. A valid report must survive its division into pages.
@@ -346,6 +396,52 @@ mod tests {
             choose_rows(&[&replayed, &replayed, &exported], 3),
             Some(exported.rows)
         );
+    }
+
+    #[test]
+    fn exports_without_any_row_never_outvote_one_with_a_row() {
+        let [replayed, empty] = [Replayed, Exported].map(|kind| build_report(kind, None));
+        let exported = build_report(Exported, Some(vec![1]));
+        for reports in [[&empty, &exported, &replayed], [&empty, &empty, &exported]] {
+            assert_eq!(choose_rows(&reports, 3), Some(exported.rows.clone()));
+            assert_eq!(check_exports(&reports), Ok(()));
+        }
+        assert_eq!(
+            check_exports(&[&empty, &replayed]),
+            Err(ExportError::Missing)
+        );
+    }
+
+    #[test]
+    fn incomplete_or_differing_exports_need_an_acknowledgment_and_lose_no_row() {
+        let [first, second, complete] =
+            [[true, false], [false, true], [true, true]].map(|has_rows| {
+                let rows = (0..)
+                    .zip(has_rows)
+                    .map(|(key, has_row)| (vec![key], has_row.then(|| vec![1])));
+                Report {
+                    provenance: Exported,
+                    rows: Arc::new(rows.collect()),
+                }
+            });
+        assert_eq!(check_exports(&[&complete, &complete]), Ok(()));
+        assert_eq!(
+            check_exports(&[&first, &first]),
+            Err(ExportError::Incomplete)
+        );
+        for reports in [
+            [&complete, &first, &first],
+            [&first, &first, &complete],
+            [&first, &second, &first],
+        ] {
+            // The bundles are imported on three confirmers, or on one.
+            let merged = merge_exports(reports).unwrap();
+            for reports in [reports, [&complete, &merged, &complete]] {
+                assert!(is_choice_assumed(&reports));
+                assert_eq!(check_exports(&reports), Err(ExportError::Conflicting));
+                assert_eq!(choose_rows(&reports, 3), Some(complete.rows.clone()));
+            }
+        }
     }
 
     #[test]
