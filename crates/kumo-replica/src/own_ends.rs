@@ -3,9 +3,9 @@
 //! Each such entry follows the node's previous one. Damage or a fork can take that, or an entry that
 //! the node has shown, out of the view. See `journal/causal-order.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_log::{Head, LogId, Payload, codec};
+use kumo_log::{Head, LogId, Payload, PublicKey, codec};
 use kumo_order::{Graph, LoadError, StagedWrites, TailSnapshot};
 use kumo_store::{RecordChange, Storage, StoreError};
 use kumo_view::{ViewHandle, ViewKind};
@@ -100,6 +100,8 @@ impl OwnEnds {
         });
         let rank = compute_next_rank(&logs);
         logs.extend(self.last_log_end.map(|end| PreviousLog { end, rank }));
+        let unrecorded_logs = find_unrecorded_logs(graph, env.key(), &logs)?;
+        logs.extend(&unrecorded_logs);
         logs.retain(|log| log.end.length > graph.chain().get_log_length(&log.end.log));
 
         let last_change = RecordKind::LastChange.read(storage, &[]);
@@ -119,6 +121,13 @@ impl OwnEnds {
         }
         for end in ends.into_iter().filter(|end| !graph.tail().is_held(*end)) {
             self.staged_writes.require_end(end);
+        }
+        // Further damage may take the entry that names such a log.
+        for log in unrecorded_logs {
+            let key = RecordKind::PreviousLog.build_key(&log.end.log.0);
+            if let Err(error) = storage.put_record(&key, codec::encode(&log)) {
+                tracing::warn!("cannot restore the record of log {}: {error}", log.end.log);
+            }
         }
 
         let discarded_lengths = RecordKind::DiscardedLengths.read(storage, &[]);
@@ -252,4 +261,52 @@ fn find_last_staged_write(graph: &Graph, log: LogId) -> Result<Option<Head>, Loa
         }
     }
     Ok(None)
+}
+
+/// The staged logs of operations of `writer` that precede one of the `recorded` logs, and have lost their own record.
+///
+/// A log's first entry has the previous log as a head. If that is not the preceding one in `recorded`, a record is
+/// missing. Such a log shares the rank below its successor, and its heads order it within that rank.
+fn find_unrecorded_logs(
+    graph: &Graph,
+    writer: PublicKey,
+    recorded: &[PreviousLog],
+) -> Result<Vec<PreviousLog>, LoadError> {
+    let mut known_logs = BTreeSet::from_iter(recorded.iter().map(|log| log.end.log));
+    let mut unrecorded = Vec::new();
+    for (index, successor) in recorded.iter().enumerate() {
+        let preceding_log =
+            (recorded[..index].iter().rfind(|log| log.end.length > 0)).map(|log| log.end.log);
+        let mut pending_logs = vec![successor.end.log];
+        while let Some(log) = pending_logs.pop() {
+            let heads = read_staged_first_heads(graph, log)?;
+            if heads.iter().any(|head| Some(head.log) == preceding_log) {
+                continue;
+            }
+            for end in heads {
+                let header = graph.tail().find_header(&end.log);
+                if header.is_some_and(|header| header.writer == writer)
+                    && known_logs.insert(end.log)
+                    && let Some(Head { log, length }) = find_last_staged_write(graph, end.log)?
+                    && let Some(slice) = graph.load_slice(&log, length - 1..length)?
+                    && let Payload::Operation { .. } = slice.entries.get(0).payload
+                {
+                    let rank = successor.rank.saturating_sub(1);
+                    unrecorded.push(PreviousLog { end, rank });
+                    pending_logs.push(log);
+                }
+            }
+        }
+    }
+    Ok(unrecorded)
+}
+
+/// The heads of the first entry of `log`, if that entry is staged.
+fn read_staged_first_heads(graph: &Graph, log: LogId) -> Result<Vec<Head>, LoadError> {
+    let lengths = graph.get_lengths(&log);
+    if lengths.held > 0 || lengths.stored == 0 {
+        return Ok(Vec::new());
+    }
+    let slice = graph.load_slice(&log, 0..1)?;
+    Ok(slice.map_or(Vec::new(), |slice| slice.entries.get(0).heads.collect()))
 }

@@ -292,3 +292,64 @@ fn known_issue_a_device_without_receiver_records_uploads_to_the_stolen_key_of_a_
     cluster.inject_message(removed_hub, &Message::Status(false_report));
     run_seconds(&mut cluster, 5).unwrap();
 }
+
+fn build_log_record_key(cluster: &Cluster, write: WriteId) -> Vec<u8> {
+    let WriteState::Saved(id) = *cluster.get_write_state(write) else {
+        panic!("{write:?} is not saved");
+    };
+    [&b"p"[..], &id.log.0].concat()
+}
+
+/// Saves a write in each of four processes of device 2, which then loses their dependency and the records of the
+/// logs at `lost_indexes`.
+fn lose_log_records(lost_indexes: &[usize]) -> Result<(Cluster, Vec<WriteId>), Violation> {
+    let (mut cluster, device) = (start_cluster_with(create_config(2, 1))?, 2);
+    confirm_writes(&mut cluster, 11)?;
+    cluster.isolate_nodes(&[device]);
+    let mut writes = Vec::new();
+    for index in 0..4 {
+        cluster.set_clock_offset(device, -HOUR_MS * index);
+        writes.push(save_operations(&mut cluster, device, &[PUT])?);
+        restart_node(&mut cluster, device, false)?;
+    }
+    for &index in lost_indexes {
+        match index + 1 == writes.len() {
+            true => cluster.delete_record(device, b"l"),
+            false => cluster.delete_record(device, &build_log_record_key(&cluster, writes[index])),
+        }
+    }
+    restart_without_history(&mut cluster, device)?;
+    Ok((cluster, writes))
+}
+
+#[test]
+fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> TestResult {
+    for lost_indexes in [&[0][..], &[1], &[2], &[1, 2], &[0, 1, 2]] {
+        let (mut cluster, writes) = lose_log_records(lost_indexes)?;
+        for write in &writes {
+            assert!(
+                is_staged_in_view(&cluster, 2, *write),
+                "the view lacks {write:?} without the records {lost_indexes:?}"
+            );
+        }
+        assert_order(&cluster, 2, &writes);
+        for &index in lost_indexes {
+            let key = build_log_record_key(&cluster, writes[index]);
+            assert!(cluster.get_storage(2).unwrap().get_record(&key).is_some());
+        }
+        finish_scenario(&mut cluster)?;
+        assert_order(&cluster, 0, &writes);
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the view lacks the newest staged write")]
+fn known_issue_a_node_hides_the_staged_writes_of_its_newest_log_if_its_record_is_lost() {
+    let (cluster, writes) = lose_log_records(&[3]).unwrap();
+    assert!(is_staged_in_view(&cluster, 2, writes[2]));
+    assert!(
+        is_staged_in_view(&cluster, 2, writes[3]),
+        "the view lacks the newest staged write"
+    );
+}
