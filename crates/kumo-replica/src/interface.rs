@@ -493,7 +493,7 @@ pub enum RequestError {
     RecoveryUnsupported,
     /// A recovery checkpoint was not confirmed in time, and may still be.
     #[error(
-        "the hubs have not confirmed the recovery yet; check `kumo status`, and repeat the command"
+        "the hubs have not confirmed the recovery yet; check `kumo status`, and repeat the command on each hub where you ran it"
     )]
     RecoveryPending,
     /// Too many requests are in progress.
