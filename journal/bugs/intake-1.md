@@ -8,4 +8,4 @@
   stands still for 30 s, the node closes the link, since only a new one compares again. Requests wait until the link has carried no large message for 2 s.
 - **Rejected:** Using the node's own count as the bound. It may have those checkpoints from the other chain.
 - **Test:** `a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_them`.
-- **Cost:** Refused entries are requested again, with a backoff of up to 30 s.
+- **Cost:** Refused entries were requested repeatedly, which caused [camps-1](camps-1.md).

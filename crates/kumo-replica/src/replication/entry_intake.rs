@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, Head, LogId, RunError,
+    DatabaseId, DecodeError, EntryId, Head, LogId, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::{Graph, RunStatus};
@@ -259,12 +259,18 @@ impl EntryIntake {
                 selection = quotas.select_runs(now, graph, directory, &linked_logs);
             }
             // Another chain of the same length would release an entry that follows uncompared checkpoints.
-            if let Some(peer) = source.and_then(|link| peers.get(link))
+            if let Some(link) = source
+                && let Some(peer) = peers.get(link)
                 && peer.is_position_unreached
             {
                 for (is_selected, run) in selection.flags.iter_mut().zip(batch.runs()) {
-                    *is_selected &= (run.slice.entries.iter())
-                        .all(|entry| entry.checkpoint_count <= peer.shared_checkpoint_count);
+                    let counts = (run.slice.entries.iter()).map(|entry| entry.checkpoint_count);
+                    let limit = peer.shared_checkpoint_count;
+                    if let Some(count) = counts.max().filter(|count| *count > limit) {
+                        *is_selected = false;
+                        let (log, index) = (run.slice.log, run.slice.start);
+                        exchange.record_refused_run(link, EntryId { log, index }, count, limit);
+                    }
                 }
             }
             if selection.flags.contains(&true) {

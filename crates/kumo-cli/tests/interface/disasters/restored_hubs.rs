@@ -180,6 +180,46 @@ fn a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_th
 }
 
 #[test]
+fn refused_entries_are_requested_again_only_after_their_checkpoints() {
+    let hub = TestNode::start_founder();
+    let [mut truck, mut tablet] =
+        ["truck", "tablet"].map(|name| hub.start_member(name, &["writer"]));
+    tablet.disconnect();
+    confirm_write(&hub, build_receive("south", "salt", 1));
+    truck.wait_for_same_view(&hub);
+    truck.disconnect();
+    truck.write(build_receive("north", "rice", 1));
+    let (peer, batch) = connect_as_device(&truck, &tablet, get_checkpoint_count(&truck));
+    let log = kumo_log::batch::read_directory(&batch).unwrap()[0].log;
+    let build_ranges = |log, indexes| vec![LogRange { log, indexes }];
+    let receive_want =
+        || match peer.receive_message(|message| matches!(message, Message::Want { .. })) {
+            Message::Want { sequence, ranges } => (sequence, ranges),
+            _ => unreachable!(),
+        };
+    peer.send_message(Message::Have(build_ranges(log, 0..5000)).encode());
+    let (sequence, first_ranges) = receive_want();
+    peer.send_message(Message::Batch(batch).encode());
+    let ranges = build_ranges(log, 0..5000);
+    peer.send_message(Message::WantCompleted { sequence, ranges }.encode());
+
+    // After the retry delay, a repeated request would precede or accompany that for `other_log`.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let mut other_log = log;
+    other_log.0[0] ^= 1;
+    peer.send_message(Message::Have(build_ranges(other_log, 0..1)).encode());
+    assert_eq!(receive_want().1, build_ranges(other_log, 0..1));
+    assert_eq!(first_ranges, build_ranges(log, 0..1));
+
+    for message in read_messages(&export_bundle(&truck)) {
+        if matches!(message, Message::Checkpoints(_)) {
+            peer.send_message(message.encode());
+        }
+    }
+    assert_eq!(receive_want().1, build_ranges(log, 0..5000));
+}
+
+#[test]
 fn a_node_that_is_behind_both_chains_carries_no_write_between_them() {
     check_no_write_is_carried(false);
 }

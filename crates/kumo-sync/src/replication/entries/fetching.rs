@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::{EntryId, Head, LogId};
 
-use super::{EntryExchange, LocalLogs, MESH_DELAY};
+use super::{EntryExchange, LocalLogs, MESH_DELAY, session::RefusedRun};
 use crate::{
     fetch::{Backoff, RequestTracker},
     replication::{Access, LogRange, Message, Peers},
@@ -110,6 +110,10 @@ impl EntryExchange {
         let Some(session) = self.sessions.get_mut(&link) else {
             return;
         };
+        if session.checkpoint_limit.is_some() {
+            // The requests may have covered only a part of each offer.
+            session.request_at = Duration::ZERO;
+        }
         let mut ranges: BTreeMap<_, _> = ranges.into_iter().map(|r| (r.log, r.indexes)).collect();
         let completed = self.requests.extract_if(.., |_, request| {
             request.link == link && request.sequence <= sequence
@@ -162,6 +166,25 @@ impl EntryExchange {
         }
     }
 
+    /// Records that the run from `first_id` on `link` was refused, since its `checkpoint_count` exceeds
+    /// `checkpoint_limit`. It is not requested there again until it can be stored.
+    pub fn record_refused_run(
+        &mut self,
+        link: LinkId,
+        first_id: EntryId,
+        checkpoint_count: u64,
+        checkpoint_limit: u64,
+    ) {
+        if let Some(state) = self.sessions.entry(link).or_default().get_log(first_id.log)
+            && first_id.index < state.get_refused_index(checkpoint_limit)
+        {
+            state.refused_run = Some(RefusedRun {
+                start: first_id.index,
+                checkpoint_count,
+            });
+        }
+    }
+
     /// Asks the peer of `link` for the last entry of each of `heads`, although it is stored. Lengths
     /// alone cannot show that the peer has another branch of a log; the run that it sends does.
     pub fn request_stored_entries(&mut self, peers: &mut Peers, link: LinkId, heads: &[Head]) {
@@ -207,6 +230,14 @@ impl EntryExchange {
         link: LinkId,
         local: &impl LocalLogs,
     ) -> Duration {
+        let unreached_peer = peers.get(link).filter(|peer| peer.is_position_unreached);
+        let checkpoint_limit = unreached_peer.map(|peer| peer.shared_checkpoint_count);
+        if let Some(session) = self.sessions.get_mut(&link)
+            && session.checkpoint_limit != checkpoint_limit
+        {
+            session.checkpoint_limit = checkpoint_limit;
+            session.request_at = Duration::ZERO;
+        }
         let request_at = self
             .sessions
             .get(&link)
@@ -218,7 +249,7 @@ impl EntryExchange {
         {
             return Duration::MAX;
         }
-        let download_end = (peers.get(link).filter(|peer| peer.is_position_unreached))
+        let download_end = unreached_peer
             .map(|peer| peer.opened_at.max(peer.bulk_progress_at) + CHECKPOINT_PRIORITY_DELAY);
         let request_at = request_at.max(download_end.unwrap_or_default());
         if now < request_at {
@@ -245,6 +276,7 @@ impl EntryExchange {
             };
             let mut ready_at = *due_at;
             match self.requests.get(log).filter(|request| request.end > start) {
+                Some(request) if request.link == link && checkpoint_limit.is_some() => return true,
                 Some(request) if request.link == link => start = request.end,
                 Some(request) if peers.get(request.link).is_some_and(|peer| peer.is_silent) => {}
                 Some(request) => {
@@ -255,19 +287,23 @@ impl EntryExchange {
                 }
                 None => {}
             }
+            let end = (session.logs.get(log).zip(checkpoint_limit))
+                .map_or(offer.end, |(state, limit)| {
+                    state.compute_request_end(start, limit)
+                });
             if now < ready_at {
                 request_at = request_at.min(ready_at);
-            } else if offer.contains(&start) {
+            } else if (offer.start..end).contains(&start) {
                 ranges.push(LogRange {
                     log: *log,
-                    indexes: start..offer.end,
+                    indexes: start..end,
                 });
                 self.requests.insert(
                     *log,
                     Request {
                         link,
                         sequence,
-                        end: offer.end,
+                        end,
                         is_offered_again: false,
                     },
                 );
