@@ -13,3 +13,7 @@
 - **Open.** If no stored entry names the log, as with the newest one, nothing tells it from a clone's or gives its rank. Its writes
   appear once their dependency arrives or is waived:
   `known_issue_a_node_hides_the_staged_writes_of_its_newest_log_if_its_record_is_lost`.
+- **Also open.** In seed 1000912002572 on a9246189, one damaged segment takes a log's record and the entries of its successor. The seed
+  fails with this fix too; on 4f30fc87 it passes only because the run differs. It has no directed test. Untried: give such a log the
+  vacant rank after the recorded logs that its own first entry names. A membership change also leaves a rank vacant, so that could
+  admit a clone's log.
