@@ -188,6 +188,56 @@ fn resolved_trip_that_is_written_again_after_both_counts_stays_in_doubt() {
 }
 
 #[test]
+fn offer_that_saw_its_early_receipt_flags_a_counted_source() {
+    for (is_counted, expected) in [
+        (
+            true,
+            [
+                "north rice 80, south rice 10",
+                "north rice 80?, south rice 10",
+            ],
+        ),
+        (false, ["north rice 90, south rice 10"; 2]),
+    ] {
+        assert_books(expected, |rules_version| {
+            let mut hub = create_hub(rules_version, &[build_content_acceptance(10)]);
+            if is_counted {
+                count_site(&mut hub, "north", 90);
+            }
+            hub.write(build_offer(10));
+            hub
+        });
+    }
+}
+
+#[test]
+fn offer_that_is_concurrent_with_its_early_receipt_sets_no_flag() {
+    let mut hub = create_hub(4, &[build_count(100)]);
+    let mut depot = hub.create_peer("depot", 1);
+    depot.write(build_offer(10));
+    hub.write(build_content_acceptance(10));
+    hub.pull_entries(&depot);
+    assert_eq!(hub.format_stock(), ["north rice 90", "south rice 10"]);
+}
+
+#[test]
+#[should_panic(expected = "the count after the resolved conflict is refused")]
+fn known_issue_a_resolved_conflict_of_a_removed_writer_permits_no_count_below_the_reservations() {
+    let mut hub = create_hub(4, &[]);
+    let mut tablet = hub.create_peer("tablet", 1);
+    let id = tablet.write(build_issue(30));
+    hub.write(build_reservation(80));
+    hub.confirm_change(4, Some("tablet"));
+    hub.pull_entries(&tablet);
+    hub.write(build_resolution(id));
+    assert_ne!(
+        hub.try_write(build_count(70)),
+        Err("insufficient_stock"),
+        "the count after the resolved conflict is refused"
+    );
+}
+
+#[test]
 fn offer_that_missed_a_refused_acceptance_stays_in_doubt() {
     let mut hub = create_doubt(4);
     count_site(&mut hub, "north", 70);

@@ -116,6 +116,7 @@ impl ExactExecutor<'_, '_> {
             self.remove_copied_delivery(offer)?;
         }
         self.withdraw_stock(&transfer.source, report)?;
+        self.check_late_offer(waybill, report)?;
         self.update_offer(offer, |row| {
             (row.state, row.delivery) = (OfferState::Recorded, row.delivery.or(delivery))
         })?;
@@ -178,6 +179,23 @@ impl ExactExecutor<'_, '_> {
             self.request_route_recounts(waybill.route)?;
         }
         Ok(delivery)
+    }
+
+    /// An offer whose writer saw its early receipt follows the departure, so a count of the source may exclude its goods.
+    fn check_late_offer(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
+        if self.base.is_version_4
+            && report.mode == Mode::Normal
+            && !report.is_legacy()
+            && report.get_state().history != Identity::ZERO
+            && self.read_waybill(waybill)?.has_unmatched_receipt()
+        {
+            let source = &waybill.route.source;
+            let slot = self.base.resolve_row(Table::LastCount, &source.names());
+            if self.base.transaction.get(slot).is_some() {
+                self.request_recount(source)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn take_content_delivery(&mut self, offer: Offer<'_>) -> Verdict<Option<Delivery>> {
