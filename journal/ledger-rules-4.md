@@ -4,11 +4,13 @@
 
 [Version 3](ledger-rules-3.md) was frozen with open bugs. Version 4 fixes some in the same code, behind `is_version_4`. Operations and existing rows keep
 their encoding, so a raise converts nothing. `tests/ledger/version_differences.rs` runs each bug's history under both versions.
+Version 4 is frozen too: `tests/ledger/frozen.rs` pins random histories, and a short one for each difference. Disabling any one version check of the rules changed a checksum.
 
 | Change | Bugs |
 | --- | --- |
 | Every flagged row takes a count below its reservations, and refusals cannot block a holder. | [shelves-5](bugs/shelves-5.md), [shelves-8](bugs/shelves-8.md) |
 | A corrected offer takes its acceptance from a cancelled one. | [shelves-6](bugs/shelves-6.md) |
+| An offer that has seen its early receipt flags a counted source. | [stores-1](bugs/stores-1.md) |
 | Legacy backlogs and conflicts | [ledger-11](bugs/ledger-11.md), [ledgercheck-2](bugs/ledgercheck-2.md), [ledgercheck-3](bugs/ledgercheck-3.md) |
 
 ## Failed attempt: counts end the doubt about a waybill

@@ -12,6 +12,7 @@ use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
 use kumo_view::{Application, Context, Outcome, RequestPart, Writer};
 use serde_json::json;
+use xxhash_rust::xxh3::Xxh3;
 
 use super::fixture::{ALL, APPLIED};
 
@@ -281,6 +282,25 @@ impl Device {
             .find(|(entry, ..)| entry.id == id)
             .unwrap();
         outcome.reason().map_or(APPLIED, |reason| reason.name())
+    }
+
+    /// Returns a checksum of each entry's bytes and outcome, and of the rows after it.
+    #[allow(dead_code, reason = "`frozen` uses only one copy of this module")]
+    pub fn compute_history_checksum(&self) -> u64 {
+        let (mut checksum, mut replay) = (Xxh3::new(), Replay::new(&Ledger));
+        for (entry, writer, outcome) in &self.order {
+            let id = entry.id;
+            replay.apply_operation(&Context { id, writer }, &entry.bytes, entry.writer_applied);
+            checksum.update(&entry.bytes);
+            checksum.update(
+                outcome
+                    .reason()
+                    .map_or(APPLIED, |reason| reason.name())
+                    .as_bytes(),
+            );
+            checksum.update(replay.compute_digest().view_hash.to_string().as_bytes());
+        }
+        checksum.digest()
     }
 
     pub fn correct_conflict(&mut self, id: impl ToString) {

@@ -16,6 +16,8 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::frozen_histories::{list_histories, run_steps};
+
 const SEED_COUNT: u64 = 200;
 const STEP_COUNT: usize = 500;
 const WRITERS: [&str; 4] = ["admin", "ana", "bo", "removed"];
@@ -325,5 +327,35 @@ fn version_3_and_the_raises_to_it_match_their_checksums() {
     assert_eq!(
         Vec::from_iter(actual.lines()),
         Vec::from_iter(expected.lines())
+    );
+}
+
+#[test]
+fn version_4_and_the_raises_to_it_match_their_checksums() {
+    let lines = [1, 2, 3, 4].map(|rules_version| {
+        let summary = run_histories(rules_version, 4);
+        assert_eq!(summary.applied_types.len(), 21);
+        format!(
+            "from version {rules_version}: {}",
+            summary.checksum.digest()
+        )
+    });
+    assert_eq!(
+        lines[..],
+        Vec::from_iter(include_str!("frozen_version_4.txt").lines())
+    );
+}
+
+#[test]
+fn each_change_of_version_4_matches_its_checksum() {
+    let lines = list_histories()
+        .into_iter()
+        .map(|(name, first_version, steps)| {
+            let checksum = run_steps(first_version, &steps).compute_history_checksum();
+            format!("{name}: {checksum}")
+        });
+    assert_eq!(
+        Vec::from_iter(lines),
+        Vec::from_iter(include_str!("frozen_version_4_changes.txt").lines())
     );
 }

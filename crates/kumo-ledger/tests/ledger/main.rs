@@ -6,6 +6,7 @@ mod counts;
 mod device;
 mod fixture;
 mod frozen;
+mod frozen_histories;
 mod goods_model;
 mod instances;
 mod json;
