@@ -9,3 +9,4 @@
   messages with headers bounds nothing, since the sender chooses the message.
 - **Not tried:** keeping the changes encoded in memory, which changes `Checkpoint` in every protocol crate.
 - **Consequence:** only a current hub's key can cause that allocation, and hubs are trusted to follow the protocol.
+- **Test:** `known_issue_the_message_of_a_hub_is_decoded_without_a_memory_limit`, expected to fail.

@@ -22,3 +22,4 @@ The node enrols the reader only after every check has passed, and answers later 
 that needs a new fact: another request has changed one of the members, the admin has lost its role, or another hub has a smaller plan.
 The only way to undo the enrolment is a removal. That would override the other request, or need the lost role. It would also make
 the documented repetition of the command a 400 `removed_key`. A 202 would promise a change that never completes.
+`known_issue_a_superseded_request_to_add_a_hub_leaves_a_reader` shows it.

@@ -11,3 +11,4 @@
 - **Cost:** a good file with trailing commas and shorter numeric lots after the quantity is refused again.
 - **Limit:** `north,gloves,7,300001,` reads like a row with a lot and a trailing comma. It belongs to the known issue of
   an unquoted comma in a name.
+  `known_issue_an_unquoted_comma_in_a_name_is_missed_if_every_row_has_one_extra_cell` shows it.

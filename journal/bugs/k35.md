@@ -9,5 +9,6 @@
   stored records and the messages of confirmers are decoded without a memory limit. A node that is not linked to a hub,
   or imports a bundle, still refuses such a header, and needs a hub or a snapshot to pass it.
 - **Tests:** `many_membership_changes_are_divided_among_checkpoints`, `many_logs_are_divided_among_checkpoints`.
+  `known_issue_a_bundle_with_a_million_membership_changes_in_one_checkpoint_is_not_decoded` shows the refusal.
 - **Cost:** such backlogs take more checkpoints. A hub's key can make a peer allocate about 30 times a message's size.
 - **Unchanged:** release builds abort on a panic, and the three fuzz targets without a recorded long run got none.

@@ -7,4 +7,7 @@
 - **Test.** `a_write_with_a_slow_clock_does_not_wait_for_a_merge_of_few_large_entries`.
 - **Cost.** More publications, only while writes are ordered before a merge.
 - **Not covered.** Size underestimates a small operation on a very large row. Measured time would not, but the worker gets one
-  clock reading per step. A target with staged writes is still not divided. Neither case was run.
+  clock reading per step. `known_issue_a_write_with_a_slow_clock_waits_for_small_operations_on_a_large_row` shows it.
+  A target with staged writes is still not divided, but those writes sort last whatever the clock says, so they do not make the
+  worker execute the merge again: `a_staged_write_with_a_slow_clock_does_not_wait_for_a_merge` passes. It does not measure
+  the reordering after the missing entries arrive.

@@ -7,3 +7,4 @@ A model tester found it on real processes. Version 3 is frozen, and keeps it.
 - **Rejected.** Refusing the second count would leave an honest writer with a flag that it cannot clear, which is [shelves-5](shelves-5.md).
 - **Limit.** A writer can still cause a conflict or a stale count on purpose, as under version 2. Such a row is promised to take any exact count.
 - **Test.** `repeated_counts_take_reserved_goods_only_if_an_admin_writes_them`.
+  `known_issue_a_count_takes_reserved_goods_after_a_stale_count_of_its_writer` shows the limit.

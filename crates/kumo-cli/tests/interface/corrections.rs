@@ -529,3 +529,32 @@ fn known_issue_a_waybill_that_was_delivered_under_the_first_rules_counts_twice()
     hub.post("/v1/operations", &build_step("accept"));
     assert_eq!(get_quantity(), 200, "the waybill was counted twice");
 }
+
+#[test]
+#[should_panic(expected = "the writer's count took the reserved goods")]
+fn known_issue_a_count_takes_reserved_goods_after_a_stale_count_of_its_writer() {
+    let hub = TestNode::start_founder();
+    let tablet = hub.start_member("tablet", &["writer"]);
+    hub.write_confirmed(&[
+        build_receive("north", "rice", 100),
+        json!({"type": "stock.reserve", "site": "north", "item": "rice", "quantity": 80, "reservation": "r"}),
+    ]);
+    tablet.wait_for_same_view(&hub);
+    let count = json!({"type": "stock.count", "site": "north", "item": "rice", "counted": 0});
+    assert_eq!(tablet.post("/v1/operations", &count).status, 409);
+    let mut stale_count = count.clone();
+    stale_count["counted"] = 100.into();
+    stale_count["observed_quantity"] = 99.into();
+    tablet.write(stale_count);
+    tablet.post("/v1/operations", &count);
+    tablet.wait_for_same_view(&hub);
+
+    let mut issue = build_issue("north", "rice", 10);
+    issue["reservation"] = "r".into();
+    let response = hub.post("/v1/operations", &issue);
+    assert!(
+        !response.body.to_string().contains("insufficient_stock"),
+        "the writer's count took the reserved goods"
+    );
+    response.expect_ok();
+}

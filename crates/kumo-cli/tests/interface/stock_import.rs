@@ -244,6 +244,17 @@ fn known_issue_an_unquoted_comma_in_a_name_is_missed_if_the_row_fits_the_header(
     assert!(!is_imported(file), "the item \"rice,red\" is split");
 }
 
+/// A file with the quantity `7`, the lot `300001` and a trailing comma has the same bytes.
+#[test]
+#[should_panic(expected = "the quantity 300001 is imported as a lot")]
+fn known_issue_an_unquoted_comma_in_a_name_is_missed_if_every_row_has_one_extra_cell() {
+    let file = "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,gloves,7,300001,\n";
+    assert!(
+        !is_imported(file),
+        "the quantity 300001 is imported as a lot"
+    );
+}
+
 /// A file with a note of two lines has the same bytes.
 #[test]
 #[should_panic(expected = "two rows are joined")]

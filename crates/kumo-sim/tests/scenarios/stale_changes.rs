@@ -421,3 +421,25 @@ fn a_promotion_whose_mark_exceeds_the_change_limit_enrols_no_reader() -> TestRes
     );
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the superseded request left a reader")]
+fn known_issue_a_superseded_request_to_add_a_hub_leaves_a_reader() {
+    let mut cluster = start_with_laptop().unwrap();
+    let changes = build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES), (TABLET, ADMIN_ROLES)]);
+    let request = cluster.change_membership(LAPTOP, changes).unwrap();
+    (cluster.run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))).unwrap();
+    cluster.pause_node(SPARE);
+    confirm_roles(&mut cluster, HUB, &[(TABLET, &[Role::Reader])]).unwrap();
+    cluster.resume_node(SPARE).unwrap();
+    run_seconds(&mut cluster, 30).unwrap();
+    assert_eq!(
+        *cluster.get_write_state(request),
+        WriteState::Refused(RequestError::Superseded)
+    );
+    assert!(!get_roles(&cluster, SPARE).contains(Role::Confirmer));
+    assert!(
+        !cluster.is_member(SPARE),
+        "the superseded request left a reader"
+    );
+}
