@@ -558,3 +558,96 @@ fn known_issue_a_count_takes_reserved_goods_after_a_stale_count_of_its_writer() 
     );
     response.expect_ok();
 }
+
+#[test]
+#[should_panic(expected = "the merge gave wrong stock with no conflict or flag")]
+fn known_issue_a_merge_under_the_first_rules_subtracts_an_issue_twice() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.write_confirmed(&[build_receive("port", "soap", 100)]);
+    let previous_conflicts = hub.get_items("/v1/conflicts");
+    let mut device = hub.start_member("device", &["writer"]);
+    device.disconnect();
+    hub.write_confirmed(&[build_issue("port", "soap", 30)]);
+    device.write(build_count("port", "soap", 70));
+    device.reconnect(&hub);
+    let row = &hub.get_items("/v1/stock?site=port&item=soap")[0];
+    assert!(
+        row["quantity"].as_u64().unwrap() == 70
+            || row["needs_recount"] == true
+            || hub.get_items("/v1/conflicts") != previous_conflicts,
+        "the merge gave wrong stock with no conflict or flag: {row}"
+    );
+}
+
+/// Returns a hub that has confirmed a delivery of 200, an offline device that lacks its offer, and its acceptance.
+fn start_with_delivery() -> (TestNode, TestNode, Value) {
+    let (hub, [device]) = start_partitioned(&[build_receive("depot", "rice", 1000)]);
+    let offer = build_offer("depot", "camp", "rice", 200);
+    let mut acceptance = offer.clone();
+    acceptance["type"] = "handoff.accept".into();
+    hub.write_confirmed(&[offer, json!({"type": "handoff.accept", "handoff": "WB-2"})]);
+    (hub, device, acceptance)
+}
+
+#[track_caller]
+fn assert_single_delivery(hub: &TestNode) {
+    let row = &hub.get_items("/v1/stock?site=camp")[0];
+    assert!(
+        row["quantity"].as_u64().unwrap() <= 200,
+        "the waybill was counted twice: {row}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the second shipment is refused")]
+fn known_issue_a_second_shipment_with_an_equal_waybill_and_quantity_is_refused_before_its_offer() {
+    let (hub, _device, acceptance) = start_with_delivery();
+    let response = hub.post("/v1/operations", &acceptance);
+    assert_ne!(
+        response.status, 409,
+        "the second shipment is refused: {}",
+        response.body
+    );
+    response.expect_ok();
+}
+
+#[test]
+#[should_panic(expected = "the waybill was counted twice")]
+fn known_issue_a_waybill_that_is_accepted_again_with_another_quantity_counts_twice() {
+    let (hub, _device, mut acceptance) = start_with_delivery();
+    acceptance["quantity"] = 190.into();
+    hub.post("/v1/operations", &acceptance);
+    assert_single_delivery(&hub);
+}
+
+#[test]
+#[should_panic(expected = "the waybill was counted twice")]
+fn known_issue_a_waybill_that_an_offline_device_accepts_again_counts_twice() {
+    let (hub, mut device, acceptance) = start_with_delivery();
+    // A repetition of the waybill's last delivery is not credited, so a second delivery follows.
+    hub.write_confirmed(&[
+        build_offer("depot", "camp", "rice", 50),
+        json!({"type": "handoff.accept", "handoff": "WB-2"}),
+        build_issue("camp", "rice", 50),
+    ]);
+    device.write(acceptance);
+    device.reconnect(&hub);
+    assert_single_delivery(&hub);
+}
+
+/// An issue that happens after the count has the same entries.
+#[test]
+#[should_panic(expected = "the issue was subtracted twice")]
+fn known_issue_a_movement_that_is_recorded_after_a_count_that_includes_it_counts_twice() {
+    let hub = TestNode::start_founder();
+    hub.write(build_receive("north", "rice", 100));
+    hub.write(build_count("north", "rice", 70));
+    hub.write(build_issue("north", "rice", 30));
+    let row = &hub.get_items("/v1/stock")[0];
+    assert!(
+        row["quantity"].as_u64().unwrap() == 70 || row["needs_recount"] == true,
+        "the issue was subtracted twice: {row}"
+    );
+}

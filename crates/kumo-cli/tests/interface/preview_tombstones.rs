@@ -644,3 +644,24 @@ fn a_later_bundle_without_legacy_rows_does_not_discard_the_imported_ones() {
     trust_disk(&mut hub);
     wait_for_history(&hub, &expected);
 }
+
+#[test]
+#[should_panic(expected = "a confirmed outcome has changed")]
+fn known_issue_acknowledging_the_loss_of_the_legacy_rows_changes_a_confirmed_outcome() {
+    let mut hub = start_preview_node("counted", &[]);
+    let (expected, backup_path) = (get_history(&hub), export_history(&hub, "backup.kumo"));
+    remove_legacy_pages(&backup_path);
+    restore_hub(&mut hub, &backup_path);
+    wait_for_counted_length(&hub);
+    assert_waits_for_rows(&hub);
+    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
+    wait_until("the hub serves reads", || {
+        hub.get("/v1/stock").status == 200
+    });
+    wait_for_counted_length(&hub);
+    assert_eq!(
+        find_count(&get_history(&hub))["outcome"],
+        find_count(&expected)["outcome"],
+        "a confirmed outcome has changed"
+    );
+}
