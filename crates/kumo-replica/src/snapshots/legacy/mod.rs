@@ -258,8 +258,8 @@ impl LegacyAgreement {
             Record::Chosen(_) => "it is being recomputed",
             _ if self.assumption == Some(Assumption::Refused) => match self.export_error {
                 Some(ExportError::Conflicting) => {
-                    "the imported bundles disagree about the preview's hidden rows; to use one bundle, restart the hubs and import \
-                     only that one; to use the rows of all, run `kumo storage acknowledge-loss --legacy-rows`; either can change \
+                    "the imported bundles disagree about the preview's hidden rows; to use one bundle, stop all hubs before \
+                     starting any, and then import only that one; to use the rows of all, run `kumo storage acknowledge-loss --legacy-rows`; either can change \
                      confirmed outcomes, so count the rows that had conflicts"
                 }
                 Some(ExportError::Incomplete) => {
