@@ -299,6 +299,7 @@ impl EntryIntake {
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
         let graph = storage.graph();
+        let batch = remove_runs_after_forks(graph, batch);
         let new_logs = batch
             .runs()
             .iter()
@@ -434,6 +435,36 @@ pub(crate) fn refuse_batch(
         }
         Err(error) => env.close_link(link, &error),
     }
+}
+
+/// Removes the runs that start after the stored end of a log, if `batch` reaches that end only on another branch.
+///
+/// `graph` would ignore them, but a restart would read them from the WAL as entries that follow lost data.
+fn remove_runs_after_forks(graph: &Graph, batch: Batch) -> Batch {
+    let is_after_end = |log: &LogId, start: u64| start > graph.get_stored_length(log);
+    let slices = || batch.runs().iter().map(|run| &run.slice);
+    if !slices().any(|slice| is_after_end(&slice.log, slice.start)) {
+        return batch;
+    }
+    let (mut forked_logs, mut extended_logs) = (BTreeSet::new(), BTreeSet::new());
+    for run in batch.runs() {
+        let mut info = RunInfo::from(run);
+        let stored_length = graph.get_stored_length(&info.log);
+        if (info.start..info.end).contains(&stored_length)
+            && let Some(hash) = run.compute_hash_at(stored_length)
+        {
+            (info.start, info.previous_hash) = (stored_length, hash);
+            match graph.classify(&info) {
+                RunStatus::Fork => forked_logs.insert(info.log),
+                _ => extended_logs.insert(info.log),
+            };
+        }
+    }
+    forked_logs.retain(|log| !extended_logs.contains(log));
+    let selection: Vec<_> = slices()
+        .map(|slice| !(forked_logs.contains(&slice.log) && is_after_end(&slice.log, slice.start)))
+        .collect();
+    retain_runs(batch, &selection)
 }
 
 /// The runs of `batch` whose flag in `selection` is set.

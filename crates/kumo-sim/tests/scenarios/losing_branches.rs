@@ -262,3 +262,30 @@ fn a_write_on_a_view_from_before_a_discard_names_no_staged_change() -> TestResul
     assert!(get_position(change) < get_position(later_write));
     Ok(())
 }
+
+#[test]
+fn the_other_branch_of_an_own_log_is_no_lost_data_after_a_restart() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[clone]);
+    run_seconds(&mut cluster, 7)?;
+    cluster.stop_node(1, false);
+    cluster.stop_node(2, false);
+    save_operations(&mut cluster, clone, &[PUT; 3])?;
+    // 100 KB of entries make two runs.
+    let value = "x".repeat(1000);
+    let large_put = format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#);
+    let write = save_operations(&mut cluster, DEVICE, &[&large_put; 100])?;
+    cluster.run_until(TIMEOUT, |cluster| find_receipt(cluster, 0, write).is_some())?;
+    run_seconds(&mut cluster, 2)?;
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        (get_status(cluster, clone).problems.concat()).contains("two branches")
+    })?;
+    restart_node(&mut cluster, clone, false)?;
+    let storage = cluster.get_storage(clone).unwrap();
+    assert_eq!(storage.list_detached_ranges(), []);
+    save_operations(&mut cluster, clone, &[PUT])?;
+    assert!(!read_view(&cluster, clone).has_staged_writes());
+    Ok(())
+}
