@@ -10,4 +10,4 @@
 - **Rejected:** A longer idle time. Any value fails on some link, and with a relay that cannot supply its checkpoints.
 - **Test:** `refused_entries_are_requested_again_only_after_their_checkpoints`.
 - **Cost:** The reply to one such request per log is still discarded: usually one run, of up to about 64 KiB. A backlog that
-  can be stored from a device that is ahead takes a round trip per doubling.
+  can be stored from a device that is ahead takes a round trip per doubling. With many logs, this caused [lastfixes-5](lastfixes-5.md).

@@ -220,6 +220,34 @@ fn refused_entries_are_requested_again_only_after_their_checkpoints() {
 }
 
 #[test]
+fn the_logs_of_a_device_that_is_ahead_are_probed_one_at_a_time() {
+    let hub = TestNode::start_founder();
+    let [mut truck, mut tablet] =
+        ["truck", "tablet"].map(|name| hub.start_member(name, &["writer"]));
+    tablet.disconnect();
+    confirm_write(&hub, build_receive("south", "salt", 1));
+    truck.wait_for_same_view(&hub);
+    truck.disconnect();
+    truck.write(build_receive("north", "rice", 1));
+    let (peer, batch) = connect_as_device(&truck, &tablet, get_checkpoint_count(&truck));
+    let offers = [0, 1, 2].map(|first_byte| {
+        let mut log = kumo_log::batch::read_directory(&batch).unwrap()[0].log;
+        log.0[0] = first_byte;
+        LogRange { log, indexes: 0..1 }
+    });
+    peer.send_message(Message::Have(offers.to_vec()).encode());
+    for offer in offers {
+        let message = peer.receive_message(|message| matches!(message, Message::Want { .. }));
+        let Message::Want { sequence, ranges } = message else {
+            unreachable!()
+        };
+        assert_eq!(ranges, [offer], "several logs are probed at once");
+        let ranges = Vec::new();
+        peer.send_message(Message::WantCompleted { sequence, ranges }.encode());
+    }
+}
+
+#[test]
 fn a_node_that_is_behind_both_chains_carries_no_write_between_them() {
     check_no_write_is_carried(false);
 }

@@ -110,6 +110,7 @@ impl EntryExchange {
         let Some(session) = self.sessions.get_mut(&link) else {
             return;
         };
+        session.probe_sequence.take_if(|probe| *probe <= sequence);
         if session.checkpoint_limit.is_some() {
             // The requests may have covered only a part of each offer.
             session.request_at = Duration::ZERO;
@@ -294,6 +295,17 @@ impl EntryExchange {
             if now < ready_at {
                 request_at = request_at.min(ready_at);
             } else if (offer.start..end).contains(&start) {
+                // The reply is a whole run, which may be refused, so only one log is probed at a time.
+                if checkpoint_limit.is_some()
+                    && let Some(state) = session.logs.get_mut(log)
+                    && !state.is_probed
+                {
+                    if session.probe_sequence.is_some() {
+                        return true;
+                    }
+                    state.is_probed = true;
+                    session.probe_sequence = Some(sequence);
+                }
                 ranges.push(LogRange {
                     log: *log,
                     indexes: start..end,

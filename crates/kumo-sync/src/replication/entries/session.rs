@@ -27,6 +27,8 @@ pub(super) struct PeerLog {
     pub first_awaited_index: Option<u64>,
     /// The first run that was refused for exceeding [`Session::checkpoint_limit`].
     pub refused_run: Option<RefusedRun>,
+    /// Whether the log has been requested under a [`Session::checkpoint_limit`].
+    pub is_probed: bool,
 }
 
 /// A run that can be stored once this node and the peer are known to share `checkpoint_count` checkpoints.
@@ -98,6 +100,8 @@ pub(super) struct Session {
     pub request_at: Duration,
     /// The most checkpoints that an entry from the peer may follow, while its position is unreached.
     pub checkpoint_limit: Option<u64>,
+    /// The outstanding `Want` that has the first request for a log under `checkpoint_limit`.
+    pub probe_sequence: Option<u64>,
     pub want_count: u64,
     /// The progress and the failures of all `Want` messages on this link.
     pub wants: RequestTracker,
