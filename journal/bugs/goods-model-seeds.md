@@ -10,6 +10,8 @@ New seeds found them. Those that are not marked open are fixed in [rules version
   [depots-2](depots-2.md)), since the records do not show which attempt came first. It was removed.
 - **Seed 49,007,746 is open**, with the same cause. The hub accepts 2 nets by name, is restored, and receives the next offer of that name, for 4 rice. Its retry accepts
   2 of those and merges first, which books a false loss. Both routes are flagged. Only the failed fix above would apply.
+- **Seed 60,069,499 is open**, with the same trigger. A device cancels a handoff by name, is restored, and receives another offer of that name, which its
+  retry cancels. Both routes are flagged, and the losses are wrong. The steps from the retry to the wrong loss were not traced.
 - **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods
   with no flag. Such a conflict now puts the open or next handoff of its name in doubt. One that was rejected before the raise does not.
 - **Seed 30,085,047 is open** and not traced: after a raise, with reused waybills, a flagged quantity depends on the order of corrections.

@@ -39,6 +39,8 @@ struct Backlog {
     write_interval: usize,
     /// Whether the local writes depend on an entry that the node lacks.
     has_staged_writes: bool,
+    /// Whether a view may end inside a request that is longer than `STEP_ENTRY_COUNT`.
+    allows_partial_requests: bool,
 }
 
 const SMALL_ENTRIES: Backlog = Backlog {
@@ -48,6 +50,7 @@ const SMALL_ENTRIES: Backlog = Backlog {
     request_length: None,
     write_interval: STEP_ENTRY_COUNT,
     has_staged_writes: false,
+    allows_partial_requests: true,
 };
 
 struct MergeState {
@@ -189,7 +192,7 @@ fn check_writes_during_merge(timestamp_ms: i64, backlog: Backlog) {
             - usize::from(backlog.has_staged_writes)
     };
     let indivisible_length = match backlog.request_length {
-        Some(length) if length > STEP_ENTRY_COUNT => RUN_LENGTH,
+        Some(length) if length > STEP_ENTRY_COUNT && backlog.allows_partial_requests => RUN_LENGTH,
         length => length.unwrap_or(1),
     };
     while count_merged_entries() < backlog.entry_count {
@@ -252,6 +255,18 @@ fn a_request_that_is_much_larger_than_a_part_is_divided() {
     let backlog = Backlog {
         request_length: Some(MERGED_ENTRY_COUNT),
         write_interval: 2 * STEP_ENTRY_COUNT,
+        ..SMALL_ENTRIES
+    };
+    check_writes_during_merge(-HOUR_MS, backlog);
+}
+
+#[test]
+#[should_panic(expected = "a view ends inside a request")]
+fn known_issue_a_read_during_a_merge_sees_a_part_of_a_long_request() {
+    let backlog = Backlog {
+        request_length: Some(MERGED_ENTRY_COUNT),
+        write_interval: 2 * STEP_ENTRY_COUNT,
+        allows_partial_requests: false,
         ..SMALL_ENTRIES
     };
     check_writes_during_merge(-HOUR_MS, backlog);

@@ -227,7 +227,7 @@ fn known_issue_corrections_of_a_legacy_backlog_with_a_reused_waybill_depend_on_t
 
 #[test]
 fn known_issue_a_retry_that_ends_another_handoff_leaves_wrong_goods_in_transit() {
-    for seed in [11_034_404, 14_060_020, 22_031_627, 49_007_746] {
+    for seed in [11_034_404, 14_060_020, 22_031_627, 49_007_746, 60_069_499] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
         assert!(
             RULES_VERSION == 2 || matches!(result, Err(Violation::Transit(_))),
