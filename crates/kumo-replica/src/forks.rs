@@ -6,11 +6,14 @@
 mod confirmed_branch;
 mod skipped_branch;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kumo_log::{
-    EntryId, ForkProof, LogId, Payload, Run,
+    EntryId, ForkProof, Hash, Head, LogId, Payload, Run,
     batch::{self, Batch},
     codec,
 };
@@ -44,6 +47,8 @@ pub(crate) struct Forks {
     /// The same for a comparison that is not urgent. The pause after one does not delay an urgent one.
     background_compare_at: Duration,
     is_comparison_urgent: bool,
+    /// The reported branches that comparisons have most recently found to be confirmed.
+    confirmed_reports: VecDeque<(Head, Hash)>,
     /// The query that the running comparison answers.
     running_query: Option<(LinkId, kumo_sync::replication::Query)>,
     /// When this node next asks for the comparison of a branch that a snapshot skipped.

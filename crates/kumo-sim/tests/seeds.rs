@@ -154,6 +154,17 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
+fn a_repeated_report_of_the_confirmed_branch_hides_no_fork() {
+    assert_eq!(run_seed_with_camps(1_914_000_429).err(), None);
+}
+
+#[test]
+#[should_panic(expected = "node 1 has a view of")]
+fn known_issue_a_hub_hides_staged_writes_after_repeated_wal_damage() {
+    run_seed(1_000_913_005_172).unwrap();
+}
+
+#[test]
 fn fixed_seeds_with_an_enforced_plan_keep_every_promise() {
     check_seeds_with_enforced_plan(0..2 * SEEDS_PER_TEST, false, true);
 }

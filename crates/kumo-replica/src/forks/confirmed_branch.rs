@@ -25,6 +25,7 @@ use crate::{
 };
 
 const MAX_FORWARDING_HOPS: u8 = 16;
+const MAX_CONFIRMED_REPORTS: usize = 64;
 /// The pause after a comparison, which reads the disk. Reports that arrive meanwhile are dropped, and repeated.
 const COMPARISON_DELAY: Duration = Duration::from_secs(1);
 
@@ -48,7 +49,11 @@ impl Forks {
             }
             return;
         }
-        self.start_comparison(storage, env, proof, true);
+        // Reports share one interval, so the pause after a repeated one could drop another every time.
+        let branch = proof.losing_branch;
+        if !self.confirmed_reports.contains(&(branch.head, branch.hash)) {
+            self.start_comparison(storage, env, proof, true);
+        }
     }
 
     /// Compares the branch of `query`, or fails it if that is not possible now.
@@ -127,7 +132,11 @@ impl Forks {
         };
         let branch = proof.losing_branch;
         self.handle_branch_report(storage, view, env, branch, is_confirmed);
-        if !is_confirmed && !self.is_forked(&branch.head.log) {
+        if is_confirmed {
+            self.confirmed_reports
+                .push_front((branch.head, branch.hash));
+            self.confirmed_reports.truncate(MAX_CONFIRMED_REPORTS);
+        } else if !self.is_forked(&branch.head.log) {
             env.emit_event(Event::ForkRecorded(branch.head.log));
             self.insert(proof, Bytes::new());
         }
