@@ -188,6 +188,9 @@ fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acknowledgments))
+        // noq-proto 1.7 limits each datagram of a batch to the size of the first. After a small
+        // loss probe, it panics on a frame that does not fit into the second.
+        .enable_segmentation_offload(false)
         .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
         .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
         .congestion_controller_factory(Arc::new(path.clone()));
