@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     io::{self, IoSliceMut},
     net::SocketAddr,
+    num::NonZeroUsize,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -63,6 +64,8 @@ pub struct Link {
     pub public_ip: [u8; 4],
     /// The IP bytes of both directions, lost ones included.
     pub byte_count: usize,
+    /// The most datagrams that a socket accepts in one transmission. Set it before `bind_socket`.
+    pub max_segment_count: NonZeroUsize,
     started_at: Instant,
     random: StdRng,
     idle_times: [f64; 2],
@@ -96,6 +99,7 @@ impl Network {
             shape,
             public_ip: [192, 0, 2, 2],
             byte_count: 0,
+            max_segment_count: NonZeroUsize::MIN,
             started_at: Instant::now(),
             random: StdRng::seed_from_u64(seed),
             idle_times: [0.0; 2],
@@ -169,15 +173,22 @@ impl UdpSender for Sender {
             true => (0, client_address),
             false => (1, HUB_ADDRESS),
         };
-        let length = transmit.contents.len() + HEADER_BYTES;
-        link.byte_count += length;
-        if (direction == 0 || destination.ip() == client_address.ip())
-            && let Some(time) = link.schedule_packet(direction, length)
-        {
-            let packet = (time, source, transmit.contents.to_vec());
-            link.sockets[&destination.port()].send(packet).ok();
+        let segment_size = transmit.segment_size.unwrap_or(transmit.contents.len());
+        for datagram in transmit.contents.chunks(segment_size) {
+            let length = datagram.len() + HEADER_BYTES;
+            link.byte_count += length;
+            if (direction == 0 || destination.ip() == client_address.ip())
+                && let Some(time) = link.schedule_packet(direction, length)
+            {
+                let packet = (time, source, datagram.to_vec());
+                link.sockets[&destination.port()].send(packet).ok();
+            }
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        self.0.0.lock().max_segment_count
     }
 }
 

@@ -1,6 +1,7 @@
 //! Whole links over QUIC on a simulated network. All times are virtual.
 
 mod ack_delay;
+mod loss_probes;
 
 use bytes::Bytes;
 use kumo_log::DatabaseId;
