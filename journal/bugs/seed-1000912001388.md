@@ -1,4 +1,4 @@
-# Seed 1000912001388: a damaged hub hid its own stored writes (partly open)
+# Seed 1000912001388: a damaged hub hid its own stored writes
 
 - **Found by** a sweep of the simulator, on a9246189.
 - **Symptom.** A hub's writes waited for an entry that damage had destroyed. Its view had the earlier and later ones, but lacked the
@@ -10,10 +10,5 @@
 - **Failed attempt.** Without storing them, the seed still failed: later damage took the entry that named the log.
 - **Test.** `a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost`, which fails without the fix.
 - **Cost.** A start loads one entry of each own log that is staged from its beginning.
-- **Open.** If no stored entry names the log, as with the newest one, nothing tells it from a clone's or gives its rank. Its writes
-  appear once their dependency arrives or is waived:
-  `known_issue_a_node_hides_the_staged_writes_of_its_newest_log_if_its_record_is_lost`.
-- **Also open.** In seed 1000912002572 on a9246189, one damaged segment takes a log's record and the entries of its successor. The seed
-  fails with this fix too; on 4f30fc87 it passes only because the run differs. It has no directed test. Untried: give such a log the
-  vacant rank after the recorded logs that its own first entry names. A membership change also leaves a rank vacant, so that could
-  admit a clone's log.
+- **Remainder.** If no stored entry names the log, as with the newest one or in seed 1000912002572, nothing here tells it from a clone's.
+  A [copy of the records](seed-1000913005172.md) covers that.

@@ -30,6 +30,7 @@ mod jobs;
 mod lag;
 mod links;
 mod local_writer;
+mod log_record_copy;
 mod maintenance;
 mod marker;
 mod member_updates;

@@ -184,7 +184,7 @@ impl LocalWriter {
             entries.len() as u64,
         );
         let mut changes = match head.length {
-            0 => self.own_ends.build_log_start_records(storage, head.log),
+            0 => self.own_ends.prepare_log_start(storage, head.log),
             _ => Vec::new(),
         };
         if let Some(Idempotency { key, body }) = idempotency {

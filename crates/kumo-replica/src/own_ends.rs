@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     environment::Environment,
     forks::compare_recovered_runs,
+    log_record_copy::{restore_from_copy, write_copy},
     records::RecordKind,
     storage::{ChainStorage, report_losing_branches},
 };
@@ -86,6 +87,11 @@ impl OwnEnds {
         storage: &mut ChainStorage,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
+        if !storage.list_losses().is_empty()
+            && let Err(error) = restore_from_copy(storage)
+        {
+            tracing::warn!("cannot restore the records of this node's logs: {error}");
+        }
         let graph = storage.graph();
         let limit_to_recoverable = |Head { log, length }| {
             let end = storage.find_recoverable_end(&log);
@@ -177,11 +183,14 @@ impl OwnEnds {
         Ok(())
     }
 
-    /// The record changes that are stored with the first operations of `log`.
-    pub fn build_log_start_records(&self, storage: &ChainStorage, log: LogId) -> Vec<RecordChange> {
+    /// Returns the record changes that are stored with the first operations of `log`, and writes their second copy.
+    pub fn prepare_log_start(&self, storage: &ChainStorage, log: LogId) -> Vec<RecordChange> {
         let mut changes = self.build_previous_log_records(storage);
         let key = RecordKind::LastLog.build_key(&[]);
         changes.push(RecordChange::put(&key, codec::encode(&log)));
+        if let Err(error) = write_copy(storage, &changes) {
+            tracing::warn!("cannot copy the records of this node's logs: {error}");
+        }
         // After `Storage::record_log_start`, a part of a log that the WAL lost would seem recoverable.
         if let Some(end) = RecordKind::LastChange.read::<Head>(storage, &[])
             && storage.graph().get_stored_length(&end.log) < end.length

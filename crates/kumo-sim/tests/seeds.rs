@@ -53,6 +53,8 @@ const REGRESSION_SEEDS: &[u64] = &[
     1_000_771_369,
     1_000_910_523,
     1_000_000_600_601,
+    1_000_913_005_172,
+    1_000_915_001_871,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.
@@ -156,12 +158,6 @@ fn seeds_that_once_failed_keep_every_promise() {
 #[test]
 fn a_repeated_report_of_the_confirmed_branch_hides_no_fork() {
     assert_eq!(run_seed_with_camps(1_914_000_429).err(), None);
-}
-
-#[test]
-#[should_panic(expected = "node 1 has a view of")]
-fn known_issue_a_hub_hides_staged_writes_after_repeated_wal_damage() {
-    run_seed(1_000_913_005_172).unwrap();
 }
 
 #[test]

@@ -301,8 +301,11 @@ fn build_log_record_key(cluster: &Cluster, write: WriteId) -> Vec<u8> {
 }
 
 /// Saves a write in each of four processes of device 2, which then loses their dependency and the records of the
-/// logs at `lost_indexes`.
-fn lose_log_records(lost_indexes: &[usize]) -> Result<(Cluster, Vec<WriteId>), Violation> {
+/// logs at `lost_indexes`. The files with `deleted_prefixes` are lost too.
+fn lose_log_records(
+    lost_indexes: &[usize],
+    deleted_prefixes: &[&str],
+) -> Result<(Cluster, Vec<WriteId>), Violation> {
     let (mut cluster, device) = (start_cluster_with(create_config(2, 1))?, 2);
     confirm_writes(&mut cluster, 11)?;
     cluster.isolate_nodes(&[device]);
@@ -318,6 +321,9 @@ fn lose_log_records(lost_indexes: &[usize]) -> Result<(Cluster, Vec<WriteId>), V
             false => cluster.delete_record(device, &build_log_record_key(&cluster, writes[index])),
         }
     }
+    for prefix in deleted_prefixes {
+        cluster.delete_file(device, prefix);
+    }
     restart_without_history(&mut cluster, device)?;
     Ok((cluster, writes))
 }
@@ -325,7 +331,7 @@ fn lose_log_records(lost_indexes: &[usize]) -> Result<(Cluster, Vec<WriteId>), V
 #[test]
 fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> TestResult {
     for lost_indexes in [&[0][..], &[1], &[2], &[1, 2], &[0, 1, 2]] {
-        let (mut cluster, writes) = lose_log_records(lost_indexes)?;
+        let (mut cluster, writes) = lose_log_records(lost_indexes, &[])?;
         for write in &writes {
             assert!(
                 is_staged_in_view(&cluster, 2, *write),
@@ -343,10 +349,32 @@ fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> Te
     Ok(())
 }
 
+/// Its loss makes the node report damage, as a damaged record does, and takes no entry.
+const SYNCED_END_PATH: &str = "integrity/synced-end";
+
+#[test]
+fn a_damaged_node_restores_the_records_of_its_logs_from_their_copy() -> TestResult {
+    for lost_indexes in [&[3][..], &[2, 3], &[0, 3], &[0, 1, 2, 3]] {
+        let (mut cluster, mut writes) = lose_log_records(lost_indexes, &[SYNCED_END_PATH])?;
+        writes.push(save_operations(&mut cluster, 2, &[PUT])?);
+        for write in &writes {
+            assert!(
+                is_staged_in_view(&cluster, 2, *write),
+                "the view lacks {write:?} without the records {lost_indexes:?}"
+            );
+        }
+        assert_order(&cluster, 2, &writes);
+        finish_scenario(&mut cluster)?;
+        assert_order(&cluster, 0, &writes);
+    }
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "the view lacks the newest staged write")]
-fn known_issue_a_node_hides_the_staged_writes_of_its_newest_log_if_its_record_is_lost() {
-    let (cluster, writes) = lose_log_records(&[3]).unwrap();
+fn known_issue_a_node_hides_the_staged_writes_of_its_newest_log_if_its_record_and_the_copy_are_lost()
+ {
+    let (cluster, writes) = lose_log_records(&[3], &[SYNCED_END_PATH, "own-logs-1"]).unwrap();
     assert!(is_staged_in_view(&cluster, 2, writes[2]));
     assert!(
         is_staged_in_view(&cluster, 2, writes[3]),
