@@ -164,6 +164,7 @@ impl CheckpointSupply {
         exchange: &mut EntryExchange,
         env: &mut Environment,
     ) {
+        subscriptions.cancel_skips(peers, |link| self.paused_links.contains(link));
         self.select_coded_checkpoints(role, storage, peers, subscriptions, env);
         self.advance_coded_fanout(peers, env);
         // Most subscribers need the same message, which is read and encoded once.

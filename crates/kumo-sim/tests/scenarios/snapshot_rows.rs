@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kumo_log::Hash;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_store::snapshot::SnapshotStore;
 
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
@@ -125,4 +126,31 @@ fn the_checkpoints_after_a_snapshot_arrive_without_another_round_trip() -> TestR
         expected_count
     );
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_catches_up_with_an_idle_database_after_a_hub_has_refused_a_damaged_chunk() -> TestResult
+{
+    for hub in 0..DEVICE {
+        let (mut config, delay) = (create_config(1), Duration::from_millis(100));
+        (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
+        let mut cluster = leave_device_behind(config)?;
+        // A checkpoint after the snapshot would make the device subscribe again.
+        write_history(&mut cluster, 2)?;
+        let expected_count = cluster.chain().checkpoint_count();
+        let file_system = cluster.get_storage(hub).unwrap().file_system();
+        let snapshot = SnapshotStore::new(file_system.clone()).read_committed();
+        let manifest = snapshot.unwrap().unwrap().manifest;
+        assert_eq!(manifest.checkpoint_count, expected_count);
+        let path = format!("snapshot/{}", manifest.iter_chunks().last().unwrap());
+        let file = file_system.open_file(&path).unwrap();
+        file.write_at(20, &[0; 8]).unwrap();
+
+        cluster.heal_network();
+        run_seconds(&mut cluster, 60)?;
+        let actual_count = get_status(&cluster, DEVICE).checkpoint_count;
+        assert_eq!(actual_count, expected_count, "damaged hub {hub}");
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
 }

@@ -137,6 +137,22 @@ impl Subscriptions {
         }
     }
 
+    /// Reverses [`Self::skip_checkpoints`] for each peer that has yet to fast-forward, and is no longer told to. Its
+    /// download may have failed, and it then waits for the skipped checkpoints.
+    pub fn cancel_skips(
+        &mut self,
+        peers: &Peers,
+        is_told_to_fast_forward: impl Fn(&LinkId) -> bool,
+    ) {
+        for (link, subscriber) in &mut self.subscribers {
+            if (peers.get(*link)).is_some_and(|peer| subscriber.is_ahead_of_fast_forward(peer))
+                && !is_told_to_fast_forward(link)
+            {
+                subscriber.next_index = std::mem::take(&mut subscriber.skipped_indexes).0;
+            }
+        }
+    }
+
     /// The confirmed length after the last checkpoint that was sent on `link`, or 0.
     pub fn get_sent_length(&self, link: LinkId) -> u64 {
         (self.subscribers.get(&link)).map_or(0, |subscriber| subscriber.sent_length)
