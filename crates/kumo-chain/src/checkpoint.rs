@@ -212,4 +212,42 @@ mod tests {
             })
         ));
     }
+
+    /// Each case has the smallest encoding of its kind of change, and about fills a message of 20 MiB.
+    #[test]
+    fn every_valid_list_of_effects_is_decoded_within_the_limit_of_a_member() {
+        let addition = Change::Put(crate::Member {
+            name: "a".into(),
+            key: Default::default(),
+            roles: [crate::Role::Reader].into(),
+        });
+        let removal = Change::Remove("a".into());
+        let pair = [addition, removal.clone()];
+        for (changes, changes_per_effect, key_count) in [
+            (vec![pair.clone(); 537_000].concat(), crate::MAX_CHANGES, 0),
+            (vec![pair; 272_000].concat(), 1, 0),
+            (
+                vec![removal.clone(); 1_000_000],
+                crate::MAX_CHANGES,
+                1_000_000,
+            ),
+            (vec![removal; 950_000], 1, 950_000),
+        ] {
+            let mut checkpoint = create_checkpoint(&[1], Vec::new());
+            let effects = changes.chunks(changes_per_effect).map(|changes| Effect {
+                entry: EntryId {
+                    log: LogId([1; 16]),
+                    index: 0,
+                },
+                changes: changes.to_vec(),
+                closed_log: None,
+            });
+            checkpoint.effects.extend(effects);
+            let bytes = codec::encode(&checkpoint);
+            let decode =
+                |limit| codec::decode_within::<Checkpoint>("checkpoint", &bytes, limit).map(drop);
+            assert!(decode(codec::MemoryLimit::Default).is_err());
+            assert_eq!(decode(codec::MemoryLimit::Member { key_count }), Ok(()));
+        }
+    }
 }

@@ -169,6 +169,12 @@ impl Membership {
         self.current_names.len()
     }
 
+    /// The limit for decoding a member's message, or a bundle's record, on a node with this membership.
+    pub fn get_memory_limit(&self) -> codec::MemoryLimit {
+        let key_count = self.records.len();
+        codec::MemoryLimit::Member { key_count }
+    }
+
     /// The current members, by name.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.current_names

@@ -8,6 +8,11 @@ use crate::budget::Budget;
 const BASE_MEMORY_BYTES: usize = 32 << 20;
 const MEMORY_BYTES_PER_INPUT_BYTE: usize = 2;
 const NON_MEMBER_MEMORY_BYTES: usize = 8 << 20;
+/// Pairs of a membership change that adds a member and one that removes it decode to up to 5.3 times their size. In a
+/// message of 20 MiB, the excess over this factor is below [`BASE_MEMORY_BYTES`].
+const MEMBER_MEMORY_BYTES_PER_INPUT_BYTE: usize = 4;
+/// Covers the removal of a member that an earlier message added.
+const MEMBER_MEMORY_BYTES_PER_KEY: usize = 128;
 
 /// How much heap memory a decoded record may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,7 +21,13 @@ pub enum MemoryLimit {
     NonMember,
     /// 32 MiB, plus twice the size of its encoding.
     Default,
-    /// For what this node has stored under a checksum, or a confirmer has sent. Refusing it would stop the node.
+    /// 32 MiB, plus four times the size of its encoding, plus 128 bytes per key. For a member's message and a bundle's
+    /// record. It admits every valid checkpoint header, however many membership changes an earlier release put into it.
+    Member {
+        /// The number of current and removed members that the receiver knows.
+        key_count: usize,
+    },
+    /// For what this node has stored under a checksum. Refusing it would stop the node.
     Unlimited,
 }
 
@@ -108,6 +119,11 @@ pub fn decode_prefix_within<'a, T: Deserialize<'a>>(
         MemoryLimit::Default => {
             Budget::new(BASE_MEMORY_BYTES + MEMORY_BYTES_PER_INPUT_BYTE * bytes.len())
         }
+        MemoryLimit::Member { key_count } => Budget::new(
+            BASE_MEMORY_BYTES
+                + MEMBER_MEMORY_BYTES_PER_INPUT_BYTE * bytes.len()
+                + MEMBER_MEMORY_BYTES_PER_KEY * key_count,
+        ),
         MemoryLimit::Unlimited => Budget::new(usize::MAX),
     };
     let mut deserializer = postcard::Deserializer::from_bytes(bytes);

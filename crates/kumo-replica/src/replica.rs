@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
 use kumo_confirm::{Confirmer, DiskState};
+use kumo_log::codec::MemoryLimit;
 use kumo_store::{BootMarker, Storage, StoreError, SyncResult};
 use kumo_sync::{
     replication::{Access, Message, Peers, Transmit},
@@ -694,17 +695,19 @@ impl Replica {
 
     /// Any peer may supply what verifies itself. Everything else is taken from members only.
     fn decode_message(&self, link: LinkId, bytes: &[u8]) -> Result<Message, kumo_log::DecodeError> {
-        use kumo_log::codec::MemoryLimit;
-
-        let limit = match (self.peers.get(link), self.storage.phase()) {
-            (Some(peer), _) if peer.access != Access::Member => MemoryLimit::NonMember,
-            (Some(peer), Running(storage)) if storage.is_confirmer(&peer.key) => {
-                MemoryLimit::Unlimited
-            }
-            (Some(_), _) => MemoryLimit::Default,
-            (None, _) => MemoryLimit::NonMember,
+        let limit = match self.peers.get(link) {
+            Some(peer) if peer.access == Access::Member => self.get_memory_limit(),
+            _ => MemoryLimit::NonMember,
         };
         Message::decode_within(bytes, limit)
+    }
+
+    /// The limit for decoding a member's message or a bundle's record.
+    fn get_memory_limit(&self) -> MemoryLimit {
+        match self.storage.phase() {
+            Running(storage) => storage.chain().membership().get_memory_limit(),
+            AwaitingGenesis => MemoryLimit::Default,
+        }
     }
 
     fn route_message(&mut self, link: LinkId, message: Message) {
@@ -1106,8 +1109,9 @@ impl Replica {
                 Reply::Done
             }
             (Request::BackfillRecord(record), Running(storage)) => {
+                let limit = storage.chain().membership().get_memory_limit();
                 if let BundleRecord::Checkpoints(items) =
-                    BundleRecord::decode(&record, env.database())?
+                    BundleRecord::decode(&record, env.database(), limit)?
                 {
                     backfill_checkpoints(storage, env, items)?;
                 }
@@ -1131,8 +1135,8 @@ impl Replica {
 
     /// Routes one record of a bundle as it would a peer's message.
     fn import_record(&mut self, record: &[u8]) -> Result<Reply, RequestError> {
+        let record = BundleRecord::decode(record, self.env.database(), self.get_memory_limit())?;
         let (peers, env) = (&mut self.peers, &mut self.env);
-        let record = BundleRecord::decode(record, env.database())?;
         let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
         let mut needs_backfill = false;
         match (record, self.storage.phase_mut()) {

@@ -545,7 +545,9 @@ async fn export_lost_chain(
     let (mut counts, own_key) = (UnmergedCounts::default(), own.keypair().public_key());
     let mut writers = BTreeMap::new();
     while let Some(record) = bundle.read_record().await? {
-        let message = Message::decode(&record).map_err(LostChainError::from)?;
+        // This node has just exported the record.
+        let limit = kumo_log::codec::MemoryLimit::Unlimited;
+        let message = Message::decode_within(&record, limit).map_err(LostChainError::from)?;
         let is_confirmed = matches!(message, Message::Checkpoints(_));
         for slice in decode_slices(message, &mut writers).map_err(LostChainError::from)? {
             let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);

@@ -74,7 +74,8 @@ impl Node {
         let mut legacy_pages = Vec::new();
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
-            match Message::decode(&record).map_err(LostChainError::from)? {
+            let limit = chain.membership().get_memory_limit();
+            match Message::decode_within(&record, limit).map_err(LostChainError::from)? {
                 Message::Checkpoints(items) => {
                     for item in items {
                         if !has_diverged && self.is_shared(&chain, &item.checkpoint)? {

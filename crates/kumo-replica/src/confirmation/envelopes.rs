@@ -56,7 +56,7 @@ impl EnvelopeRouter {
         }
         let (sender, body) = envelope.open(&env.database(), peer)?;
         let limit = match storage.is_confirmer(&sender) {
-            true => MemoryLimit::Unlimited,
+            true => storage.chain().membership().get_memory_limit(),
             false => MemoryLimit::Default,
         };
         let message = codec::decode_within("confirmer message", &body, limit).ok()?;

@@ -59,8 +59,12 @@ pub(crate) enum BundleRecord {
 }
 
 impl BundleRecord {
-    pub fn decode(record: &[u8], expected: DatabaseId) -> Result<Self, RequestError> {
-        match Message::decode(record).map_err(to_invalid_record)? {
+    pub fn decode(
+        record: &[u8],
+        expected: DatabaseId,
+        limit: kumo_log::codec::MemoryLimit,
+    ) -> Result<Self, RequestError> {
+        match Message::decode_within(record, limit).map_err(to_invalid_record)? {
             Message::Genesis(genesis) => match genesis.compute_id() {
                 actual if actual == expected => Ok(Self::Genesis(genesis)),
                 actual => Err(to_invalid_record(format!(

@@ -1,10 +1,9 @@
 //! Promises that do not hold yet. Each `known_issue_*` test fails at its last assertion.
 
-use kumo_chain::{Change, Effect, Role};
-use kumo_log::{EntryId, Hash};
+use kumo_chain::Role;
+use kumo_log::Hash;
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, Violation, WriteState};
-use kumo_sync::replication::{CheckpointItem, Message};
 
 use crate::snapshots::{create_config, write_history};
 use crate::support::*;
@@ -174,73 +173,6 @@ fn known_issue_the_last_receipts_of_a_removed_device_stay_tentative() {
         assert!(
             receipt.is_confirmed,
             "the removed device's receipt stays tentative"
-        );
-        Ok(())
-    });
-}
-
-/// The first checkpoint of hub 0, without a certificate, and with 3 MB of removals that decode to over 64 MiB.
-fn build_oversized_checkpoint(cluster: &mut Cluster) -> Result<CheckpointItem, Violation> {
-    confirm_write(cluster, 0)?;
-    let records = cluster.export_bundle(0)?;
-    let mut item = (records.iter())
-        .find_map(|record| match Message::decode(record).unwrap() {
-            Message::Checkpoints(items) => items.into_iter().next(),
-            _ => None,
-        })
-        .unwrap();
-    item.certificate = None;
-    item.checkpoint.effects.push(Effect {
-        entry: EntryId {
-            log: *cluster.chain().logs().keys().next().unwrap(),
-            index: 0,
-        },
-        changes: vec![Change::Remove("a".into()); 1_000_000],
-        closed_log: None,
-    });
-    Ok(item)
-}
-
-#[test]
-#[should_panic(expected = "the hub's message was decoded past the memory limit")]
-fn known_issue_the_message_of_a_hub_is_decoded_without_a_memory_limit() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        let message = Message::History(vec![build_oversized_checkpoint(cluster)?]);
-        let count_closed_links = |cluster: &Cluster| {
-            cluster
-                .statistics()
-                .counts
-                .get("link closed by a replica")
-                .copied()
-        };
-        let mut is_refused_from = |sender| {
-            run_seconds(cluster, 10).unwrap();
-            assert_eq!(get_status(cluster, sender).peers.len(), 1);
-            let previous_count = count_closed_links(cluster);
-            cluster.inject_message(sender, &message);
-            run_seconds(cluster, 2).unwrap();
-            count_closed_links(cluster) > previous_count
-        };
-        assert!(is_refused_from(1));
-        assert!(
-            is_refused_from(0),
-            "the hub's message was decoded past the memory limit"
-        );
-        Ok(())
-    });
-}
-
-/// Hubs of an earlier release can certify such a header. The import fails before it verifies the checkpoint.
-#[test]
-#[should_panic(expected = "the import cannot decode the checkpoint")]
-fn known_issue_a_bundle_with_a_million_membership_changes_in_one_checkpoint_is_not_decoded() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        cluster.isolate_nodes(&[1]);
-        let record = Message::Checkpoints(vec![build_oversized_checkpoint(cluster)?]).encode();
-        let reply = cluster.run_command(1, Request::ImportRecord(record))?;
-        assert!(
-            !matches!(&reply, Err(RequestError::InvalidRecord(cause)) if cause.contains("decoded_bytes")),
-            "the import cannot decode the checkpoint: {reply:?}"
         );
         Ok(())
     });

@@ -14,6 +14,7 @@ mod history_repair;
 mod hub_changes;
 mod identity;
 mod known_issues;
+mod large_headers;
 mod ledger;
 mod legacy_dependency;
 mod log_gaps;
