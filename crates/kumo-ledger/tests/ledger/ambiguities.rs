@@ -1,13 +1,13 @@
-//! Records that leave a quantity in doubt under the newest rules.
+//! Records that leave a quantity in doubt from rules version 3 on.
 
 use kumo_log::EntryId;
 use serde_json::{Value, json};
 
+use super::RULES_VERSION;
 use crate::device::{Device, WriteOptions};
 use crate::fixture::{build_batch, build_stock, build_transfer};
 use crate::instances::build_acceptance;
 use crate::stock::{build_count, build_issue, build_offer, build_receipt, build_reserved_issue};
-use crate::version_4::RULES_VERSION;
 
 /// Returns a hub and a tablet that have confirmed a receipt of 100 and `operations`. The hub's entries merge first.
 fn create_devices(rules_version: u32, operations: &[Value]) -> (Device, Device) {
@@ -248,10 +248,11 @@ fn correction_leaves_an_acceptance_of_version_1_open_if_history_has_two_routes()
     hub.pull_entries(&tablet);
     hub.confirm_change(RULES_VERSION, None);
     hub.correct_group(id);
-    assert_eq!(
-        hub.format_stock(),
-        ["east rice 0?", "north rice 100?", "south rice 0?"]
-    );
+    let expected: &[&str] = match RULES_VERSION {
+        3 => &["north rice 100"],
+        _ => &["east rice 0?", "north rice 100?", "south rice 0?"],
+    };
+    assert_eq!(hub.format_stock(), expected);
     assert_eq!(hub.list_conflicts().len(), 1);
 }
 

@@ -383,6 +383,8 @@ impl Device {
             expected,
             "{site} {item}"
         );
+        assert!(!full_card.needs_wider_scope());
+        full_card.finish().unwrap();
         let mut confirmed = Replay::new(&Ledger);
         for (position, (entry, writer, _)) in self.order.iter().enumerate() {
             if position % (1 + self.order.len() / 16) == 0 {

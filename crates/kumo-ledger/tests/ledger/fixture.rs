@@ -94,7 +94,7 @@ impl View {
         let outcome = self.apply(&signed, false);
         if outcome != APPLIED && self.replay.rows() != previous.rows() {
             assert!(self.rules_version >= 3, "a rejection changed a row");
-            assert_only_flags_changed(&previous, &self.replay, &signed.bytes);
+            assert_only_flags_changed(&previous, &self.replay, &signed.bytes, self.rules_version);
             self.replay = previous;
         }
         outcome

@@ -1,6 +1,5 @@
 //! The ledger through its public API: JSON in, outcomes and query results out.
 
-mod ambiguities;
 mod corrections;
 mod counts;
 mod device;
@@ -35,9 +34,34 @@ const RULES_VERSION: u32 = 2;
     clippy::duplicate_mod,
     reason = "the same tests run under each rules version"
 )]
+mod version_3 {
+    pub const RULES_VERSION: u32 = 3;
+
+    mod ambiguities;
+    mod corrections;
+    mod counts;
+    mod device;
+    mod fixture;
+    mod goods_model;
+    mod instances;
+    mod merges;
+    mod queries;
+    mod resolutions;
+    mod stock;
+    mod tasks;
+    mod values;
+    mod versions;
+}
+
+#[path = "."]
+#[allow(
+    clippy::duplicate_mod,
+    reason = "the same tests run under each rules version"
+)]
 mod version_4 {
     pub const RULES_VERSION: u32 = 4;
 
+    mod ambiguities;
     mod corrections;
     mod counts;
     mod device;

@@ -21,6 +21,8 @@ pub enum Violation {
         expected: u64,
     },
     NeedlessFlag(ShelfKey),
+    /// A short delivery that equals the last load of its waybill has set no flag.
+    MissingFlag(ShelfKey),
     CardBalance {
         key: ShelfKey,
         actual: i64,
@@ -240,7 +242,11 @@ impl World {
             coverage.row_count += 1;
             let row = rows.iter().find(|row| (&*row.site, &*row.item) == key);
             let (actual, expected) = (row.map_or(0, |row| row.quantity), shelf.quantity);
-            if row.is_some_and(|row| row.needs_recount) {
+            let is_flagged = row.is_some_and(|row| row.needs_recount);
+            if self.is_enabled(Sequential) && !is_flagged && self.discrepancy_keys.contains(&key) {
+                return Err(Violation::MissingFlag(key));
+            }
+            if is_flagged {
                 coverage.flagged_row_count += 1;
                 if self.is_enabled(Sequential) && !self.discrepancy_keys.contains(&key) {
                     return Err(Violation::NeedlessFlag(key));

@@ -170,8 +170,10 @@ fn leftover_handoff_of_an_ambiguous_legacy_end_requests_recounts() {
 fn regression_seeds_have_no_violation() {
     for seed in [13_002_701, 14_053_636, 22_013_945, 30_054_337, 42_015_754] {
         let result = World::new(seed, select_features(seed)).run_history(&mut Coverage::default());
+        // Version 3 is frozen with the violations of the other seeds.
+        let is_fixed = RULES_VERSION > 3 || seed == 22_013_945;
         assert!(
-            RULES_VERSION == 2 || result.is_ok(),
+            RULES_VERSION == 2 || result.is_ok() == is_fixed,
             "seed {seed}: {result:?}"
         );
     }
@@ -192,7 +194,7 @@ fn misdirected_reports_give_no_violation_in_the_default_seeds() {
 
 #[test]
 fn corrections_commute_after_legacy_reuse_except_on_flagged_rows_of_version_1() {
-    for seed in list_seeds().filter(|_| RULES_VERSION > 2) {
+    for seed in list_seeds().filter(|_| RULES_VERSION > 3) {
         let mut world = World::new(
             seed,
             [
@@ -237,6 +239,9 @@ fn known_issue_a_retry_that_ends_another_handoff_leaves_wrong_goods_in_transit()
 }
 
 #[test]
-fn refused_and_late_offers_give_a_violation_only_under_version_2() {
-    check_with_features(&[SkippedPrechecks, RefusedOffers, LateOffers]);
+fn refused_and_late_offers_give_a_violation_only_below_version_4() {
+    let features = [SkippedPrechecks, RefusedOffers, LateOffers];
+    let select = |seed| [&select_features(seed), &features[..]].concat();
+    let violation = find_violation(select, &mut Coverage::default());
+    assert_eq!(violation.is_some(), RULES_VERSION < 4, "{violation:?}");
 }

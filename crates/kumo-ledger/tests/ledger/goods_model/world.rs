@@ -471,6 +471,7 @@ impl World {
         {
             let shelf = self.shelves.get_mut(&key).unwrap();
             (shelf.quantity, shelf.hidden_quantity) = (counted, 0);
+            self.discrepancy_keys.retain(|other| *other != key);
         }
     }
 
