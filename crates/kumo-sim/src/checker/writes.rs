@@ -47,6 +47,8 @@ pub(crate) struct Write {
     pub has_lost_reads: bool,
     /// Whether a fault may have destroyed its only copy.
     pub may_be_lost: bool,
+    /// Whether the attempt that made its entries followed lost ones. It may stay unconfirmed only until the waivers.
+    pub may_need_waiver: bool,
     /// Whether its log may have forked.
     pub is_forked: bool,
     /// Whether the node still has the disk on which it may have stored the idempotency key.
@@ -310,6 +312,7 @@ impl WriteLedger {
             };
             matches!(write.state, WriteState::Saved(first) if !is_discarded(first))
                 && !write.may_be_lost
+                && !write.may_need_waiver
                 && !self.is_confirmed(*id)
         })
     }

@@ -199,7 +199,7 @@ impl Cluster {
                 }
                 if *previous == WriteState::Unknown && !self.is_confirmed(write) {
                     let record = &mut self.checker.ledger.writes[write.0];
-                    record.may_be_lost |= record.is_made_by_retry_after_loss(first);
+                    record.may_need_waiver |= record.is_made_by_retry_after_loss(first);
                 }
                 if is_change {
                     self.check_majority_contact(&request)?;
@@ -302,7 +302,8 @@ impl Cluster {
             interrupted_attempts: Vec::new(),
             retries: Vec::new(),
             has_lost_reads: false,
-            may_be_lost: follows_lost_entries,
+            may_be_lost: false,
+            may_need_waiver: follows_lost_entries,
             is_forked: self.nodes[node].is_forked,
             is_first_attempt: true,
             is_synced: false,
@@ -344,7 +345,7 @@ impl Cluster {
             record.is_forked |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
             record.is_expected_on_disk &= !self.nodes[node].is_forked;
-            // An attempt that crashed during its append is in no `interrupted_attempts`, and may have made the entry.
+            // An entry in none of the logs of `interrupted_attempts` may be from this attempt.
             if record.has_lost_reads {
                 let shown = &self.nodes[node].shown.lengths;
                 for (log, length) in &mut record.seen_lengths {

@@ -134,6 +134,11 @@ impl Cluster {
         {
             return Some(violation!(Liveness, "{:?} has no reply", WriteId(index)));
         }
+        self.check_writes_are_confirmed().err()
+    }
+
+    /// Requires that each saved write is confirmed, unless a fault or a pending waiver excuses it.
+    pub(super) fn check_writes_are_confirmed(&self) -> Result<(), Violation> {
         if let Some(write) = self
             .checker
             .ledger
@@ -141,12 +146,12 @@ impl Cluster {
         {
             let record = self.checker.ledger.get(write);
             let (node, state) = (record.node, &record.state);
-            return Some(violation!(
+            return Err(violation!(
                 ExactlyOnce,
                 "{write:?} of node {node} is {state:?}, and never confirmed"
             ));
         }
-        None
+        Ok(())
     }
 
     fn check_caught_up(&self, node: NodeId) -> Result<(), Violation> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use std::collections::BTreeSet;
 
-use kumo_log::Head;
+use kumo_log::{Head, LogId};
 use kumo_store::{MemoryBootMarker, MemoryFileSystem, Storage};
 use kumo_view::Step;
 use rand::RngExt;
@@ -37,10 +37,7 @@ impl Cluster {
     /// Kills the process of `node`. A power loss also drops unsynced data and the boot marker.
     pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
         tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
-        let graph = self.get_storage(node).and_then(|storage| storage.graph());
-        let own_logs: BTreeSet<_> = (graph.into_iter().flat_map(|graph| graph.iter_logs()))
-            .filter_map(|(log, header, _)| (header.writer == self.nodes[node].key).then_some(log))
-            .collect();
+        let own_logs = self.collect_own_logs(node);
         let state = &mut self.nodes[node];
         for (_, request) in state
             .process
@@ -68,6 +65,25 @@ impl Cluster {
             }
         }
         self.reset_links(node);
+    }
+
+    /// The logs of the key of `node` that its process has in its graph.
+    fn collect_own_logs(&self, node: NodeId) -> BTreeSet<LogId> {
+        let graph = self.get_storage(node).and_then(|storage| storage.graph());
+        (graph.into_iter().flat_map(|graph| graph.iter_logs()))
+            .filter_map(|(log, header, _)| (header.writer == self.nodes[node].key).then_some(log))
+            .collect()
+    }
+
+    /// Attributes the own logs that a starting process has recovered to the earlier attempts of each unanswered
+    /// write. The log of an append that crashed may have been in no graph of its own process.
+    fn record_recovered_logs(&mut self, node: NodeId) {
+        let own_logs = self.collect_own_logs(node);
+        for write in &mut self.checker.ledger.writes {
+            if write.node == node && write.state == WriteState::Unknown {
+                (write.interrupted_attempts).push((own_logs.clone(), write.seen_lengths.clone()));
+            }
+        }
     }
 
     /// Makes the process of `node` crash at the I/O call after the next `call_count`.
@@ -234,7 +250,9 @@ impl Cluster {
                 Storage::open(Arc::new(state.disk.copy_disk()), self.config.storage)
         {
             for branch in storage.take_recovered_branches() {
-                let (log, length) = (branch.log, branch.length);
+                // `branch.length` would include the detached runs, which no hash connects to this branch.
+                let last_run = branch.runs.last().expect("a branch has a run");
+                let (log, length) = (branch.log, last_run.slice.end());
                 state
                     .branches
                     .record_branch(Head { log, length }, branch.runs);
@@ -266,6 +284,7 @@ impl Cluster {
                     "node {node} lacks dependencies of its writes on an intact disk"
                 );
                 state.process = Some(process);
+                self.record_recovered_logs(node);
                 self.start_router(node);
                 if !self.nodes[node].disk.has_crashed() {
                     self.check_losses_are_reported(node)?;

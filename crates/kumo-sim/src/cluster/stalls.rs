@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kumo_log::Head;
 use kumo_replica::{Request, Status};
+use kumo_view::ViewKind;
 
 use super::{Cluster, NodeId};
 use crate::violation::violation;
@@ -88,10 +89,16 @@ impl Cluster {
     /// saved write which its member still stores is then confirmed.
     pub(crate) fn confirm_blocked_writes(&mut self) -> Result<(), Violation> {
         for round in 0.. {
+            let has_staged_writes = |node| {
+                let view = self
+                    .get_view(node)
+                    .and_then(|view| view.read(ViewKind::Latest));
+                view.is_some_and(|view| view.has_staged_writes())
+            };
             let is_blocked = |node: &NodeId| {
                 self.is_member(*node)
                     && !self.nodes[*node].is_forked
-                    && self.find_stalled_write(*node).is_some()
+                    && (self.find_stalled_write(*node).is_some() || has_staged_writes(*node))
             };
             let Some(node) = (0..self.nodes.len()).find(is_blocked) else {
                 break;
@@ -124,7 +131,13 @@ impl Cluster {
             self.converge()?;
             self.check_histories()?;
         }
-        Ok(())
+        for index in 0..self.checker.ledger.writes.len() {
+            let node = self.checker.ledger.writes[index].node;
+            if self.is_member(node) && !self.nodes[node].is_forked {
+                self.checker.ledger.writes[index].may_need_waiver = false;
+            }
+        }
+        self.check_writes_are_confirmed()
     }
 
     /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.

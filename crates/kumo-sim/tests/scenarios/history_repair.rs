@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kumo_replica::ReplayLimits;
+use kumo_chain::Role;
+use kumo_replica::{ReplayLimits, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteState};
 use kumo_store::StoreError;
 
@@ -305,7 +306,11 @@ fn start_with_pruned_candidates() -> Result<Cluster, Violation> {
     Ok(cluster)
 }
 
-fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
+const REPLACEMENT_ROLES: [(NodeId, &[Role]); 3] =
+    [(1, ADMIN_ROLES), (2, CONFIRMER_ROLES), (3, CONFIRMER_ROLES)];
+
+/// Returns a cluster that refuses `REPLACEMENT_ROLES`, since the candidates lack history, and the requesting admin.
+fn start_refused_replacement(has_only_copy: bool) -> Result<(Cluster, NodeId), Violation> {
     let (mut cluster, former) = (start_with_pruned_candidates()?, 1);
     let (stalled, admin) = if has_only_copy {
         (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
@@ -316,20 +321,42 @@ fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
     // No node with an intact copy can send it to the new confirmers.
     (2..4).for_each(|hub| cluster.block_direction(hub, former));
     cluster.stall_bulk_lane(stalled);
-    let roles = [
-        (former, ADMIN_ROLES),
-        (2, CONFIRMER_ROLES),
-        (3, CONFIRMER_ROLES),
-    ];
-    // The new confirmers are ready only once the operator has waived the history.
     for _ in 0..2 {
-        let change = cluster.change_membership(admin, build_changes(&cluster, &roles))?;
+        let change =
+            cluster.change_membership(admin, build_changes(&cluster, &REPLACEMENT_ROLES))?;
         let state = wait_for_reply(&mut cluster, change)?;
-        assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
+        let name = "node-2".into();
+        assert_eq!(
+            state,
+            WriteState::Refused(RequestError::NotCaughtUp { name })
+        );
         run_seconds(&mut cluster, 30)?;
     }
+    Ok((cluster, admin))
+}
+
+#[test]
+fn a_refused_replacement_needs_no_operator_once_the_history_can_be_sent() -> TestResult {
+    for has_only_copy in [true, false] {
+        let ((mut cluster, admin), former) = (start_refused_replacement(has_only_copy)?, 1);
+        assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
+        assert_eq!(get_first_index(&cluster, former), 0);
+        (0..2).for_each(|hub| cluster.reset_links(hub));
+        cluster.heal_network();
+        run_seconds(&mut cluster, 30)?;
+        confirm_roles(&mut cluster, admin, &REPLACEMENT_ROLES)?;
+        assert!((2..4).all(|hub| get_first_index(&cluster, hub) == 0));
+        cluster.run_until(TIMEOUT, |cluster| get_first_index(cluster, former) > 0)?;
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
+    let ((mut cluster, admin), former) = (start_refused_replacement(has_only_copy)?, 1);
+    // The new confirmers are ready only once the operator has waived the history.
     (2..4).try_for_each(|hub| cluster.trust_disk(hub))?;
-    confirm_roles(&mut cluster, admin, &roles)?;
+    confirm_roles(&mut cluster, admin, &REPLACEMENT_ROLES)?;
     run_seconds(&mut cluster, 30)?;
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
     assert_eq!(get_first_index(&cluster, former), 0);
