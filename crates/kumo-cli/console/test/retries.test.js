@@ -39,6 +39,18 @@ function waitForBanner(hasText) {
   return page.locator("#attempts", { hasText }).waitFor();
 }
 
+/** Waits until the banner has exactly `results`. @param {string[]} results */
+async function waitForResults(results) {
+  for (const result of results) await waitForBanner(result);
+  const text = await page.locator("#attempts").innerText();
+  assert.equal(results.reduce((rest, result) => rest.replace(result, ""), text).trim(), "Dismiss");
+}
+
+/** The result of an attempt that a restarted node does not have. @param {string} description */
+function formatNoRecord(description) {
+  return `No record: ${description}. If this device was wiped or restored meanwhile, check History after its next merge. Otherwise that attempt had no effect.`;
+}
+
 function restartDevice() {
   return device.start("--peer", hub.listenAddress);
 }
@@ -250,7 +262,11 @@ test("a different write reports the result of the interrupted one", async () => 
   await findButton(page, "Cancel").tap();
   await restartDevice();
   await issueRice("4");
-  await waitForBanner("No record: Issue 20");
+  await waitForResults([
+    "Saved once: Issue 10 × rice at north.",
+    "Saved: Issue 4 × rice at north.",
+    formatNoRecord("Issue 20 × rice at north"),
+  ]);
   assert.deepEqual(device.listStock(), ["north/rice: 83"]);
 });
 
@@ -331,11 +347,17 @@ test("a saved write is not reported as unsaved", async () => {
   };
   await failIssue({ quantity: "10", note: "family 7" });
   await submitDialog(findRow("rice"), "Issue", { quantity: "10", note: "Family 7" });
-  await waitForBanner("Saved: Issue 10 × rice at north (Family 7). No record: Issue 10 × rice at north (family 7)");
+  const results = [
+    "Saved: Issue 10 × rice at north (Family 7).",
+    formatNoRecord("Issue 10 × rice at north (family 7)"),
+  ];
+  await waitForResults(results);
   await failIssue({ quantity: "20" });
   await issueRice("4");
-  await waitForBanner("No record: Issue 20");
+  results.push("Saved: Issue 4 × rice at north.");
+  await waitForResults([...results, formatNoRecord("Issue 20 × rice at north")]);
   await issueRice("20");
-  await page.locator("#attempts", { hasText: /Not saved|No record: Issue 20/ }).waitFor({ state: "detached" });
+  await page.locator("#attempts", { hasText: "Issue 20" }).waitFor({ state: "detached" });
+  await waitForResults(results);
   assert.deepEqual(device.listStock(), ["north/rice: 66"]);
 });
