@@ -1,8 +1,8 @@
 //! The ledger as an [`Application`] of the view engine.
 
 use kumo_view::{
-    Application, Context, KeyList, Outcome, Reason, RequestPart, RowReader, Rows, Transaction,
-    ViewError, Writer,
+    Application, Conflict, Context, KeyList, Outcome, Reason, RequestPart, RowReader, Rows,
+    Transaction, ViewError, Writer,
 };
 
 use crate::entry_keys::{LazyTransaction, declare_entry_keys, may_exceed_value_limit};
@@ -21,6 +21,8 @@ use crate::rules::{ExactExecutor, Executor, check_reserved_withdrawal, declare_k
 
 /// The highest version that a node applies, creates a database with, or upgrades one to. Earlier versions are frozen.
 const NEWEST_RULES_VERSION: u32 = 4;
+/// A conflict and its tombstone have up to about 1 MiB each, so this many stay within the 128 MiB of one operation.
+const MAX_UNMEASURED_DECISION_COUNT: usize = 64;
 
 /// The rules of stock, reservations, tasks, handoffs and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -242,6 +244,40 @@ impl Application for Ledger {
         read_row: &RowReader<'_>,
     ) -> Result<Option<Reason>, ViewError> {
         Ok(repeats_delivery(read_row, operation)?.then_some(reason::NOT_FOUND))
+    }
+
+    /// Rules versions 1 and 2 do not limit the size of the conflicts that one batch closes. The writer has measured
+    /// only the decisions that it applied to a conflict or a tombstone.
+    fn may_exceed_row_limit(
+        &self,
+        operation: &[u8],
+        outcome: Outcome,
+        writer: &Writer,
+        rows: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        if writer.rules_version >= 3 {
+            return Ok(false);
+        }
+        let mut ids = Vec::new();
+        // A merge executes no operation that follows a malformed one.
+        let _ = visit_operations::<false, Malformed>(operation, |operation, _| {
+            if let Operation::ResolveConflict(id) | Operation::CorrectConflict(id) = operation {
+                ids.push(*id);
+            }
+            Ok(())
+        });
+        if ids.len() <= MAX_UNMEASURED_DECISION_COUNT {
+            return Ok(false);
+        }
+        let mut unmeasured_count = 0;
+        for id in ids {
+            let tombstone_key = Table::ConflictTombstone.encode_key(&[id.to_string().as_bytes()]);
+            let is_measured = outcome.is_applied()
+                && (rows.get(&Conflict::encode_key(id))?.is_some()
+                    || rows.get(&tombstone_key)?.is_some());
+            unmeasured_count += usize::from(!is_measured);
+        }
+        Ok(unmeasured_count > MAX_UNMEASURED_DECISION_COUNT)
     }
 
     fn is_guaranteed(

@@ -502,10 +502,11 @@ fn build_entries(
         });
         let keyed_operation = request.and_then(|request| guard.attach_request(operation, request));
         let operation = keyed_operation.as_ref().unwrap_or(operation);
-        let evaluation = guard.evaluate(operation).map_err(|error| match error {
+        let convert_error = |error| match error {
             kumo_view::ViewError::RowsTooLarge => RequestError::RowsTooLarge { index },
-            error => error.into(),
-        })?;
+            error => RequestError::from(error),
+        };
+        let evaluation = guard.evaluate(operation).map_err(convert_error)?;
         // A retry is saved whole, because only the first entries of its write may have survived.
         if let (true, Outcome::Rejected(reason)) = (precheck, evaluation.outcome)
             && reason != Reason::DUPLICATE
@@ -519,6 +520,7 @@ fn build_entries(
         {
             return Err(RequestError::Rejected { index, reason });
         }
+        (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;
         let payload = Payload::Operation {
             bytes,
             writer_applied: evaluation.outcome.is_applied(),

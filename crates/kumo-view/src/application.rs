@@ -114,6 +114,19 @@ pub trait Application: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Whether a merge may make `operation` use far more stored values than it did on its writer's node, which then
+    /// refuses to save it. `outcome` is the one that `writer` sees, and `rows` are those before the write. Only its
+    /// writer asks, so this is no part of the rules.
+    fn may_exceed_row_limit(
+        &self,
+        _operation: &[u8],
+        _outcome: Outcome,
+        _writer: &Writer,
+        _rows: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        Ok(false)
+    }
+
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
     /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
     fn may_use_escrow(&self, _operation: &[u8]) -> bool {

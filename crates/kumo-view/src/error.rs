@@ -31,7 +31,7 @@ pub enum ViewError {
     #[error("cannot load entries: {0}")]
     Load(String),
     /// A local operation uses more rows than a node should hold in memory together.
-    #[error("the operation reads or writes more than {} MiB of stored values; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20)]
+    #[error("the operation reads or writes more than {} MiB of stored values, or may do so after a merge; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20)]
     RowsTooLarge,
     /// The result may depend on [legacy rows](crate::LegacyRows) that this node lacks.
     #[error(

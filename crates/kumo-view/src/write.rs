@@ -144,6 +144,17 @@ impl<'a> WriteGuard<'a> {
         self.shared.report_damage(&self.published, result)
     }
 
+    /// Fails with [`ViewError::RowsTooLarge`] if a merge may make `operation` use too many stored values. It was
+    /// evaluated last, with `outcome`, and is in its prepared form.
+    pub fn check_row_limit(&self, operation: &[u8], outcome: Outcome) -> Result<(), ViewError> {
+        let application = &self.shared.application;
+        let result = application.may_exceed_row_limit(operation, outcome, &self.writer, &self.rows);
+        match self.shared.report_damage(&self.published, result)? {
+            true => Err(ViewError::RowsTooLarge),
+            false => Ok(()),
+        }
+    }
+
     /// Publishes the evaluated entries, and returns the position of the first.
     ///
     /// `slice` must be those entries, with this guard's heads and checkpoint count, and every later target

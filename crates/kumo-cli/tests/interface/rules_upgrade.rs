@@ -94,6 +94,32 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
 }
 
 #[test]
+fn a_rejected_batch_of_many_decisions_is_saved_only_after_the_upgrade() {
+    const UNCHECKED_PATH: &str = "/v1/operations?precheck=false";
+    let hub = start_hub();
+    let build_batch = |decision_count| {
+        let operations: Value = (0..decision_count)
+            .map(|index| json!({"type": "conflict.resolve", "id": format!("{:032}:{index}", 0)}))
+            .collect();
+        json!({"type": "batch", "operations": operations})
+    };
+    let operation_count = hub.count_operations();
+    hub.post("/v1/operations", &build_batch(65)).assert_error(
+        409,
+        "not_found",
+        "nothing was saved",
+    );
+    hub.post(UNCHECKED_PATH, &build_batch(65))
+        .assert_error(413, "too_large", "after a merge");
+    assert_eq!(hub.count_operations(), operation_count);
+    hub.post(UNCHECKED_PATH, &build_batch(64)).expect_ok();
+    assert_eq!(hub.run_json(&["rules", "upgrade"])["status"], "confirmed");
+    wait_until("the hub's view has the new rules", || {
+        hub.post(UNCHECKED_PATH, &build_batch(65)).status == 200
+    });
+}
+
+#[test]
 fn an_admin_device_learns_the_releases_of_the_hubs_from_its_hub() {
     let hub = start_hub();
     let laptop = hub.start_member("laptop", &["admin"]);

@@ -2,7 +2,10 @@
 
 use kumo_ledger::{Ledger, MAX_NAMED_VALUE_BYTES, MAX_VALUE_BYTES, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
-use kumo_view::{Application, Context, KeyList, Slot, Transaction, Writer};
+use kumo_view::{
+    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, Outcome, RowVisitor, Rows, Slot,
+    Transaction, ViewError, Writer,
+};
 use serde_json::{Value, json};
 
 use crate::device::Device;
@@ -93,5 +96,53 @@ fn entry_with_many_small_values_applies_under_every_version() {
             5000
         );
         assert_eq!(device.format_stock(), ["north rice 14"]);
+    }
+}
+
+/// Has a row for each key that the function accepts.
+struct MatchingRows(fn(&[u8]) -> bool);
+
+impl Rows for MatchingRows {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        Ok(self.0(key).then(Vec::new))
+    }
+
+    fn scan(&self, _: &[u8], _: Option<&[u8]>, _: &mut RowVisitor<'_>) -> Result<(), ViewError> {
+        unreachable!("`may_exceed_row_limit` makes only point reads")
+    }
+}
+
+#[test]
+fn many_decisions_that_their_writer_has_not_measured_may_exceed_the_row_limit() {
+    let no_rows = &MatchingRows(|_| false);
+    let conflicts = &MatchingRows(|key| key[0] >= FIRST_RESERVED_KEY_BYTE);
+    let tombstones = &MatchingRows(|key| key[0] < FIRST_RESERVED_KEY_BYTE);
+    let rejected = Outcome::Rejected(kumo_ledger::reason::NOT_FOUND);
+    for (rules_version, decision_count, outcome, rows, expected) in [
+        (2, 65, Outcome::Applied, no_rows, true),
+        (2, 64, Outcome::Applied, no_rows, false),
+        (2, 1000, Outcome::Applied, conflicts, false),
+        (2, 1000, Outcome::Applied, tombstones, false),
+        (2, 65, rejected, conflicts, true),
+        (2, 64, rejected, conflicts, false),
+        (3, 1000, rejected, no_rows, false),
+    ] {
+        let batch =
+            build_batch((0..decision_count).map(
+                |index| json!({"type": "conflict.correct", "id": format!("{:032}:{index}", 0)}),
+            ));
+        let bytes = parse_operation(batch.to_string().as_bytes()).unwrap();
+        let writer = Writer {
+            key: PublicKey::default(),
+            name: "ana".to_owned(),
+            is_admin: false,
+            is_revoked: false,
+            rules_version,
+        };
+        assert_eq!(
+            (Ledger.may_exceed_row_limit(&bytes, outcome, &writer, rows)).unwrap(),
+            expected,
+            "{decision_count} decisions, {outcome:?}, under rules version {rules_version}"
+        );
     }
 }
