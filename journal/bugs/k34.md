@@ -17,3 +17,6 @@
 | A stock card replays all handoffs | It gets slower. A pruned device answers 503 `hub_busy` if its hub needs over 60 s. | [An acceptance names no item](../audit.md). |
 
 The last three have no test.
+
+An attempt stopped the view on a full disk at four times the overlay's budget. The test's view then had 0 of its 768 entries, so it
+was undone. Without a disk, the rows have no other storage. Recomputing one on demand executes the earlier entries, which needs their rows too.

@@ -30,9 +30,25 @@ That left conflicts, and values under versions 1 and 2, whose outcomes are relea
 - **Cost:** those rows are read once more for each use. The overlay's format is version 4, so the first start executes a spilled tail again.
 - **Rejected:** a limit on conflicts in rules version 4 would leave versions 1 to 3, and every other application.
 
+## Batches that close many conflicts, under versions 1 and 2
+
+- **Found by** a model, on real processes, with 500 conflicts of 400 KB under version 2. The limit of 128 MiB refused the batch on a node
+  that had the conflicts. A device that lacked them saved it with `precheck=false`, and the merge raised the hub's peak to 1,015 MiB (one run).
+- **Cause:** the writer measures only what its own view executes. A rejected batch, or a `conflict.correct` of an unknown id, executes nothing there.
+- **Fix:** under those versions, a node refuses with a 413 a batch with more than 64 such decisions. No outcome changes.
+- **Tests:** `a_rejected_batch_of_many_decisions_is_saved_only_after_the_upgrade` and
+  `many_decisions_that_their_writer_has_not_measured_may_exceed_the_row_limit`.
+- **Cost:** such a batch must be divided, even if its conflicts are small. A correction of over 64 conflicts without goods that another
+  write has just closed is a 413 too.
+
 ## Still open
 
 The values that one entry writes are in memory together. By reading, the ledger's are bounded by the entry's size and by 1,000
 decided operations, except under version 2 and the preview's version 1. There, 1,000 decisions can write 1,000 tombstones of about
-800 KB each, or flag their two million rows. Those outcomes are released, so a fix must stream a transaction's writes to disk, past
-layers and segments. That was not attempted. `known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory` shows it.
+800 KB each, or flag their two million rows. An earlier release or a stolen key can still write that batch. By reading, so can an upgraded
+node, if the conflicts end handoffs that its view lacks, since a merge then adds their rows to the tombstones.
+`known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory` shows it: 48 MiB of writes allocate 224 MiB.
+
+Those outcomes are released, so a fix must stream a transaction's writes to disk. That was examined, but not built. Spilling the slot table's values
+alone bounds nothing: a layer, a window's records and a segment each lend their values as slices, so all would need a form on disk, with a
+third store. The two million keys would stay in memory even then, because a transaction's slots must remain valid.
