@@ -8,7 +8,10 @@
   device that installs a snapshot has a view and no outcomes, and can be cut off before it fetches them. See also [K31](k31.md).
   The 503 is still excused within 60 s of a fault of that node, since any delay can cause a fast-forward. It is no longer
   excused if the node has answered the same request as confirmed, and has kept its disk since.
-- **Tests.** `own_receipt_is_never_pruned_and_is_unknown_only_until_a_lost_disk_has_caught_up` and
+- **Narrowed further.** A snapshot must be able to have skipped the entry. So the entry is in the final history, the next read of
+  that process shows it as confirmed, and the process had not confirmed it earlier, at a time without a recent fault.
+- **Tests.** `receipt_is_postponed_only_if_a_snapshot_can_have_skipped_its_entry`,
+  `own_receipt_is_never_pruned_and_is_unknown_only_until_a_lost_disk_has_caught_up` and
   `confirmed_receipt_is_postponed_again_only_after_a_disk_loss`.
   `postponed_retry_is_repeated_until_it_is_answered_or_fails_the_run` covers the repetition.
 - **Result.** `kumo check --seed 7 --seconds 240 --backlog 20000` had no violation in 121,267 requests, and one such 503.

@@ -110,6 +110,7 @@ impl FailedRequest<'_> {
             {
                 self.has_fault_since(start - OUTCOME_SECONDS, FaultKind::may_delay)
                     && !self.has_shown_outcome()
+                    && self.may_have_skipped_entry()
             }
             // A node that lost its disk may have no view until it reaches a peer.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
@@ -168,6 +169,44 @@ impl FailedRequest<'_> {
         };
         self.find_last_success(|event| is_same_request(event) && is_confirmed(event))
             .is_some_and(|event| !self.has_fault_since(event.interval.start, FaultKind::loses_disk))
+    }
+
+    /// Whether a snapshot can have skipped an entry of the request in this process. Its next read then shows that
+    /// entry as confirmed, and the first one that did so followed a fault.
+    fn may_have_skipped_entry(&self) -> bool {
+        let (index, node) = (self.index, self.event.node);
+        let ids = match &self.event.request {
+            Request::Receipt { id } => vec![*id],
+            Request::Write { key } => (index.attempts[key].iter())
+                .flat_map(|attempt| attempt.get_entries().iter().map(|receipt| receipt.id))
+                .collect(),
+            _ => Vec::new(),
+        };
+        let positions = ids
+            .iter()
+            .filter_map(|id| Some(index.find_entry(*id)?.position));
+        let Some((first, last)) = positions.clone().min().zip(positions.max()) else {
+            // Without a receipt, the entries of a write are unknown. An entry that is never confirmed is in no snapshot.
+            return !matches!(self.event.request, Request::Receipt { .. });
+        };
+        let mut reads = (index.events_by_node[node].iter())
+            .filter(|event| event.is_read())
+            .filter_map(|event| Some((event.interval, event.get_lengths()?.confirmed_length)));
+        let has_fault = |kinds: fn(FaultKind) -> bool, start, end| {
+            index.has_fault(node, kinds, Interval { start, end })
+        };
+        let Interval { start, end } = self.event.interval;
+        let was_executed = reads.clone().any(|(read, confirmed_length)| {
+            read.end < start
+                && confirmed_length > last
+                && !has_fault(FaultKind::may_delay, read.start - OUTCOME_SECONDS, read.end)
+                && !has_fault(FaultKind::ends_process, read.start, end)
+        });
+        let next_read = reads.find(|(read, _)| read.start > end);
+        let is_unconfirmed = next_read.is_some_and(|(read, confirmed_length)| {
+            confirmed_length <= first && !has_fault(FaultKind::ends_process, start, read.end)
+        });
+        !was_executed && !is_unconfirmed
     }
 
     /// Returns the confirmed length of the last read, unless the node has lost its disk since.

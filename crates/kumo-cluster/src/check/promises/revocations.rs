@@ -1,14 +1,41 @@
 //! When a removed node may, and when it must, show its own later entries as `writer_revoked`.
 
-use super::Index;
 use super::access::Removal;
+use super::{Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
-use crate::check::record::Event;
+use crate::check::record::{EntryKind, Event, Receipt};
 
 /// A hub shows a checkpoint at most this long after it has signed a revocation from it.
 const VIEW_LAG_SECONDS: f64 = 10.0;
 /// A readmitted node without a fault must have the checkpoint of its removal after this time.
 const READMISSION_SECONDS: f64 = 60.0;
+
+/// Requires that `node`, once it has shown a revocation, shows no later own operation as applied. This covers every
+/// receipt and new write, and not only the tails that are replayed.
+pub(super) fn check_revoked_outcomes(
+    index: &Index<'_>,
+    report: &mut Report,
+    node: usize,
+    removal: &Removal,
+) {
+    for event in &index.events_by_node[node] {
+        let is_applied = |seen: &Receipt| {
+            seen.reason.is_none()
+                && (index.find_entry(seen.id)).is_some_and(|entry| {
+                    entry.kind == EntryKind::Operation
+                        && entry.writer == index.record.nodes[node]
+                        && entry.position >= removal.confirmed_length
+                })
+        };
+        if precedes_removal(removal, event)
+            && event.get_entries().iter().any(is_applied)
+            && must_apply_revocation(index, removal, event)
+        {
+            let problem = "an operation is applied although the node has shown its revocation";
+            index.report_event(report, Promise::P4, problem, event);
+        }
+    }
+}
 
 /// Whether the node of `event` can have a hub's statement of `removal`, and may still lack its checkpoint.
 pub(super) fn may_apply_revocation(index: &Index<'_>, removal: &Removal, event: &Event) -> bool {

@@ -135,6 +135,11 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
             .map(|node| access::list_removals(index, node))
             .collect(),
     };
+    for (node, removals) in checker.removals.iter().enumerate() {
+        for removal in removals {
+            revocations::check_revoked_outcomes(index, checker.report, node, removal);
+        }
+    }
     let (history, mut start) = (&index.record.history, 0);
     let ends = (index.record.checkpoints.iter()).map(|checkpoint| checkpoint.confirmed_length);
     for end in [0].into_iter().chain(ends) {

@@ -188,6 +188,22 @@ fn revocation_outlasts_a_readmission_only_on_a_node_with_a_fault() {
 }
 
 #[test]
+fn applied_receipt_after_a_shown_revocation_violates_p4() {
+    let show_receipt = |reason: Option<&'static str>| {
+        move |record: &mut Record| {
+            confirm_revoked_write(record);
+            add_revoked_page(record, 1);
+            let id = create_id(OTHER_HUB, 1);
+            let receipt = create_entries(&[(id, 1)]);
+            record.add_success(OTHER_HUB, Request::Receipt { id }, [0, 2], receipt);
+            record.get_receipt(record.events.len() - 1).reason = reason.map(Into::into);
+        }
+    };
+    assert_passes(show_receipt(Some("writer_revoked")));
+    assert_violates(Promise::P4, show_receipt(None));
+}
+
+#[test]
 fn only_a_disk_loss_takes_back_a_revocation() {
     let show_plain_page_after = |kind| {
         move |record: &mut Record| {

@@ -247,6 +247,28 @@ fn confirmed_receipt_is_postponed_again_only_after_a_disk_loss() {
 }
 
 #[test]
+fn receipt_is_postponed_only_if_a_snapshot_can_have_skipped_its_entry() {
+    let postpone_receipt = |index, earlier_length, later_length| {
+        move |record: &mut Record| {
+            record.add_digest(HUB, [earlier_length, 3]);
+            record.add_fault(FaultKind::Partition, 280.0, 281.0);
+            let id = create_id(HUB, index);
+            record.add_failure(Request::Receipt { id }, Some(503), "catching_up");
+            let failure = record.events[3].response.as_mut().unwrap_err();
+            failure.message = crate::check::recorder::MISSING_OUTCOME_TEXT.into();
+            record.add_digest(HUB, [later_length, 3]);
+        }
+    };
+    assert_passes(postpone_receipt(1, 0, 3));
+    // The node had confirmed the entry before the fault.
+    assert_violates(Promise::P5, postpone_receipt(1, 3, 3));
+    // The node has not confirmed the entry afterwards.
+    assert_violates(Promise::P5, postpone_receipt(1, 0, 0));
+    // No checkpoint has the entry.
+    assert_violates(Promise::P5, postpone_receipt(2, 0, 3));
+}
+
+#[test]
 fn only_a_later_disk_loss_of_an_unconfirmed_write_is_exempt_from_p1() {
     let lose_write = |kind, start: f64, backup_time| {
         move |record: &mut Record| {
