@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kumo_chain::{Change, Member, Role};
-use kumo_log::{Hash, Keypair};
+use kumo_log::{EntryId, Hash, Keypair};
 use kumo_replica::{Idempotency, Input, Reply, Request, RequestError, RequestId};
 use kumo_view::ViewKind;
 use rand::RngExt;
@@ -198,8 +198,11 @@ impl Cluster {
                     );
                 }
                 if *previous == WriteState::Unknown && !self.is_confirmed(write) {
+                    // Damage to the sync record can leave an unsynced write behind a torn dependency.
+                    let is_staged = self.follows_lost_entries(node) && self.is_staged(node, first);
                     let record = &mut self.checker.ledger.writes[write.0];
-                    record.may_need_waiver |= record.is_made_by_retry_after_loss(first);
+                    record.may_need_waiver |= record.is_made_by_retry_after_loss(first)
+                        || (record.has_lost_reads && is_staged);
                 }
                 if is_change {
                     self.check_majority_contact(&request)?;
@@ -283,6 +286,14 @@ impl Cluster {
     fn follows_lost_entries(&mut self, node: NodeId) -> bool {
         let replica = &self.get_process(node).replica;
         replica.has_staged_writes() && !replica.storage().list_losses().is_empty()
+    }
+
+    /// Whether `node` stores the entry `id` without all its dependencies.
+    fn is_staged(&self, node: NodeId, id: EntryId) -> bool {
+        let graph = self.get_storage(node).and_then(|storage| storage.graph());
+        (graph.into_iter().flat_map(|graph| graph.iter_logs())).any(|(log, _, lengths)| {
+            log == id.log && (lengths.held..lengths.stored).contains(&id.index)
+        })
     }
 
     fn submit_write(
