@@ -12,4 +12,5 @@
   was right, so until its repair any checkpoint may contradict its branch.
 - **Wrong first attempt.** Only the branches in a node's graph were recorded, and 2 of 1,000 seeds failed. A batch is stored whole,
   so the WAL can have a losing run that the graph never took. A restart cannot tell it from one that was shown, and keeps its
-  dependants. The checker now reads those runs from a copy of the disk.
+  dependants. The checker now reads those runs from a copy of the disk. It takes a branch's end from the run whose hashes it
+  compares, and not from the length that the storage reports, which includes detached runs.

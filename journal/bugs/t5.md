@@ -6,5 +6,6 @@
 - **Limit.** The view still decides for a write with no receipt, one that a wiped or restored node has fetched again, and a
   forked node's, whose indexes may name another branch. A staged membership change is in no view. The first rule, that no staged
   write remains, contradicts the promise that a damaged node shows its own writes. It applies again after the waivers:
-  `confirm_blocked_writes` requires that each saved write which an unforked member stores is then confirmed.
+  `confirm_blocked_writes` requires that each saved write which an unforked member stores is then confirmed, and that no
+  unforked member's view has a staged write, with or without a receipt.
 - **Test.** Every simulator run.

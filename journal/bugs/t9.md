@@ -12,8 +12,8 @@
 | A simulated node may link to one that it does not know. | Only if it knows no possible upstream node, running or not. Without that, a wiped and demoted founder never links, although a real one dials its configured addresses. |
 
 **Retries.** The simulator now notes the logs of each interrupted process. An entry in one of those must follow all that its own
-attempt had seen. The lower bound of both views remains for the other entries, since an attempt that crashed during its append
-leaves no such note.
+attempt had seen. An attempt that crashed during its append may have a log that its process never showed, so the own logs that each
+later process recovers are noted too. The lower bound of both views remains only for an entry in none of those logs.
 
 **Unknown roles.** With the first rule, seeds 7003098 and 7004473 fail on the product of 3d3d45c, and both pass with today's. No node
 that their writer is linked to has the checkpoint that promoted the linked hub, so no status could name it.

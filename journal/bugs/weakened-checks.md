@@ -30,3 +30,23 @@ The first test promoted hubs without history once a timeout had passed, which wa
 `trust-disk` for that setup, and now first require that the timeout alone promotes nobody.
 `a_former_confirmer_with_the_only_intact_history_keeps_it_without_an_operator` has no operator: the hubs lose their history after
 the change. The former hub must keep its copy for 310 s, and prune only once a majority has it again.
+
+Both now require the exact refusal, `NotCaughtUp`. `a_refused_replacement_needs_no_operator_once_the_history_can_be_sent` takes both
+setups without `trust-disk`: once the links work, the new hubs get all history, and the former hub prunes.
+
+## A second review
+
+None of the stricter checks showed a bug in the product. [T3](t3.md), [T4](t4.md), [T5](t5.md), [T6](t6.md) and [T9](t9.md) have their own parts.
+
+| Check | Now |
+| --- | --- |
+| The simulator took a write that follows lost entries, or its retry, as possibly lost. | It may stay unconfirmed only until the waivers. Then it must be confirmed, even if its node no longer stores it. That does not apply to a forked or removed node. |
+| The fault check accepts two outcomes on a removed device. | Two remain, as above. Once the device has shown its revocation, every receipt, page and write must have it, and not only the replayed tails. |
+| The ledger's behaviour tests had moved from rules 3 to rules 4. | They run under both. Where rules 4 fixed a bug, rules 3 must keep its frozen result. One property of the goods model, about corrections after legacy reuse, was written for rules 4 and runs only there. |
+| A refused entry could change any row of the tables `g`, `j` and `N`. | Only the rows of its own names, with the specified values, and `j` and `N` only from rules 4 on. It may delete no row, clear no flag and end no doubt. |
+| `discrepancy_keys` excused a row's flag for ever. | Such a row must be flagged, until a count, and must not be afterwards. The first model never made that delivery. |
+| The stock card of all entries was never finished. | It must finish without an error, and need no wider scope. |
+| Two console tests accept "No record" in place of "Not saved". | That is deliberate: a restarted node may have been restored, so "Not saved" could be false. They now compare the whole banner. A third test has the first assertions, on a node that still runs. |
+| An unanswered release query no longer gives `old_hub`. | That is deliberate ([raise-9](raise-9.md)). The first setup, with no hub, must give 503 `no_quorum` and append nothing. With a hub, the version must rise. |
+| The CSV note test expects a refusal. | Unchanged. It has every first case, and asserts the message and the corrected cells. [packs-2](packs-2.md) says why `70,12 boxes wet` cannot be accepted. |
+| The script of [storage-8](storage-8.md) was deleted. | Its test asserts both results by counts: a bounded wait, and a merge that is published while writes continue. It uses smaller parts and one process, so the script was run again on 2bf44a22: 2 million entries merged in 16 s, and the slowest write took 0.05 s of the allowed 2 s. |

@@ -165,6 +165,21 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
         .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
 }
 
+#[test]
+fn an_admin_device_without_a_hub_does_not_raise_the_rules() {
+    let hub = start_hub();
+    let laptop = hub.start_member("laptop", &["admin"]);
+    drop(hub);
+    laptop.post("/v1/rules/upgrade", &json!({})).assert_error(
+        503,
+        "no_quorum",
+        "nothing was changed",
+    );
+    let status = laptop.get("/v1/status").expect_ok();
+    assert_eq!(status["rules_version"], 1);
+    assert_eq!(status["own_unconfirmed_count"], 0);
+}
+
 /// A hub without the HTTP server answers no query, with the same result as a relay of release 0.1.0.
 #[test]
 fn an_admin_device_raises_the_rules_without_an_answer_to_its_query() {
@@ -195,5 +210,8 @@ fn an_admin_device_raises_the_rules_without_an_answer_to_its_query() {
         .post("/v1/rules/upgrade?timeout_ms=60000", &json!({}))
         .expect_ok();
     assert_eq!(receipt["status"], "confirmed");
+    wait_until("the laptop has the newest rules", || {
+        laptop.get("/v1/status").body["rules_version"] == 4
+    });
     runtime.block_on(node.shutdown()).unwrap();
 }

@@ -48,6 +48,10 @@ fn build_large_batch(field: &str, value: Value) -> Value {
 
 #[test]
 fn entry_that_names_too_many_bytes_is_rejected_before_they_are_read() {
+    (3..=4).for_each(check_named_byte_limit);
+}
+
+fn check_named_byte_limit(rules_version: u32) {
     let bytes = parse_operation(
         build_large_batch("delete", json!(true))
             .to_string()
@@ -61,7 +65,7 @@ fn entry_that_names_too_many_bytes_is_rejected_before_they_are_read() {
         name: "ana".to_owned(),
         is_admin: false,
         is_revoked: false,
-        rules_version: 4,
+        rules_version,
     };
     let id = EntryId {
         log: LogId::default(),
