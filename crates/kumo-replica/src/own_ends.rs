@@ -87,9 +87,8 @@ impl OwnEnds {
         storage: &mut ChainStorage,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
-        if !storage.list_losses().is_empty()
-            && let Err(error) = restore_from_copy(storage)
-        {
+        let has_losses = !storage.list_losses().is_empty();
+        if has_losses && let Err(error) = restore_from_copy(storage) {
             tracing::warn!("cannot restore the records of this node's logs: {error}");
         }
         let graph = storage.graph();
@@ -108,18 +107,22 @@ impl OwnEnds {
         logs.extend(self.last_log_end.map(|end| PreviousLog { end, rank }));
         let unrecorded_logs = find_unrecorded_logs(graph, env.key(), &logs)?;
         logs.extend(&unrecorded_logs);
-        logs.retain(|log| log.end.length > graph.chain().get_log_length(&log.end.log));
+        // A peer may return writes that damage has taken from the end of a log.
+        let get_max_length = |end: Head| if has_losses { u64::MAX } else { end.length };
+        logs.retain(|log| get_max_length(log.end) > graph.chain().get_log_length(&log.end.log));
 
         let last_change = RecordKind::LastChange.read(storage, &[]);
         let mut ends = Vec::from_iter(last_change.map(limit_to_recoverable));
         ends.extend(self.last_log_end);
         for PreviousLog { end, rank } in logs {
-            self.staged_writes.add_previous_log(end, rank);
+            let length = get_max_length(end);
+            self.staged_writes
+                .add_previous_log(Head { length, ..end }, rank);
             let length = end.length.min(graph.get_stored_length(&end.log));
             ends.push(Head { length, ..end });
         }
         // Damage to the WAL may have taken a record, and left the entries that it describes.
-        if !storage.list_losses().is_empty() {
+        if has_losses {
             for (log, ..) in (graph.iter_logs()).filter(|(_, header, _)| header.writer == env.key())
             {
                 ends.extend(find_last_staged_write(graph, log)?);

@@ -2,7 +2,7 @@
 
 use kumo_log::{EntryId, LogId, LogWriter, Payload, batch::Batch};
 use kumo_replica::RequestError;
-use kumo_sim::{Cluster, NodeId, Violation};
+use kumo_sim::{Cluster, NodeId, Violation, WriteState};
 
 use crate::support::*;
 
@@ -190,4 +190,43 @@ fn known_issue_a_late_copy_orders_the_writes_behind_a_damaged_one_after_later_on
         run_scenario().unwrap().is_sorted(),
         "a write precedes an intact entry that its node had shown"
     );
+}
+
+#[test]
+fn a_hub_shows_its_staged_write_that_damage_took_and_a_peer_returned() -> TestResult {
+    let (mut cluster, hub) = (start_cluster(3, 1)?, 1);
+    cluster.isolate_nodes(&[hub]);
+    run_seconds(&mut cluster, 30)?;
+    let (key, database) = (
+        cluster.get_keypair(DEVICE).clone(),
+        *cluster.chain().database(),
+    );
+    let dependency = sign_operation(
+        &mut LogWriter::new(key, database, [0; 16]),
+        &[],
+        b"dependency",
+    );
+    assert_eq!(cluster.import_batch(hub, &dependency)?, Ok(()));
+    run_seconds(&mut cluster, 2)?;
+    let first = save_operations(&mut cluster, hub, &[PUT])?;
+    damage_wal(&mut cluster, hub, [&dependency.bytes()[..]])?;
+    assert!(is_staged_in_view(&cluster, hub, first));
+
+    let operation = r#"{"type":"kv.put","key":"returned","value":1}"#;
+    let second = save_operations(&mut cluster, hub, &[operation])?;
+    run_seconds(&mut cluster, 30)?;
+    damage_wal(&mut cluster, hub, [&b"returned"[..]])?;
+    let WriteState::Saved(id) = *cluster.get_write_state(second) else {
+        panic!("{second:?} is not saved");
+    };
+    let graph = cluster.get_storage(hub).unwrap().graph().unwrap();
+    assert_eq!(graph.get_stored_length(&id.log), 1);
+    assert!(is_staged_in_view(&cluster, hub, second));
+    let third = save_operations(&mut cluster, hub, &[PUT])?;
+
+    assert_eq!(cluster.import_batch(0, &dependency)?, Ok(()));
+    finish_scenario(&mut cluster)?;
+    let get_position = |write| find_receipt(&cluster, 0, write).unwrap().position;
+    assert!([first, second, third].map(get_position).is_sorted());
+    Ok(())
 }
