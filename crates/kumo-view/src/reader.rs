@@ -134,6 +134,22 @@ impl ViewReader {
             .transpose()?)
     }
 
+    /// The position of the first entry that follows rules version 1. It is `None` unless the database was raised
+    /// from that version, or if the checkpoint of the raise is pruned.
+    pub fn find_version_1_end(&self) -> Result<Option<u64>, ViewError> {
+        let membership = self.chain().membership();
+        let is_version_1 = |count| membership.get_rules_version_at(count) == 1;
+        let mut indexes = membership.list_change_indexes().into_iter();
+        let Some(index) = indexes.find(|&index| is_version_1(index) && !is_version_1(index + 1))
+        else {
+            return Ok(None);
+        };
+        match self.history().load_checkpoint(index) {
+            Err(ViewError::Pruned(_)) => Ok(None),
+            result => Ok(Some(result?.0.confirmed_length)),
+        }
+    }
+
     /// Returns the confirmed prefix of this view.
     pub fn to_confirmed(&self) -> Self {
         Self {

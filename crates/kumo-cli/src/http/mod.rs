@@ -15,6 +15,7 @@ mod history;
 pub mod hub;
 pub mod invitations;
 mod ledger;
+mod legacy_waybills;
 mod lengths;
 pub mod limits;
 mod load_wait;

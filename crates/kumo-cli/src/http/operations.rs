@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ApiResult};
+use super::legacy_waybills::check_legacy_waybills;
 use super::lengths::Lengths;
 use super::limits::{
     DEFAULT_TIMEOUT, MAX_BULK_LINE_COUNT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES,
@@ -326,12 +327,21 @@ pub async fn post_operations(
         return Lengths::from(&state.node.read_view(ViewKind::Latest)?)
             .respond(Receipts { items: Vec::new() });
     }
-    let operations = super::conflict_groups::attach_ended_offers(&state.node, operations).await?;
     let options = WriteOptions {
         precheck: route.precheck.unwrap_or(true),
         idempotency,
     };
-    let saved = match state.node.write_operations(operations, options).await {
+    let (operations, repetition) =
+        check_legacy_waybills(&state.node, operations, options.precheck).await?;
+    let operations = super::conflict_groups::attach_ended_offers(&state.node, operations).await?;
+    let result = match repetition {
+        Some(index) => Err(NodeError::Request(RequestError::Rejected {
+            index,
+            reason: NOT_FOUND,
+        })),
+        None => state.node.write_operations(operations, options).await,
+    };
+    let saved = match result {
         Ok(saved) => saved,
         Err(error) => {
             let detail = explain_rejection(&state.node, &error, body.clone(), is_ndjson).await;

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::formats::start_with_first_rules;
+use crate::formats::{copy_fixture, get_fixture_path, start_with_first_rules};
 use crate::support::{
     Response, TestNode, build_issue, build_receive, copy_directory, format_lines, send_request,
     wait_until,
@@ -508,26 +508,86 @@ fn the_precheck_refuses_an_acceptance_that_repeats_any_earlier_delivery() {
     assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 555);
 }
 
+fn build_waybill_step(verb: &str, name: &str, quantity: u64) -> Value {
+    json!({"type": format!("handoff.{verb}"), "handoff": name, "from": "port", "to": "ward",
+        "item": "insulin", "quantity": quantity})
+}
+
+fn build_insulin_count(site: &str, counted: u64) -> Value {
+    json!({"type": "stock.count", "site": site, "item": "insulin", "counted": counted})
+}
+
 #[test]
-#[should_panic(expected = "the waybill was counted twice")]
-fn known_issue_a_waybill_that_was_delivered_under_the_first_rules_counts_twice() {
+fn the_precheck_refuses_an_acceptance_that_repeats_a_delivery_of_the_first_rules() {
     let mut hub = start_with_first_rules("hub", &[]);
     hub.identity = hub.run_json(&["status"]);
     hub.run_json(&["confirmer", "trust-disk"]);
-    let build_step = |verb: &str| {
-        json!({"type": format!("handoff.{verb}"), "handoff": "WB-17", "from": "port", "to": "ward",
-            "item": "insulin", "quantity": 200})
-    };
+    let build_acceptance = |name, quantity| build_waybill_step("accept", name, quantity);
     hub.write_confirmed(&[
-        build_receive("port", "insulin", 200),
-        build_step("offer"),
-        json!({"type": "handoff.accept", "handoff": "WB-17"}),
+        build_receive("port", "insulin", 1000),
+        build_waybill_step("offer", "WB-17", 200),
+        json!({"type": "handoff.accept", "handoff": "WB-17", "quantity": 190}),
+    ]);
+    for name in ["WB-18", "WB-19", "WB-20"] {
+        hub.write_confirmed(&[
+            build_waybill_step("offer", name, 10),
+            json!({"type": "handoff.accept", "handoff": name}),
+        ]);
+    }
+    hub.write_confirmed(&[
+        build_waybill_step("offer", "WB-21", 10),
+        json!({"type": "handoff.cancel", "handoff": "WB-21"}),
     ]);
     hub.run_json(&["rules", "upgrade"]);
+    // After both counts, an early receipt sets no flag.
+    hub.write_confirmed(&[
+        build_insulin_count("port", 770),
+        build_insulin_count("ward", 220),
+    ]);
     let get_quantity = || hub.get_items("/v1/stock?site=ward")[0]["quantity"].clone();
-    assert_eq!(get_quantity(), 200);
-    hub.post("/v1/operations", &build_step("accept"));
-    assert_eq!(get_quantity(), 200, "the waybill was counted twice");
+    let lines = [build_acceptance("WB-22", 1), build_acceptance("WB-18", 10)];
+    let batch = json!({"type": "batch", "operations": lines});
+    let repetitions = [200, 190].map(|quantity| build_acceptance("WB-17", quantity));
+    for operation in repetitions.iter().chain([&batch]) {
+        (hub.post("/v1/operations", operation)).assert_error(409, "not_found", "precheck=false");
+    }
+    (hub.post_lines("", format_lines(&lines))).assert_error(409, "not_found", "precheck=false");
+    assert_eq!(get_quantity(), 220);
+
+    let mut other_route = build_acceptance("WB-17", 200);
+    other_route["from"] = "airfield".into();
+    let next_trip = ["offer", "accept"].map(|verb| build_waybill_step(verb, "WB-18", 10));
+    hub.post_lines("", format_lines(&next_trip)).expect_ok();
+    hub.write_confirmed(&[
+        other_route,
+        build_acceptance("WB-19", 7),
+        build_acceptance("WB-21", 10),
+    ]);
+    let next_shipment = build_acceptance("WB-20", 10);
+    (hub.post("/v1/operations?precheck=false", &next_shipment)).expect_ok();
+    assert_eq!(get_quantity(), 457);
+}
+
+#[test]
+fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rules() {
+    let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
+    hub.write_confirmed(&[
+        build_receive("port", "insulin", 100),
+        build_insulin_count("port", 90),
+        build_waybill_step("accept", "WB-17", 10),
+    ]);
+    hub.run_json(&["rules", "upgrade"]);
+    let get_source = || hub.get_items("/v1/stock?site=port&item=insulin")[0].take();
+    hub.write_confirmed(&[build_waybill_step("offer", "WB-18", 5)]);
+    assert_ne!(get_source()["needs_recount"], true);
+    hub.write_confirmed(&[build_waybill_step("offer", "WB-17", 10)]);
+    assert_eq!(get_source()["quantity"], 75);
+    assert_eq!(get_source()["needs_recount"], true);
 }
 
 #[test]

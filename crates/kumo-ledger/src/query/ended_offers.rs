@@ -1,10 +1,10 @@
 //! Finds in history the handoffs that rules version 1 ended, which left no row.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use kumo_log::{EntryId, Payload, codec};
-use kumo_view::{Conflict, Rows, ViewError, ViewReader};
+use kumo_view::{Conflict, HistoryItem, Rows, ViewError, ViewReader};
 
 use crate::MAX_LIST_LENGTH;
 use crate::application::contains_operation;
@@ -13,8 +13,8 @@ use crate::overlay::RowOverlay;
 use crate::prefix::{EndedOffer, ObservedState, Prefix};
 use crate::rules::ExactExecutor;
 
-/// The entries before the first conflict that are searched.
-const MAX_SEARCH_DISTANCE: u64 = 200_000;
+/// The entries that are searched, before the first conflict or the end of the confirmed order.
+pub(super) const MAX_SEARCH_DISTANCE: u64 = 200_000;
 const STEP_ENTRY_COUNT: u64 = 8192;
 /// The latest routes of one name that a correction lists as candidates.
 const MAX_ROUTE_COUNT: usize = 32;
@@ -26,6 +26,33 @@ enum Step {
     End {
         is_cancelled: bool,
     },
+}
+
+/// Calls `visit` with each entry at `positions` that is not pruned, in any order and possibly more than once.
+pub(super) fn visit_history(
+    reader: &ViewReader,
+    positions: Range<u64>,
+    mut visit: impl FnMut(&HistoryItem),
+) -> Result<(), ViewError> {
+    let mut visit_entries = |mut start: u64, end: u64| {
+        while start < end {
+            for item in reader.read_history(start, (end - start) as usize)? {
+                visit(&item);
+                start += 1;
+            }
+        }
+        Ok(())
+    };
+    let (Range { start, mut end }, mut entry_count) = (positions, STEP_ENTRY_COUNT);
+    while start < end && entry_count > 0 {
+        let step_start = end.saturating_sub(entry_count).max(start);
+        match visit_entries(step_start, end) {
+            // Shorter steps reach the oldest entry that is not pruned.
+            Err(ViewError::Pruned(_)) => entry_count /= 2,
+            result => end = result.map(|()| step_start)?,
+        }
+    }
+    Ok(())
 }
 
 /// Whether the entry `bytes` has a `conflict.correct`.
@@ -112,37 +139,13 @@ impl EndedOffers {
         let Some((first, last)) = positions.first().zip(positions.last()) else {
             return Ok(search);
         };
-        let (start, mut end, mut entry_count) = (
-            first.saturating_sub(MAX_SEARCH_DISTANCE),
-            last + 1,
-            STEP_ENTRY_COUNT,
-        );
-        while start < end && entry_count > 0 {
-            let step_start = end.saturating_sub(entry_count).max(start);
-            match search.read_entries(reader, step_start, end) {
-                // Shorter steps reach the oldest entry that is not pruned.
-                Err(ViewError::Pruned(_)) => entry_count /= 2,
-                result => end = result.map(|()| step_start)?,
+        let start = first.saturating_sub(MAX_SEARCH_DISTANCE);
+        visit_history(reader, start..last + 1, |item| {
+            if let Payload::Operation { bytes, .. } = item.entry().payload {
+                search.record_entry(item.id, item.position, bytes, item.outcome.is_applied());
             }
-        }
+        })?;
         Ok(search)
-    }
-
-    fn read_entries(
-        &mut self,
-        reader: &ViewReader,
-        mut start: u64,
-        end: u64,
-    ) -> Result<(), ViewError> {
-        while start < end {
-            for item in reader.read_history(start, (end - start) as usize)? {
-                if let Payload::Operation { bytes, .. } = item.entry().payload {
-                    self.record_entry(item.id, item.position, bytes, item.outcome.is_applied());
-                }
-                start += 1;
-            }
-        }
-        Ok(())
     }
 
     /// Adds the entry at `position` of the order, which has the operation `bytes`.

@@ -8,6 +8,7 @@ mod grouping;
 mod groups;
 mod instances;
 mod items;
+mod legacy_deliveries;
 mod opened;
 mod other_changes;
 mod page;
@@ -32,10 +33,11 @@ pub use self::items::{
     ConflictGroupItem, ConflictItem, ConflictTaskItem, GoodsItem, HandoffItem, LossItem,
     OtherChangeItem, ReservationItem, SiteItem, StockChangeItem, StockItem, TaskItem, ValueItem,
 };
+pub use self::legacy_deliveries::LegacyDeliverySearch;
 pub use self::opened::OpenedRows;
 pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
-pub use self::waybills::has_content_acceptance;
+pub use self::waybills::{has_content_acceptance, has_offer, mark_late_offers};
 use crate::json::normalize_name;
 use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
 

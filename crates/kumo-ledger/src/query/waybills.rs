@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use kumo_log::codec;
 use kumo_view::{RowReader, Rows, ViewError};
 
+use super::has_correction;
 use crate::application::contains_operation;
 use crate::identity::Identity;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Acceptance, Malformed, Operation, visit_operations};
+use crate::prefix::{ObservedState, Prefix};
 use crate::rows::{
     Deliveries, Delivery, Handoff, LegacyOffer, Route, Shipment, ShipmentState, StockKey, Table,
     WaybillRow, get_base_name,
@@ -59,6 +61,64 @@ pub fn has_content_acceptance(bytes: &[u8]) -> bool {
         bytes,
         |operation| matches!(operation, Operation::AcceptHandoff(_, acceptance) if acceptance.route.is_some()),
     )
+}
+
+/// Whether the operation in `bytes`, or one of its batch, is an offer.
+pub fn has_offer(bytes: &[u8]) -> bool {
+    contains_operation(bytes, |operation| {
+        matches!(operation, Operation::OfferHandoff(..))
+    })
+}
+
+/// Whether a waybill has an early receipt of rules version 2, and no step of a later version.
+fn has_legacy_receipt(rows: &dyn Rows, name: &[u8], route: Route<'_>) -> Result<bool, ViewError> {
+    // A step of another waybill with this name converts the shipment records of both.
+    let row = read_waybill(&|key| rows.get(key), name, route)?.unwrap_or_default();
+    let mut has_receipt = row.has_unmatched_receipt();
+    for shipment in read_shipments(rows, name)? {
+        has_receipt |= shipment.state == ShipmentState::ReceivedEarly
+            && shipment.decode_handoff()?.route == route;
+    }
+    // With a doubtful receipt, the recorded history also decides which receipt an offer takes.
+    Ok(has_receipt && row.history == Identity::ZERO && !row.has_doubtful_receipt)
+}
+
+/// Gives an unknown history to each offer in a client's entry `bytes` whose early receipt is of rules version 2.
+/// That receipt is in no history, and version 4 flags a counted source only for an offer whose history is not empty.
+/// Earlier versions reject the marked entry. An entry with a `conflict.correct` is unchanged.
+pub fn mark_late_offers(rows: &dyn Rows, bytes: &mut Vec<u8>) -> Result<(), ViewError> {
+    if !has_offer(bytes) || has_correction(bytes) {
+        return Ok(());
+    }
+    let mut results = Vec::new();
+    let _ = visit_operations::<false, Malformed>(bytes, |operation, _| {
+        results.push(match *operation {
+            Operation::OfferHandoff(name, transfer) => {
+                has_legacy_receipt(rows, name, transfer.route())
+            }
+            _ => Ok(false),
+        });
+        Ok(())
+    });
+    let late_flags = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    if late_flags.contains(&true) {
+        let encode_state = |is_late| {
+            codec::encode(&ObservedState {
+                history: match is_late {
+                    true => Identity::UNKNOWN,
+                    false => Identity::ZERO,
+                },
+                ..ObservedState::default()
+            })
+        };
+        let states = Vec::from_iter(late_flags.into_iter().flat_map(encode_state));
+        let prefix = Prefix {
+            request: None,
+            states: Some(&states),
+        };
+        *bytes = prefix.encode_entry(bytes);
+    }
+    Ok(())
 }
 
 /// Whether the entry `bytes`, whose changes `read_row` sees, has left an early receipt that repeats a delivery.

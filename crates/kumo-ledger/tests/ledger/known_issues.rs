@@ -118,22 +118,3 @@ fn known_issue_a_refused_entry_of_a_removed_key_requests_a_recount() {
         "the removed key set a flag"
     );
 }
-
-#[test]
-#[should_panic(expected = "the source is debited twice, and has no flag")]
-fn known_issue_a_late_offer_after_an_early_receipt_of_version_2_sets_no_flag() {
-    let mut hub = Device::new("hub", 2);
-    hub.write(build_receipt(100));
-    hub.write(json!({"type": "stock.count", "site": "north", "item": "rice", "counted": 90}));
-    let mut acceptance = build_offer(10);
-    acceptance["type"] = "handoff.accept".into();
-    hub.write(acceptance);
-    hub.confirm_change(Ledger.rules_version(), None);
-    hub.write(build_offer(10));
-    let row = &hub.list_stock()[0];
-    assert_eq!(row.site, "north");
-    assert!(
-        row.quantity == 90 || row.needs_recount,
-        "the source is debited twice, and has no flag"
-    );
-}

@@ -54,6 +54,13 @@ fn count_site(device: &mut Device, site: &str, counted: u64) {
     ));
 }
 
+/// Writes `operation` as the HTTP API does.
+fn write_marked_offer(device: &mut Device, operation: Value) {
+    let mut bytes = kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap();
+    query::mark_late_offers(&device.replay, &mut bytes).unwrap();
+    device.write_bytes(&bytes, WriteOptions::default()).unwrap();
+}
+
 fn write_trip(device: &mut Device, quantity: u64) {
     device.write(build_offer(quantity));
     device.write(build_acceptance("h", quantity));
@@ -208,6 +215,48 @@ fn offer_that_saw_its_early_receipt_flags_a_counted_source() {
             hub
         });
     }
+}
+
+#[test]
+fn offer_that_saw_an_early_receipt_of_version_2_flags_only_a_counted_source() {
+    for (is_counted, expected) in [
+        (true, ["north rice 80?", "south rice 10"]),
+        (false, ["north rice 90", "south rice 10"]),
+    ] {
+        for is_batch in [false, true] {
+            let mut hub = create_hub(2, &[]);
+            if is_counted {
+                count_site(&mut hub, "north", 90);
+            }
+            hub.write(build_content_acceptance(10));
+            hub.confirm_change(4, None);
+            write_marked_offer(
+                &mut hub,
+                match is_batch {
+                    true => build_batch([build_task(), build_offer(10)]),
+                    false => build_offer(10),
+                },
+            );
+            assert_eq!(hub.format_stock(), expected);
+            assert!(hub.list_handoffs().is_empty());
+            assert_eq!(hub.compute_card_balance("south", "rice"), 10);
+
+            count_site(&mut hub, "north", 90);
+            write_trip(&mut hub, 20);
+            assert_eq!(hub.format_stock(), ["north rice 70", "south rice 30"]);
+        }
+    }
+}
+
+#[test]
+fn offer_that_missed_an_early_receipt_of_version_2_sets_no_flag() {
+    let mut hub = create_hub(2, &[build_count(100)]);
+    let mut camp = hub.create_peer("camp", -1);
+    camp.write(build_content_acceptance(10));
+    hub.confirm_change(4, None);
+    write_marked_offer(&mut hub, build_offer(10));
+    hub.pull_entries(&camp);
+    assert_eq!(hub.format_stock()[0], "north rice 90");
 }
 
 #[test]

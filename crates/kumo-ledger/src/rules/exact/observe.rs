@@ -22,7 +22,8 @@ use crate::tag;
 
 impl ExactExecutor<'_, '_> {
     /// Returns a client's entry `bytes` with what each operation sees after the earlier ones of its batch. It
-    /// fails if the entry is malformed or has recorded fields other than the ended offers of a correction.
+    /// fails if the entry is malformed or has recorded fields other than the ended offers of a correction
+    /// and the mark of a late offer.
     pub fn prepare_entry(&mut self, bytes: &[u8]) -> Verdict<Vec<u8>> {
         let (prefix, bytes) = Prefix::split_entry(bytes)?;
         let (mut client_prefix, mut imports) = (prefix, ImportTracker::default());
@@ -51,7 +52,7 @@ impl ExactExecutor<'_, '_> {
                 operation,
                 imported_row.is_some(),
                 instance,
-                client_state.unwrap_or_default().names,
+                client_state.unwrap_or_default(),
                 !conflict_rows.is_empty(),
                 &mut prepared,
             )?;
@@ -94,7 +95,7 @@ impl ExactExecutor<'_, '_> {
         operation: &Operation<'_>,
         is_import: bool,
         client_instance: Option<u64>,
-        ended_offers: &[u8],
+        client_state: ObservedState<'_>,
         has_resolution: bool,
         output: &mut Vec<u8>,
     ) -> Verdict<Vec<u8>> {
@@ -149,7 +150,7 @@ impl ExactExecutor<'_, '_> {
             }
             (Operation::Count(count), _) => self.observe_count(count, &mut state, output)?,
             (Operation::CorrectConflict(id), _) => {
-                state.names = ended_offers;
+                state.names = client_state.names;
                 state.is_settled = self.base.read_tombstone(*id)?.is_some()
             }
             (Operation::ChangeTask(name, _), _) => {
@@ -161,6 +162,12 @@ impl ExactExecutor<'_, '_> {
         }
         if let Some(waybill) = waybill {
             state.history = self.read_waybill(waybill)?.history;
+            // The mark of `query::mark_late_offers` holds until the waybill has a step.
+            if matches!(operation, Operation::OfferHandoff(..))
+                && (state.history, client_state.history) == (Identity::ZERO, Identity::UNKNOWN)
+            {
+                state.history = Identity::UNKNOWN;
+            }
         }
         if let Some(movement) = GoodsMovement::from_operation(operation, &observed) {
             if let Some(stock) = movement.debited {

@@ -1,0 +1,139 @@
+//! Finds in history the deliveries of rules version 1, which left no row for the precheck.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use kumo_log::Payload;
+use kumo_view::{ViewError, ViewReader};
+
+use super::ended_offers::{MAX_SEARCH_DISTANCE, visit_history};
+use super::waybills::has_waybill;
+use crate::application::contains_operation;
+use crate::identity::Identity;
+use crate::operation::{
+    Acceptance, Malformed, Operation, visit_encoded_operations, visit_operations,
+};
+use crate::rows::Route;
+
+/// An applied operation on a handoff, with its quantity.
+enum Step {
+    Offer(Identity, u64),
+    Acceptance(Option<u64>),
+    Cancellation,
+}
+
+/// An acceptance by content whose waybill has no row.
+struct Candidate {
+    entry_index: usize,
+    name: Vec<u8>,
+    route_id: Identity,
+    quantity: u64,
+}
+
+fn compute_route_id(Route { source, to }: Route<'_>) -> Identity {
+    Identity::from_value(&(source.names(), to))
+}
+
+/// The acceptances of one request that may repeat a delivery of rules version 1.
+pub struct LegacyDeliverySearch {
+    candidates: Vec<Candidate>,
+    positions: Range<u64>,
+}
+
+impl LegacyDeliverySearch {
+    /// Returns `None` if no acceptance in `entries` needs the history of `reader`. Corrections are exempt.
+    pub fn new(reader: &ViewReader, entries: &[Vec<u8>]) -> Result<Option<Self>, ViewError> {
+        let (mut acceptances, mut offered_names) = (Vec::new(), BTreeSet::new());
+        for (entry_index, bytes) in entries.iter().enumerate() {
+            let is_correction = contains_operation(bytes, |operation| operation.is_decision());
+            let _ = visit_operations::<false, Malformed>(bytes, |operation, _| {
+                match *operation {
+                    Operation::OfferHandoff(name, _) => {
+                        offered_names.insert(name);
+                    }
+                    Operation::AcceptHandoff(
+                        name,
+                        Acceptance {
+                            route: Some(route),
+                            quantity: Some(quantity),
+                        },
+                    ) if !is_correction && !offered_names.contains(name) => {
+                        acceptances.push((entry_index, name, route, quantity))
+                    }
+                    _ => {}
+                }
+                Ok(())
+            });
+        }
+        let mut candidates = Vec::new();
+        for (entry_index, name, route, quantity) in acceptances {
+            // Each saved acceptance leaves a row, so the retry of one is no candidate.
+            if !has_waybill(reader, name, route)? {
+                candidates.push(Candidate {
+                    entry_index,
+                    name: name.to_vec(),
+                    route_id: compute_route_id(route),
+                    quantity,
+                });
+            }
+        }
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        let start = (reader.confirmed_length()).saturating_sub(MAX_SEARCH_DISTANCE);
+        // Damaged history counts as pruned, so that it blocks no write.
+        let positions = start..reader.find_version_1_end().ok().flatten().unwrap_or(0);
+        Ok((!positions.is_empty()).then_some(Self {
+            candidates,
+            positions,
+        }))
+    }
+
+    /// Returns the index of the first entry that accepts the offered or accepted quantity of a delivery of its waybill.
+    /// It is `None` too if the history is damaged.
+    pub fn find_repetition(&self, reader: &ViewReader) -> Option<usize> {
+        // By name, then by the entry's position and the operation's offset.
+        let mut steps: BTreeMap<&[u8], BTreeMap<(u64, usize), Step>> = (self.candidates.iter())
+            .map(|candidate| (&candidate.name[..], BTreeMap::new()))
+            .collect();
+        visit_history(reader, self.positions.clone(), |item| {
+            let Payload::Operation { bytes, .. } = item.entry().payload else {
+                return;
+            };
+            if !item.outcome.is_applied() {
+                return;
+            }
+            let _ =
+                visit_encoded_operations::<false, Malformed>(bytes, true, |operation, _, range| {
+                    let (name, step) = match *operation {
+                        Operation::OfferHandoff(name, transfer) => {
+                            let route_id = compute_route_id(transfer.route());
+                            (name, Step::Offer(route_id, transfer.source.quantity))
+                        }
+                        Operation::AcceptHandoff(name, acceptance) => {
+                            (name, Step::Acceptance(acceptance.quantity))
+                        }
+                        Operation::CancelHandoff(name) => (name, Step::Cancellation),
+                        _ => return Ok(()),
+                    };
+                    if let Some(steps) = steps.get_mut(name) {
+                        steps.insert((item.position, range.start), step);
+                    }
+                    Ok(())
+                });
+        })
+        .ok()?;
+        let is_repetition = |candidate: &&Candidate| {
+            let steps = &steps[&candidate.name[..]];
+            (steps.values().zip(steps.values().skip(1))).any(|pair| match pair {
+                (&Step::Offer(route_id, offered), &Step::Acceptance(accepted)) => {
+                    route_id == candidate.route_id
+                        && (offered == candidate.quantity || accepted == Some(candidate.quantity))
+                }
+                _ => false,
+            })
+        };
+        let repetition = self.candidates.iter().find(is_repetition);
+        repetition.map(|candidate| candidate.entry_index)
+    }
+}
