@@ -61,6 +61,12 @@ fn write_marked_offer(device: &mut Device, operation: Value) {
     device.write_bytes(&bytes, WriteOptions::default()).unwrap();
 }
 
+fn get_handoff_instance(device: &Device) -> Value {
+    let page = query::list_handoffs(&device.replay, ALL).unwrap();
+    let page = query::add_instances(&device.replay, page, true).unwrap();
+    serde_json::to_value(&page.items[0]).unwrap()["instance"].take()
+}
+
 fn write_trip(device: &mut Device, quantity: u64) {
     device.write(build_offer(quantity));
     device.write(build_acceptance("h", quantity));
@@ -284,6 +290,50 @@ fn known_issue_a_resolved_conflict_of_a_removed_writer_permits_no_count_below_th
         Err("insufficient_stock"),
         "the count after the resolved conflict is refused"
     );
+}
+
+#[test]
+fn saved_count_permits_a_count_below_the_reservations_after_a_resolved_conflict() {
+    let mut hub = create_hub(4, &[]);
+    let mut tablet = hub.create_peer("tablet", 1);
+    let id = tablet.write(build_issue(30));
+    hub.write(build_reservation(80));
+    hub.confirm_change(4, Some("tablet"));
+    hub.pull_entries(&tablet);
+    hub.write(build_resolution(id));
+    hub.write_with_options(build_count(70), UNCHECKED).unwrap();
+    assert_eq!(hub.format_stock(), ["north rice 100?"]);
+    hub.write(build_count(70));
+    assert_eq!(hub.format_stock(), ["north rice 70"]);
+}
+
+#[test]
+fn retry_with_an_instance_ends_no_other_handoff_after_a_restore() {
+    for has_instance in [false, true] {
+        let mut hub = create_hub(4, &[]);
+        let mut tablet = hub.create_peer("tablet", 1);
+        tablet.write(build_offer(4));
+        let mut restored = tablet.create_peer("tablet", 2);
+        restored.incarnation = 1;
+        let mut cancellation = build_cancellation();
+        if has_instance {
+            cancellation["instance"] = get_handoff_instance(&tablet);
+        }
+        let options = WriteOptions {
+            skips_precheck: false,
+            idempotency_key: Some(7),
+        };
+        tablet.clock = 3;
+        let first_id = tablet.write_with_options(&cancellation, options).unwrap();
+        hub.write(build_offer(3));
+        restored.pull_entries(&hub);
+        let retry = restored.write_with_options(&cancellation, options);
+        assert_eq!(retry.err(), has_instance.then_some("not_found"));
+        hub.pull_entries(&restored);
+        hub.pull_entries(&tablet);
+        assert_eq!(hub.get_outcome(first_id) == "duplicate", !has_instance);
+        assert_eq!(hub.list_handoffs().len(), usize::from(has_instance));
+    }
 }
 
 #[test]
