@@ -11,7 +11,11 @@ New seeds found them. Those that are not marked open are fixed in [rules version
 - **Seed 49,007,746 is open**, with the same cause. The hub accepts 2 nets by name, is restored, and receives the next offer of that name, for 4 rice. Its retry accepts
   2 of those and merges first, which books a false loss. Both routes are flagged. Only the failed fix above would apply.
 - **Seed 60,069,499 is open**, with the same trigger. A device cancels a handoff by name, is restored, and receives another offer of that name, which its
-  retry cancels. Both routes are flagged, and the losses are wrong. The steps from the retry to the wrong loss were not traced.
+  retry cancels. The retry merges first, so the right cancellation is a `duplicate`. The returned truck's handoff is left with its destination's
+  acceptance of 0, which books a loss of 4. Both routes are flagged. A request with `instance` is safe, since its retry is `not_found`
+  (`retry_with_an_instance_ends_no_other_handoff_after_a_restore`). The node cannot add that: the restored one has only the other handoff.
+- **Failed attempt for these five seeds:** the writer's node refused an end by name without `instance` if another offer was indexed under that name. Four seeds
+  then passed, and 49,007,746 did not. It also refused the plain second trip of a name, and 16 other tests failed, so it was undone.
 - **Seed 30,054,337:** a backlog's acceptance named a handoff that version 2 had ended, and meant the next one. Cancelling that leftover after the recount created goods
   with no flag. Such a conflict now puts the open or next handoff of its name in doubt. One that was rejected before the raise does not.
 - **Seed 30,085,047 is open** and not traced: after a raise, with reused waybills, a flagged quantity depends on the order of corrections.
