@@ -190,6 +190,13 @@ impl FleetMonitor {
                 }
                 self.table.apply_report(env.time(), report);
             } else if access != Access::Removed {
+                // An earlier report may have been accepted under other confirmers. No later one would replace it.
+                if state.members.remove(&report.key) == Some(true) {
+                    self.has_contact_changed = true;
+                    self.table.update_record(report.key, |record| {
+                        record.record_contact(self.verified_ms, false);
+                    });
+                }
                 state
                     .resend_from_count
                     .get_or_insert(chain.checkpoint_count() + 1);

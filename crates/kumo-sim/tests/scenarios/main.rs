@@ -9,6 +9,7 @@ mod concurrent_changes;
 mod confirmation;
 mod diagnosis;
 mod fast_forward;
+mod fleet_status;
 mod full_disk;
 mod history_repair;
 mod hub_changes;
