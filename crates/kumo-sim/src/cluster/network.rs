@@ -28,6 +28,8 @@ pub(crate) struct Network {
     /// The senders whose bulk messages stay queued.
     stalled_senders: BTreeSet<NodeId>,
     lane_bytes_per_second: Option<u32>,
+    /// The bytes per second that a sender's bulk lanes share, and when its last message has been transmitted.
+    shared_uplinks: BTreeMap<NodeId, (u32, Duration)>,
     /// The extra delay of the messages to and from each congested node.
     queue_delays: BTreeMap<NodeId, Duration>,
 }
@@ -83,6 +85,18 @@ impl Cluster {
     /// Limits the rate of each lane of every link, or with `None` removes the limit.
     pub fn set_lane_rate(&mut self, bytes_per_second: Option<u32>) {
         self.network.lane_bytes_per_second = bytes_per_second;
+    }
+
+    /// Limits the total rate of the bulk messages of `sender` on all its links. Control messages are not limited.
+    pub fn set_uplink_rate(&mut self, sender: NodeId, bytes_per_second: u32) {
+        (self.network.shared_uplinks).insert(sender, (bytes_per_second, self.now));
+    }
+
+    /// How long the uplink of `sender` needs for its queued bulk messages, at the rate of [`Self::set_uplink_rate`].
+    pub fn get_uplink_delay(&self, sender: NodeId) -> Duration {
+        (self.network.shared_uplinks.get(&sender)).map_or(Duration::ZERO, |(_, idle_at)| {
+            idle_at.saturating_sub(self.now)
+        })
     }
 
     /// Adds `delay` to every later message to or from `node`, as the queue of a congested uplink does.
@@ -215,6 +229,12 @@ impl Cluster {
             .iter()
             .filter_map(|node| self.network.queue_delays.get(node));
         time += queue_delays.sum();
+        if lane == Lane::Bulk
+            && let Some((rate, idle_at)) = self.network.shared_uplinks.get_mut(&sender)
+        {
+            *idle_at = self.now.max(*idle_at) + Duration::from_secs(bytes.len() as u64) / *rate;
+            time += *idle_at - self.now;
+        }
         if let Some(state) = self.network.links.get_mut(&link) {
             let queue = &mut state.queues[end][lane as usize];
             if let Some(rate) = self.network.lane_bytes_per_second {

@@ -263,3 +263,51 @@ fn a_minority_reports_no_quorum_whatever_its_election_timeouts() -> TestResult {
     }
     Ok(())
 }
+
+/// The simulated seconds until 15 hubs have confirmed a device's backlog and the camp's 512 kbit/s uplink is idle.
+/// The sender on the uplink is the camp's own hub if `has_camp_hub`, and otherwise the device.
+fn measure_upload_seconds(has_camp_hub: bool) -> Result<u64, Violation> {
+    let (camp_hub, device) = (14, 15);
+    let camp = match has_camp_hub {
+        true => vec![camp_hub, device],
+        false => vec![device],
+    };
+    let mut cluster = start_cluster(15, 1)?;
+    cluster.isolate_nodes(&camp);
+    run_seconds(&mut cluster, 30)?;
+    let mut writes = Vec::new();
+    for first_index in (0..20_000u32).step_by(1000) {
+        let operations = Vec::from_iter((first_index..first_index + 1000).map(|index| {
+            let value = kumo_log::Hash::compute("value", &[&index.to_le_bytes()]);
+            format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
+        }));
+        writes.push(save_operations(&mut cluster, device, &operations)?);
+    }
+    run_seconds(&mut cluster, 30)?;
+    cluster.set_uplink_rate(camp[0], 64_000);
+    cluster.heal_network();
+    for hub in (0..camp_hub).filter(|_| has_camp_hub) {
+        cluster.block_direction(device, hub);
+        cluster.block_direction(hub, device);
+    }
+    let mut seconds = 0;
+    while !writes.iter().all(|write| cluster.is_confirmed(*write))
+        || !cluster.get_uplink_delay(camp[0]).is_zero()
+    {
+        assert!(seconds < 1000, "the backlog is never confirmed");
+        run_seconds(&mut cluster, 1)?;
+        seconds += 1;
+    }
+    Ok(seconds)
+}
+
+#[test]
+#[should_panic(expected = "the hub's upload is slower")]
+fn known_issue_a_hub_on_a_slow_uplink_uploads_its_backlog_to_every_hub() {
+    let [hub_seconds, device_seconds] =
+        [true, false].map(|has_camp_hub| measure_upload_seconds(has_camp_hub).unwrap());
+    assert!(
+        hub_seconds <= 2 * device_seconds,
+        "the hub's upload is slower: {hub_seconds} s, and {device_seconds} s from a device"
+    );
+}
