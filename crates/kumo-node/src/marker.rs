@@ -4,6 +4,7 @@
 //! another path is still recognized as old.
 
 use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::{env, fs, io};
@@ -125,9 +126,28 @@ fn take_unused_marker(data_path: &Path, identity: &Identity, marker_path: &Path)
 }
 
 fn create_inode_record(path: &Path, content: &str) -> Result<(), SetupError> {
-    write_private_file(path, content)?;
+    create_recorded_file(path, content, &path.with_extension(INODE_EXTENSION))
+}
+
+/// Durably creates a new file at `path`, and then describes its inode in `record_path`. The file has no temporary
+/// name: if btrfs replays a rename after a power loss, the file gets a new change time.
+pub(crate) fn create_recorded_file(
+    path: &Path,
+    content: &str,
+    record_path: &Path,
+) -> Result<(), SetupError> {
+    let create_file = || {
+        if path.symlink_metadata().is_ok() {
+            fs::remove_file(path)?;
+        }
+        let mut file = kumo_platform::create_private_file(path)?;
+        file.write_all(content.as_bytes())?;
+        file.sync_all()
+    };
+    create_file().map_err(SetupError::for_file(path))?;
+    sync_directory(path.parent().unwrap_or(Path::new(".")))?;
     let inode = describe_inode(path).map_err(SetupError::for_file(path))?;
-    write_private_file(&path.with_extension(INODE_EXTENSION), &inode)
+    write_private_file(record_path, &inode)
 }
 
 fn matches_inode_record(path: &Path) -> bool {

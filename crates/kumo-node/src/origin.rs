@@ -11,8 +11,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use kumo_platform::read_path_identity;
 
 use crate::SetupError;
-use crate::directory::write_private_file;
-use crate::marker::describe_inode;
+use crate::marker::{create_recorded_file, describe_inode};
 
 /// Empty files in `data/`. They alternate, so that the record describes one of them after any crash.
 const ORIGIN_FILES: [&str; 2] = ["origin", "origin.alternate"];
@@ -64,9 +63,7 @@ fn replace_origin(data_path: &Path) -> Result<(), SetupError> {
     if find_origin(data_path).as_ref() == Some(&next) {
         (next, previous) = (previous, next);
     }
-    write_private_file(&next, "")?;
-    let inode = describe_inode(&next).map_err(SetupError::for_file(&next))?;
-    write_private_file(&data_path.join(RECORD_FILE), &inode)?;
+    create_recorded_file(&next, "", &data_path.join(RECORD_FILE))?;
     if previous.exists() {
         fs::remove_file(&previous).map_err(SetupError::for_file(&previous))?;
     }
@@ -104,6 +101,20 @@ mod tests {
             let paths = ORIGIN_FILES.map(|name| data_path.join(name));
             fs::write(paths.iter().find(|path| !path.exists()).unwrap(), "").unwrap();
             assert!(!is_data_copied(data_path));
+        }
+    }
+
+    /// A rename sets the change time, and the replay of btrfs's log can repeat it after a power loss.
+    #[cfg(unix)]
+    #[test]
+    fn an_origin_file_is_not_renamed_after_its_creation() {
+        let directory = tempfile::tempdir().unwrap();
+        for _ in 0..50 {
+            replace_origin(directory.path()).unwrap();
+            let path = find_origin(directory.path()).unwrap();
+            let modified_at = fs::metadata(&path).unwrap().modified().unwrap();
+            let changed_at = read_path_identity(&path).unwrap().changed_at;
+            assert_eq!(UNIX_EPOCH + changed_at, modified_at);
         }
     }
 
