@@ -1,6 +1,9 @@
-# lastfixes-2: the advice for bundles that disagree makes the wrong one final
+# lastfixes-2: a hub's restart makes the wrong one of two bundles final
 
 - **Found by** a model tester. It restarted the hubs one at a time, as the status allowed.
-- **Cause.** Imported legacy rows are kept in memory. The first restart ends the disagreement, and the other hubs choose the remaining bundle.
-- **Change.** The status and the manual say to stop all hubs first. No test covers the text.
-- **Open.** A crash of the hub with the right bundle has the same effect. Storing the imported rows would fix that; it was not tried.
+- **Cause.** Imported legacy rows were kept in memory. The first restart or crash ended the disagreement, and the other hubs chose the remaining bundle.
+- **Fix.** A node stores each bundle's rows in an `M` record until the choice, and reports nothing until it has merged them.
+  A restart was also the only way to use one bundle alone. The operator now imports that bundle again, and then acknowledges the loss.
+- **Rejected.** Letting the first import after a restart replace the stored rows: a crash between two imports would still decide.
+- **Test.** `imported_bundles_disagree_after_a_crash_until_the_operator_selects_one`, on real processes with one hub.
+- **Cost.** One record per distinct bundle. A restart forgets the selection, which the status shows.

@@ -53,6 +53,8 @@ pub(crate) enum RecordKind {
     FirstDisk = b'0',
     /// The legacy rows that the confirmers chose, or else where this node's come from.
     LegacyRows = b'L',
+    /// The rows of a bundle that no confirmer signed, by their hash, until the legacy rows are chosen.
+    ImportedRows = b'M',
     /// Present from a candidate's answer that it stores all history until it does so as a confirmer.
     Candidacy = b'N',
     /// The membership requests that have added readers, and have yet to promote them.

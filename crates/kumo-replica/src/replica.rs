@@ -1156,12 +1156,13 @@ impl Replica {
             (BundleRecord::Batch(bytes), Running(storage)) => {
                 self.replicator.import_batch(storage, peers, env, bytes)?
             }
-            (BundleRecord::LegacyPage(bytes), Running(_)) => {
-                self.snapshots.legacy_mut().import_page(env, &bytes)?
-            }
+            (BundleRecord::LegacyPage(bytes), Running(storage)) => self
+                .snapshots
+                .legacy_mut()
+                .import_page(storage, env, &bytes)?,
         }
         if let Running(storage) = self.storage.phase_mut() {
-            self.snapshots.legacy_mut().adopt_imported_choice(storage);
+            self.snapshots.legacy_mut().adopt_imported_choice(storage)?;
         }
         // The reply must also wait for the fork evidence that the events store.
         self.route_events();

@@ -1,5 +1,6 @@
 //! The tombstones that the 0.2.0 preview wrote under rules version 1.
 
+mod imported_rows;
 mod unread_rows;
 
 use kumo_replica::is_legacy_page;
@@ -391,15 +392,26 @@ fn a_hub_that_is_restored_from_a_bundle_without_the_choice_regains_it_from_a_dev
 
 /// Rewrites the bundle at `path` without its choice.
 fn remove_legacy_pages(path: &str) {
+    replace_legacy_pages(path, |_| None);
+}
+
+/// Replaces each legacy page of the bundle at `path` by the result of `convert_page`, or removes it if that is `None`.
+fn replace_legacy_pages(path: &str, convert_page: impl Fn(&[u8]) -> Option<Vec<u8>>) {
     let input = std::fs::read(path).unwrap();
     let (header, mut rest) = input.split_at(41);
     let (mut output, mut index) = (header.to_vec(), 0);
     while let Some(length_bytes) = rest.first_chunk() {
         let record;
         (record, rest) = rest[12..].split_at(u32::from_le_bytes(*length_bytes) as usize);
-        if !matches!(Message::decode(record), Ok(Message::Batch(bytes)) if is_legacy_page(&bytes)) {
-            output.extend(length_bytes);
-            output.extend(xxh3_64_with_seed(record, index).to_le_bytes());
+        let record = match Message::decode(record) {
+            Ok(Message::Batch(bytes)) if is_legacy_page(&bytes) => {
+                convert_page(&bytes).map(|page| Message::Batch(page.into()).encode().to_vec())
+            }
+            _ => Some(record.to_vec()),
+        };
+        if let Some(record) = record {
+            output.extend((record.len() as u32).to_le_bytes());
+            output.extend(xxh3_64_with_seed(&record, index).to_le_bytes());
             output.extend(record);
             index += 1;
         }

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use kumo_log::{Domain, codec};
-use kumo_view::{ViewKind, find_legacy_end};
+use kumo_store::StoreError;
+use kumo_view::{LegacyRows, ViewKind, find_legacy_end};
 
 use super::{
-    LegacyAgreement, Record,
-    reports::{Provenance, Report, SignedPage},
+    Assumption, LegacyAgreement, Record,
+    reports::{ExportError, Provenance, Report, SignedPage, compute_hash},
 };
 use crate::{
     RequestError, environment::Environment, records::RecordKind,
@@ -19,6 +20,13 @@ const BATCH_PREFIX: &[u8] = b"\x01\x00legacy\x01";
 /// Whether the batch record `bytes` of a bundle has a page of legacy rows instead of entries.
 pub fn is_legacy_page(bytes: &[u8]) -> bool {
     bytes.starts_with(BATCH_PREFIX)
+}
+
+/// Returns the key and the value of the [`RecordKind::ImportedRows`] record with `rows`.
+fn encode_import_record(rows: &LegacyRows) -> (Vec<u8>, Vec<u8>) {
+    let value = codec::encode(rows);
+    let hash = codec::encode(&compute_hash(&value));
+    (RecordKind::ImportedRows.build_key(&hash), value)
 }
 
 impl LegacyAgreement {
@@ -75,7 +83,12 @@ impl LegacyAgreement {
     }
 
     /// Adds the batch record `bytes`, for which [`is_legacy_page`] holds, to the imported choice.
-    pub fn import_page(&mut self, env: &Environment, bytes: &[u8]) -> Result<(), RequestError> {
+    pub fn import_page(
+        &mut self,
+        storage: &ChainStorage,
+        env: &Environment,
+        bytes: &[u8],
+    ) -> Result<(), RequestError> {
         let (end_index, page): (u64, SignedPage) =
             codec::decode("legacy page", &bytes[BATCH_PREFIX.len()..])
                 .map_err(to_invalid_record)?;
@@ -91,26 +104,38 @@ impl LegacyAgreement {
         }
         self.imported_end_index = end_index;
         self.import.add_page(page);
+        let has_conflict = self.assumption == Some(Assumption::Refused)
+            && self.export_error == Some(ExportError::Conflicting);
+        self.preferred_rows = (self.import.get_rows()).filter(|rows| {
+            has_conflict && storage.get_record(&encode_import_record(rows).0).is_some()
+        });
         Ok(())
     }
 
     /// Adopts the imported choice once the chain has the exporter's raise of the rules, and its signer as a confirmer.
     /// A call after each record precedes the view's next target, so that the view needs no replay.
-    pub fn adopt_imported_choice(&mut self, storage: &ChainStorage) {
+    pub fn adopt_imported_choice(&mut self, storage: &mut ChainStorage) -> Result<(), StoreError> {
         let Some(signer) = (self.import.get_signer())
             .filter(|_| find_legacy_end(storage.chain()) == Some(self.imported_end_index))
         else {
-            return;
+            return Ok(());
         };
         if storage.is_confirmer(&signer)
             && let Some(choice) = self.import.build_choice()
         {
             self.import = Default::default();
             self.handle_signed_choice(choice);
-        } else if storage.chain().membership().get_member(&signer).is_some()
+        } else if matches!(self.record, Record::Replayed)
+            && storage.chain().membership().get_member(&signer).is_some()
             && let Some(rows) = self.import.get_rows()
+            && !self.imported_rows.contains(&rows)
         {
-            self.imported_rows.insert(rows);
+            let (key, value) = encode_import_record(&rows);
+            if storage.get_record(&key).is_none() {
+                storage.put_record(&key, value)?;
+                self.imported_rows.insert(rows);
+            }
         }
+        Ok(())
     }
 }

@@ -11,7 +11,7 @@ mod reports;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kumo_log::codec;
-use kumo_store::{PreviousRelease, Storage};
+use kumo_store::{PreviousRelease, RecordChange, Storage};
 use kumo_sync::{replication::Peers, topology::LinkId};
 use kumo_view::{
     CheckpointSource, LegacyInput, LegacyRows, LegacyState, LegacyTable, ViewError, ViewHandle,
@@ -136,6 +136,8 @@ pub(crate) struct LegacyAgreement {
     imported_end_index: u64,
     /// The rows of each bundle that no confirmer signed, until `own_rows` has the keys to select.
     imported_rows: BTreeSet<Arc<LegacyRows>>,
+    /// The rows of the bundle that the operator imported again while the exports disagreed.
+    preferred_rows: Option<Arc<LegacyRows>>,
     /// The union of those selections, which this node reports instead of its replayed rows.
     exported_rows: Option<Report>,
     /// Why the confirmers' reports, none of which has inherited rows, do not determine the choice.
@@ -198,7 +200,10 @@ impl LegacyAgreement {
             reports: Reports::default(),
             import: Download::default(),
             imported_end_index: 0,
-            imported_rows: BTreeSet::new(),
+            imported_rows: (RecordKind::ImportedRows.read_all(storage).into_iter())
+                .map(|(_, rows)| Arc::new(rows))
+                .collect(),
+            preferred_rows: None,
             export_error: None,
             exported_rows: None,
             assumption: None,
@@ -257,10 +262,15 @@ impl LegacyAgreement {
         let remedy = match self.record {
             Record::Chosen(_) => "it is being recomputed",
             _ if self.assumption == Some(Assumption::Refused) => match self.export_error {
+                Some(ExportError::Conflicting) if self.preferred_rows.is_some() => {
+                    "the imported bundles disagree about the preview's hidden rows; to use only the bundle that was last imported \
+                     again on this hub, run `kumo storage acknowledge-loss --legacy-rows` here, before this hub restarts; that can \
+                     change confirmed outcomes, so count the rows that had conflicts"
+                }
                 Some(ExportError::Conflicting) => {
-                    "the imported bundles disagree about the preview's hidden rows; to use one bundle, stop all hubs before \
-                     starting any, and then import only that one; to use the rows of all, run `kumo storage acknowledge-loss --legacy-rows`; either can change \
-                     confirmed outcomes, so count the rows that had conflicts"
+                    "the imported bundles disagree about the preview's hidden rows; to use one bundle, import it again on the hub \
+                     that imported it, and follow that hub's status; to use the rows of all, run `kumo storage acknowledge-loss \
+                     --legacy-rows`; either can change confirmed outcomes, so count the rows that had conflicts"
                 }
                 Some(ExportError::Incomplete) => {
                     "the imported bundles have the preview's hidden rows for only some resolved conflicts, so import the bundle of a \
@@ -392,6 +402,8 @@ impl LegacyAgreement {
             Record::Chosen(choice) => return Some(choice.build_report()),
             _ if self.is_choice_certified => return None,
             Record::Inherited { .. } => (Provenance::Inherited, self.own_rows.clone()?),
+            // A report without those rows would hide a disagreement.
+            Record::Replayed if !self.imported_rows.is_empty() => return None,
             Record::Replayed => match self.exported_rows.clone() {
                 Some(report) => return Some(report),
                 None => (Provenance::Replayed, self.own_rows.clone()?),
@@ -471,7 +483,13 @@ impl LegacyAgreement {
                 return None;
             }
         }
-        Some(Choice::new((*rows).clone(), is_assumed))
+        let rows = match (&self.preferred_rows, self.export_error) {
+            (Some(preferred), Some(ExportError::Conflicting)) => {
+                select_rows(preferred, rows.keys().cloned().collect())
+            }
+            _ => (*rows).clone(),
+        };
+        Some(Choice::new(rows, is_assumed))
     }
 
     fn adopt_choice(&mut self, choice: Choice) {
@@ -506,7 +524,13 @@ impl LegacyAgreement {
             return;
         }
         let key = RecordKind::LegacyRows.build_key(&[]);
-        match storage.put_record(&key, codec::encode(&self.record)) {
+        let mut changes = vec![RecordChange::put(&key, codec::encode(&self.record))];
+        if matches!(self.record, Record::Chosen(_)) {
+            let prefix = RecordKind::ImportedRows.build_key(&[]);
+            let imports = storage.iter_records(&prefix);
+            changes.extend(imports.map(|(key, _)| RecordChange::delete(key)));
+        }
+        match storage.change_records(changes) {
             Ok(()) => self.is_record_stored = true,
             Err(error) => {
                 tracing::warn!("cannot store the legacy rows: {error}");

@@ -150,7 +150,7 @@ fn encode_page(report: &[u8], hash: AdditiveHash, offset: usize) -> Vec<u8> {
     ))
 }
 
-fn compute_hash(bytes: &[u8]) -> AdditiveHash {
+pub(super) fn compute_hash(bytes: &[u8]) -> AdditiveHash {
     AdditiveHash::from_row(&[], bytes)
 }
 
