@@ -1,7 +1,7 @@
 //! Fetching the positions and outcomes of entries that a snapshot skipped.
 //!
 //! A device needs those of its own entries, for their receipts, and after a repair those of its recent history. A confirmer needs all, because it serves
-//! the whole history and answers the devices. No progress is stored: after a start or an installation, a
+//! the whole history and answers the devices. A candidate starts on them before its promotion. No progress is stored: after a start or an installation, a
 //! background scan finds what the view lacks.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -79,6 +79,8 @@ pub(crate) struct OutcomeRepair {
     cursor: Option<EntryId>,
     /// The view's store generation, and whether the node was a confirmer, when the last scan began.
     scanned_state: Option<(u64, bool)>,
+    /// Whether the last scan began on a candidate with all history, and so covers every log.
+    is_candidate_scan: bool,
     is_scanning: bool,
     missing: Vec<LogRange>,
     request: RequestTracker,
@@ -98,6 +100,7 @@ impl OutcomeRepair {
             view,
             cursor: None,
             scanned_state: None,
+            is_candidate_scan: false,
             is_scanning: false,
             missing: Vec::new(),
             request: RequestTracker::default(),
@@ -218,7 +221,11 @@ impl OutcomeRepair {
             .view
             .get_store_generation()
             .map(|generation| (generation, is_confirmer));
-        if std::mem::replace(&mut self.scanned_state, state) != state {
+        let is_candidate = !is_confirmer && is_complete_candidate(storage, catalog, env);
+        let was_candidate = std::mem::replace(&mut self.is_candidate_scan, is_candidate);
+        if std::mem::replace(&mut self.scanned_state, state) != state
+            || (is_candidate && !was_candidate)
+        {
             self.cursor = Some(EntryId {
                 log: LogId::default(),
                 index: 0,
@@ -268,7 +275,8 @@ impl OutcomeRepair {
             chain.checkpoint_count(),
             chain.last_hash(),
         ));
-        let writer = Some(env.key()).filter(|key| !storage.is_confirmer(key));
+        let writer =
+            Some(env.key()).filter(|key| !storage.is_confirmer(key) && !self.is_candidate_scan);
         let history = storage.history().clone();
         env.start_job(move || {
             let recent_start =
@@ -476,6 +484,11 @@ impl OutcomeRepair {
         }
         self.missing.retain(|range| !range.indexes.is_empty());
     }
+}
+
+/// No confirmer may have the outcomes within a gap, and requests for them would block those for own entries.
+fn is_complete_candidate(storage: &ChainStorage, catalog: &Catalog, env: &Environment) -> bool {
+    catalog.is_candidate(env) && storage.history().find_missing_range(0).is_none()
 }
 
 pub(super) fn has_hub_route(storage: &ChainStorage, peers: &Peers) -> bool {

@@ -473,3 +473,23 @@ fn rebooted_hubs_with_a_common_gap_vote_while_one_hub_is_stopped() -> TestResult
     assert!(!is_current(&cluster, 2) && !is_current(&cluster, 3));
     Ok(())
 }
+
+#[test]
+fn a_fast_forwarded_member_has_all_outcomes_once_it_is_a_confirmer() -> TestResult {
+    let (mut cluster, candidate) = (start_founder_and_candidates()?, 1);
+    let key = cluster.get_keypair(candidate).public_key();
+    let roles = [(candidate, CONFIRMER_ROLES), (2, CONFIRMER_ROLES)];
+    cluster.change_membership(FOUNDER, build_changes(&cluster, &roles))?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        let view = read_view(cluster, candidate);
+        view.chain().confirmers().find_index(&key).is_some()
+    })?;
+    let view = read_view(&cluster, candidate);
+    for position in 0..view.confirmed_length() {
+        if let Err(error) = view.read_history(position, 1) {
+            panic!("the new confirmer cannot read position {position}: {error}");
+        }
+    }
+    drop(view);
+    finish_scenario(&mut cluster)
+}
