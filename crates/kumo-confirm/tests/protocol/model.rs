@@ -521,6 +521,16 @@ fn two_elections_with_a_write_during_the_growth_are_safe_only_with_the_planned_c
 }
 
 #[test]
+#[ignore = "takes over 2 CPU hours and 10 GB"]
+fn two_elections_and_a_wipe_or_restore_of_any_hub_are_safe_with_a_write_during_the_growth() {
+    let growth = Growth {
+        allows_write: |budget| budget.write_count == 2,
+        ..GROWTH
+    };
+    assert!(!find_growth_conflict(growth, 2));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn two_elections_and_a_restore_are_safe_with_a_write_after_the_growth() {
     let growth = Growth {

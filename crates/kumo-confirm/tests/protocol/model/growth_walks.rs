@@ -1,4 +1,4 @@
-//! Seeded random walks of the growth with any write and any disk loss, which is too large to search exhaustively.
+//! Seeded random walks of the growth with any write and any disk loss, whose exhaustive searches take hours of CPU time.
 
 use std::collections::{BTreeMap, HashSet};
 
