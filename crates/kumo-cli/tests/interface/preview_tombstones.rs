@@ -1,6 +1,7 @@
 //! The tombstones that the 0.2.0 preview wrote under rules version 1.
 
 mod imported_rows;
+mod known_issues;
 mod unread_rows;
 
 use kumo_replica::is_legacy_page;

@@ -1,10 +1,11 @@
 //! Promises that do not hold yet. Each `known_issue_*` test fails at its last assertion.
 
-use kumo_chain::Role;
-use kumo_log::Hash;
+use kumo_chain::{Role, UNPLANNED_CONFIRMER_COUNT};
+use kumo_log::{EntriesBuilder, EntryFields, Hash, LogWriter, Payload, batch::Batch, codec};
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
-use kumo_sim::{Cluster, ClusterConfig, Violation, WriteState};
+use kumo_sim::{Cluster, ClusterConfig, Property, Violation, WriteState};
 
+use crate::history_repair::FIRST_SEGMENT;
 use crate::snapshots::{create_config, write_history};
 use crate::support::*;
 
@@ -176,4 +177,111 @@ fn known_issue_the_last_receipts_of_a_removed_device_stay_tentative() {
         );
         Ok(())
     });
+}
+
+#[test]
+#[should_panic(expected = "the trusted image confirms over a confirmed checkpoint")]
+fn known_issue_a_restored_image_confirms_over_confirmed_entries_after_trust_disk() {
+    let config = ClusterConfig {
+        planned_confirmer_count: Some(UNPLANNED_CONFIRMER_COUNT),
+        ..ClusterConfig::new(1, 1)
+    };
+    run_scenario(start_cluster_with(config), |cluster| {
+        let [hub, device] = [0, 1];
+        let image = cluster.back_up_disk(hub);
+        confirm_write(cluster, device)?;
+        cluster.converge()?;
+        cluster.isolate_nodes(&[hub]);
+        cluster.restore_disk(hub, &image);
+        cluster.stop_node(hub, true);
+        cluster.start_node(hub)?;
+        run_seconds(cluster, 100)?;
+        assert!(!get_status(cluster, hub).has_quorum);
+        let result = (cluster.trust_disk(hub))
+            .and_then(|()| wait_until_readable(cluster, hub))
+            .and_then(|()| confirm_write(cluster, hub));
+        assert_ne!(
+            result.as_ref().map_err(|violation| violation.property),
+            Err(Property::StablePrefix),
+            "the trusted image confirms over a confirmed checkpoint"
+        );
+        result.map(drop)
+    });
+}
+
+/// Returns the confirmer count after an admin of an earlier release has added two hubs to a full plan of three.
+fn count_confirmers_after_unchecked_promotion(rules_version: Option<u32>) -> usize {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        rules_version,
+        confirmer_count: 3,
+        planned_confirmer_count: Some(3),
+        allows_growth_past_plan: false,
+        ..ClusterConfig::new(5, 0)
+    })
+    .unwrap();
+    // That admin checks no plan, and does not mark its entry.
+    let changes = build_changes(&cluster, &[(3, CONFIRMER_ROLES), (4, CONFIRMER_ROLES)]);
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: cluster.chain().checkpoint_count(),
+        heads: &[],
+        payload: Payload::Membership(&codec::encode(&changes)),
+    });
+    let (keypair, database) = (cluster.get_keypair(0).clone(), *cluster.chain().database());
+    let run = LogWriter::new(keypair, database, [0; 16]).append(&builder.finish());
+    let length = cluster.chain().confirmed_length();
+    cluster
+        .import_batch(0, &Batch::encode(run))
+        .unwrap()
+        .unwrap();
+    (cluster.run_until(TIMEOUT, |cluster| {
+        cluster.chain().confirmed_length() > length
+    }))
+    .unwrap();
+    let get_roles =
+        |hub| (cluster.chain().membership()).get_roles(&cluster.get_keypair(hub).public_key());
+    (0..5)
+        .filter(|hub| get_roles(*hub).contains(Role::Confirmer))
+        .count()
+}
+
+#[test]
+#[should_panic(expected = "the confirmer count exceeds the plan")]
+fn known_issue_an_admin_of_an_earlier_release_adds_hubs_past_the_plan_under_version_2() {
+    assert_eq!(count_confirmers_after_unchecked_promotion(None), 3);
+    assert_eq!(
+        count_confirmers_after_unchecked_promotion(Some(2)),
+        3,
+        "the confirmer count exceeds the plan"
+    );
+}
+
+/// Returns whether an only hub has a view after the loss of its view store and of the file with `deleted_prefix`.
+fn has_view_after_damage(deleted_prefix: Option<&str>) -> Result<bool, Violation> {
+    let mut config = ClusterConfig::new(1, 0);
+    config.storage.history_segment_checkpoints = 4;
+    let mut cluster = start_cluster_with(config)?;
+    for _ in 0..12 {
+        confirm_write(&mut cluster, 0)?;
+    }
+    force_wal_compaction(&mut cluster, 0)?;
+    cluster.stop_node(0, false);
+    if let Some(prefix) = deleted_prefix {
+        cluster.delete_file(0, prefix);
+    }
+    cluster.corrupt_view(0);
+    cluster.start_node(0)?;
+    run_seconds(&mut cluster, 60)?;
+    Ok(cluster.get_view(0).is_some())
+}
+
+#[test]
+#[should_panic(expected = "the only hub has no view")]
+fn known_issue_an_only_hub_that_must_replay_a_lost_checkpoint_has_no_view() {
+    assert!(has_view_after_damage(None).unwrap());
+    assert!(
+        has_view_after_damage(Some(FIRST_SEGMENT)).unwrap(),
+        "the only hub has no view"
+    );
 }

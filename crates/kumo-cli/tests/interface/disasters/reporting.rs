@@ -333,3 +333,27 @@ fn hubs_that_each_ran_the_takeover_report_no_quorum() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the hub took the abandoned chain")]
+fn known_issue_a_hub_that_is_wiped_before_choose_chain_takes_the_abandoned_chain() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    let receipt = confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.disconnect();
+    start_second_chain(&mut hub);
+    let receipt_path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    assert_eq!(hub.get(&receipt_path).status, 404);
+    hub.kill();
+    fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    start_node(&mut hub, "hub", &[&tablet.listen_address]);
+    let count_checkpoints = |node| get_status(node)["checkpoint_count"].as_u64().unwrap();
+    wait_until("the hub reports the other chain", || {
+        assert!(
+            count_checkpoints(&hub) < count_checkpoints(&tablet),
+            "the hub took the abandoned chain"
+        );
+        (get_status(&hub)["problems"].to_string()).contains("another confirmed chain")
+    });
+}

@@ -149,3 +149,62 @@ fn a_pruned_device_gets_an_empty_choice_from_the_bundle_of_a_hub_or_of_a_device(
         std::fs::remove_dir_all(&data_directory).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "a confirmed row has changed")]
+fn known_issue_a_second_decision_under_assumed_rows_changes_a_confirmed_row() {
+    let mut hub = start_raised_node("snapshotted", "raised.kumo");
+    // Without that flag and the write-ahead log, the data counts as the preview's, so a replay writes its tombstones.
+    hub.terminate();
+    std::fs::remove_file(hub.data_directory().join("data/has-synced-end")).unwrap();
+    for name in ["wal", "view"] {
+        std::fs::remove_dir_all(hub.data_directory().join("data").join(name)).unwrap();
+    }
+    hub.start(&[]);
+    trust_disk(&mut hub);
+    hub.wait_until_ready();
+    let mut auditor = hub.start_member("auditor", &["reader"]);
+    wait_for_verified_view(&auditor, &hub);
+    let [_, chosen_view_hash] = get_hashes(&hub, "confirmed");
+    auditor.terminate();
+    let path = export_bundle(&hub);
+    remove_legacy_pages(&path);
+    restore_hub(&mut hub, &path);
+    wait_until("the hub has assumed other rows", || {
+        let digest = hub.get("/v1/digest?view=confirmed");
+        digest.status == 200
+            && digest.body["view_hash"] != chosen_view_hash
+            && !has_unverified_view(&hub)
+    });
+
+    // The tablet's resolution flags the conflict's rows only if the preview's tombstone exists.
+    let tablet = start_preview_node("tablet", &[]);
+    let conflict_id = tablet.get_items("/v1/conflicts")[0]["id"].take();
+    let receipt = tablet.write(json!({"type": "conflict.resolve", "id": conflict_id}));
+    hub.run_json(&["bundle", "import", &export_bundle(&tablet)]);
+    let receipt_path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    wait_until("the resolution is confirmed", || {
+        hub.get(&receipt_path).body["status"] == "confirmed"
+    });
+    let get_confirmed_rows = || {
+        let mut rows = Value::Null;
+        wait_until("the hub serves its confirmed rows", || {
+            rows = hub.get("/v1/stock?view=confirmed&item=kits").body["items"].take();
+            rows.is_array()
+        });
+        rows
+    };
+    let expected = get_confirmed_rows();
+
+    auditor.start(&["--peer", &hub.listen_address]);
+    wait_until("the nodes have the same digest", || {
+        let [hub_digest, auditor_digest] =
+            [&hub, &auditor].map(|node| node.get("/v1/digest?view=confirmed"));
+        hub_digest.status == 200 && hub_digest.body == auditor_digest.body
+    });
+    assert_eq!(
+        get_confirmed_rows(),
+        expected,
+        "a confirmed row has changed"
+    );
+}
