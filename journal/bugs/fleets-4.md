@@ -12,3 +12,5 @@
   shares its threads with other searches of history. It stops once 200,000 entries follow the raise, and a newer database has none.
 - **Not covered:** a delivery that is pruned, damaged or before the last 200,000 confirmed entries, a waybill with a step since the raise, and an embedded
   node whose program does not run the search. An unbounded search would delay every early receipt of a large database by seconds.
+  The tests in `legacy_deliveries.rs` and `known_issue_an_embedded_node_accepts_a_delivery_of_version_1_again` show those. After a step since the raise, the
+  row had a flag in each of the 36 tried histories in which the acceptance applied.

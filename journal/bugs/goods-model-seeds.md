@@ -23,3 +23,5 @@ New seeds found them. Those that are not marked open are fixed in [rules version
   nothing was flagged. An early receipt that follows a count is now indexed by its name, unless the name has an indexed offer.
 - **Tests.** `regression_seeds_have_no_violation`, `refused_acceptance_flags_the_source_of_a_legacy_cancellation` and
   the model's `known_issue_*` tests.
+  `known_handoff_issues.rs` has false losses from a report and from a correction. One has no flag: the early receipt of a smaller second shipment equals
+  a short delivery of the first.

@@ -12,3 +12,4 @@
   `offer_that_saw_an_early_receipt_of_version_2_flags_only_a_counted_source` and `offer_that_missed_an_early_receipt_of_version_2_sets_no_flag`.
 - **Cost:** 16 bytes in a marked offer, and two more row reads for each offer in a database that started with version 1 or 2.
 - **Not covered:** an offer in a batch with `conflict.correct`, and an embedded node whose program does not call `mark_late_offers`.
+  `known_issue_an_embedded_node_sets_no_flag_for_a_late_offer_after_an_early_receipt_of_version_2` shows the latter.

@@ -10,3 +10,4 @@ A model tester found it on real processes. It stays open under rules version 2, 
   Tests: `a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history`, and `correction_of_a_version_1_acceptance_flags_every_route_of_its_name`.
 - **Limit.** The conflict stays open, with no flag, if the node's history lacks the offer or it is older. No row then names the goods.
 - **Tests.** `correction_of_a_conflict_of_version_1_requests_recounts` in `merges.rs`, and `correction_leaves_an_acceptance_of_version_1_open_if_history_has_two_routes`.
+  `known_issue_an_acceptance_of_version_1_is_not_corrected_without_its_offer_in_history` shows the limit.

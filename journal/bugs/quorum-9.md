@@ -8,3 +8,4 @@
 - **Limit.** Rules version 3 rejects every such promotion ([raise-1](raise-1.md)). Under the frozen earlier versions,
   nothing refuses it if the candidate also runs an earlier release or lacks the setting, or if one request adds
   several hubs.
+  `known_issue_an_admin_of_an_earlier_release_adds_hubs_past_the_plan_under_version_2` imports such an admin's entry.

@@ -1,5 +1,7 @@
 //! A database of release 0.1.0 is raised to the newest rules.
 
+mod legacy_deliveries;
+
 use kumo_node::DataDirectory;
 use kumo_sync::replication::Message;
 use serde_json::{Value, json};

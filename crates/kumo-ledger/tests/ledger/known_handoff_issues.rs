@@ -131,3 +131,43 @@ fn known_issue_an_early_receipt_ends_the_previous_shipment_of_its_waybill_withou
         "the report booked a false loss, and no row has a flag"
     );
 }
+
+fn write_count(device: &mut Device, site: &str, counted: u64) {
+    device.write(json!({"type": "stock.count", "site": site, "item": "rice", "counted": counted}));
+}
+
+/// Like an embedded node, a [`Device`] runs no `LegacyDeliverySearch`.
+#[test]
+#[should_panic(expected = "the waybill counts twice, and has no flag")]
+fn known_issue_an_embedded_node_accepts_a_delivery_of_version_1_again() {
+    let mut hub = create_hub(1);
+    hub.write(build_offer(10));
+    hub.write(build_acceptance("h", 10));
+    hub.confirm_change(Ledger.rules_version(), None);
+    write_count(&mut hub, "north", 90);
+    write_count(&mut hub, "south", 10);
+    hub.try_write(build_waybill_acceptance(10)).ok();
+    let row = &hub.list_stock()[1];
+    assert!(
+        row.quantity == 10 || row.needs_recount,
+        "the waybill counts twice, and has no flag"
+    );
+}
+
+/// Like an embedded node, a [`Device`] does not call `mark_late_offers`.
+#[test]
+#[should_panic(expected = "the source is debited twice, and has no flag")]
+fn known_issue_an_embedded_node_sets_no_flag_for_a_late_offer_after_an_early_receipt_of_version_2()
+{
+    let mut hub = create_hub(2);
+    write_count(&mut hub, "north", 90);
+    hub.write(build_waybill_acceptance(10));
+    hub.confirm_change(Ledger.rules_version(), None);
+    hub.write(build_offer(10));
+    let row = &hub.list_stock()[0];
+    assert_eq!(row.site, "north");
+    assert!(
+        row.quantity == 90 || row.needs_recount,
+        "the source is debited twice, and has no flag"
+    );
+}
