@@ -17,4 +17,7 @@
     each other while the leader's heartbeats are relayed, which ends when the leader's reply timeout expires.
   - `select_route` delays only the indirect routes of mesh links. A cycle through devices counts up to `MAX_QUORUM_DISTANCE`,
     which takes up to 12 message delays.
-- No endless echo was found. No fix was tried, and there is no test.
+- No endless echo was found. No fix was tried: both echoes are in route selection, where a stricter rule could
+  report a lost quorum on a slow link that works.
+- **Test.** `known_issue_nodes_on_slow_links_report_a_quorum_for_over_ten_seconds_after_its_loss` in the simulator, with a 2 s delay
+  and the leader cut off from 5 survivors. Seeds 0 to 5 report a quorum for 22 to 40 s. The test also requires that the report ends.

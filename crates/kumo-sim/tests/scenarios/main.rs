@@ -25,6 +25,7 @@ mod many_logs;
 mod membership;
 mod ordering;
 mod own_writes;
+mod quorum_echo;
 mod regressions;
 mod removed_members;
 mod replication;
