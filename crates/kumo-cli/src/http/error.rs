@@ -7,6 +7,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::lengths::Lengths;
+use super::missing_outcomes::PrunedRead;
 use super::repair_wait::DamagedHistory;
 
 /// The cause of a failed request.
@@ -42,6 +43,7 @@ pub struct ApiError {
     status: StatusCode,
     body: ErrorBody,
     is_history_damaged: bool,
+    is_pruned_read: bool,
 }
 
 /// The result of a request handler.
@@ -58,6 +60,7 @@ impl ApiError {
         Self {
             status,
             is_history_damaged: false,
+            is_pruned_read: false,
             body: ErrorBody {
                 error,
                 confirmed_length: None,
@@ -120,6 +123,12 @@ impl ApiError {
         self
     }
 
+    /// Says that a read of the view met a missing outcome or checkpoint.
+    pub fn mark_pruned_read(mut self) -> Self {
+        self.is_pruned_read = true;
+        self
+    }
+
     /// Appends `detail` to the message, if there is one.
     pub fn with_detail(mut self, detail: Option<String>) -> Self {
         (self.body.error.message).extend(detail.map(|detail| format!("; {detail}")));
@@ -143,12 +152,16 @@ impl IntoResponse for ApiError {
         if self.is_history_damaged {
             response.extensions_mut().insert(DamagedHistory);
         }
+        let lengths = self.body.confirmed_length.zip(self.body.length);
+        let lengths = lengths.map(|(confirmed_length, length)| Lengths {
+            confirmed_length,
+            length,
+        });
+        if self.is_pruned_read && self.status == StatusCode::GONE {
+            response.extensions_mut().insert(PrunedRead { lengths });
+        }
         let headers = response.headers_mut();
-        if let Some((confirmed_length, length)) = self.body.confirmed_length.zip(self.body.length) {
-            let lengths = Lengths {
-                confirmed_length,
-                length,
-            };
+        if let Some(lengths) = lengths {
             lengths.insert_headers(headers);
         }
         match self.status {

@@ -97,7 +97,7 @@ impl From<RequestError> for ApiError {
 impl From<ViewError> for ApiError {
     fn from(error: ViewError) -> Self {
         match error {
-            ViewError::Pruned(_) => Self::pruned(error),
+            ViewError::Pruned(_) => Self::pruned(error).mark_pruned_read(),
             ViewError::Storage(error) => error.into(),
             ViewError::LegacyRowsMissing => Self::catching_up(error),
             // The view is being rebuilt.

@@ -21,6 +21,7 @@ pub mod limits;
 mod load_wait;
 mod members;
 mod metrics;
+mod missing_outcomes;
 mod names;
 mod openapi;
 mod operations;
@@ -127,6 +128,10 @@ pub fn build_router(node: Node, token: String) -> Router {
         .layer(middleware::from_fn_with_state(
             state.clone(),
             repair_wait::retry_damaged_read,
+        ))
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            missing_outcomes::convert_pruned_read,
         ))
         .layer(middleware::from_fn_with_state(
             state.clone(),

@@ -31,3 +31,65 @@ fn a_new_device_verifies_a_snapshot_from_another_device_across_confirmer_changes
     assert_eq!(status["counters"]["snapshot_jumps"], 1, "{status}");
     assert_eq!(device.get_items("/v1/stock")[0]["quantity"], 5);
 }
+
+#[test]
+fn a_promoted_hub_without_old_outcomes_answers_catching_up_until_it_has_them() {
+    let mut founder = TestNode::start_founder();
+    let receipts = founder.write_confirmed(&[build_receive("north", "rice", 5)]);
+    let receipt_path = format!("/v1/operations/{}", receipts[0]["id"].as_str().unwrap());
+    let paths = ["/v1/history?from=0&limit=100", &receipt_path];
+    founder.write_until_snapshot();
+    let mut hub = founder.start_member("hub-1", &["writer"]);
+    hub.wait_for_same_view(&founder);
+    hub.get(paths[0]).assert_error(410, "pruned", "position");
+    let can_read = |hub: &TestNode, path: &str| {
+        let response = hub.get(path);
+        if response.status != 200 {
+            response.assert_error(503, "catching_up", "");
+        }
+        response.status == 200
+    };
+
+    let member = json!({"name": "hub-1", "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
+    wait_until("the promotion is confirmed", || {
+        founder.post("/v1/members", &member).status == 200
+    });
+    wait_until("the member is a confirmer", || {
+        hub.get("/v1/status").body["confirmer_state"].is_string()
+    });
+    for path in paths {
+        wait_until("the new hub has the outcomes", || can_read(&hub, path));
+    }
+
+    // A device supplies the snapshot again, and a bundle the checkpoints. Only the stopped founder has the outcomes.
+    let supplier = founder.start_member("supplier", &["writer"]);
+    let bundle_path = founder.get_path("history.kumo");
+    let bundle_path = bundle_path.to_str().unwrap();
+    founder.run_json(&["bundle", "export", bundle_path]);
+    founder.kill();
+    hub.terminate();
+    for name in ["history", "wal", "view", "integrity"] {
+        std::fs::remove_dir_all(hub.data_directory().join("data").join(name)).unwrap();
+    }
+    hub.start(&["--peer", &supplier.listen_address]);
+    wait_until("the hub has fast-forwarded", || {
+        hub.get("/v1/digest").body["confirmed_length"].as_u64() > Some(65_535)
+    });
+    hub.run_json(&["bundle", "import", bundle_path]);
+    wait_until("the hub has all checkpoints", || {
+        let response = hub.get("/v1/checkpoints?limit=1");
+        response.status == 200 && response.body["items"][0].is_object()
+    });
+    for path in paths {
+        // The hub recomputes the outcomes after 60 s, so a slow run may get them.
+        let response = hub.get(path);
+        if response.status != 200 {
+            response.assert_error(503, "catching_up", "restoring the outcomes");
+        }
+    }
+    founder.start(&["--peer", &hub.listen_address]);
+    for path in paths {
+        wait_until("the hub has the outcomes again", || can_read(&hub, path));
+    }
+    assert_eq!(hub.get_items(paths[0]), founder.get_items(paths[0]));
+}

@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::{Exemption, Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
-use crate::check::recorder::{MALFORMED_RESPONSE, MISSING_OUTCOME_TEXT};
+use crate::check::recorder::{MALFORMED_RESPONSE, MISSING_OUTCOME_TEXT, RESTORING_OUTCOMES_TEXT};
 
 /// A node must accept writes this long after the end of a fault that stopped it.
 const RESTART_SECONDS: f64 = 15.0;
@@ -104,6 +104,10 @@ impl FailedRequest<'_> {
                 self.has_fault_since(start, |kind| kind == FaultKind::Shutdown)
             }
             (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
+            // It stands for `pruned`, which only a history read may get.
+            (request, _, "catching_up") if failure.message.contains(RESTORING_OUTCOMES_TEXT) => {
+                matches!(request, History)
+            }
             // `convergence` requires that the node answers postponed receipts and retries in the end.
             (Write { .. } | Receipt { .. }, _, "catching_up")
                 if failure.message.contains(MISSING_OUTCOME_TEXT) =>

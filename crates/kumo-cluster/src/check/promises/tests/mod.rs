@@ -463,6 +463,22 @@ fn read_may_fail_with_catching_up_only_until_a_restarted_node_has_answered_one()
 }
 
 #[test]
+fn only_a_history_read_may_fail_because_a_hub_restores_outcomes() {
+    let fail_read = |request, message: &'static str| {
+        move |record: &mut Record| {
+            record.add_digest(HUB, [3, 3]);
+            record.add_failure(request, Some(503), "catching_up");
+            let event = record.events.last_mut().unwrap();
+            event.response.as_mut().unwrap_err().message = message.into();
+        }
+    };
+    let message = crate::check::recorder::RESTORING_OUTCOMES_TEXT;
+    assert_passes(fail_read(Request::History, message));
+    assert_violates(Promise::P5, fail_read(Request::History, "no view"));
+    assert_violates(Promise::P5, fail_read(Request::Digest, message));
+}
+
+#[test]
 fn refusal_that_does_not_fit_its_request_violates_p5() {
     for (request, status, code) in [
         (Request::Write { key: 1 }, 403, "not_writer"),
