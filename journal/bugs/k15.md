@@ -12,9 +12,11 @@
 - **Unconfirmed entries:** the first fix compared only checkpoint counts, so without a quorum a restored or wiped node still
   wrote before its own lost writes. It now waits 1 s and two round trips for its peers' announcements, and up to 30 s until
   its view has those entries. The test is `a_node_that_lost_data_regains_unconfirmed_entries_before_its_first_write`.
-- **Open:** a backup that lacks no checkpoint matches the boot marker, so a restore without a reboot starts no wait.
-  `known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries` shows that. Treating every copied
-  directory as a loss should fix it, and was not tried.
+- **Without a reboot:** a backup that lacks no checkpoint matches the boot marker, so its restore started no wait. Every copied
+  directory now does, also after a recursive `chown`. The test is
+  `a_device_whose_files_are_restored_without_a_reboot_regains_unconfirmed_entries_first`.
+- **Open:** a file system that is rolled back without a reboot is no copy, and equals a restart:
+  `known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries`.
 - **Not covered:** entries that no peer announces in that time, as while it still reports a quorum that it has just lost. A
   device that is offline, or cannot tell a restore from a reboot, must accept the write, so that case has no fix. Nor is a
   second restart during the wait covered, unless the marker still shows the loss.

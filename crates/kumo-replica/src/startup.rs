@@ -30,7 +30,7 @@ pub(crate) struct DiskReport {
     /// The confirmed length that the node had reached since boot.
     pub previous_confirmed_length: u64,
     pub has_lost_data: bool,
-    /// Whether this start found the loss. Only a confirmer deletes the record of an earlier one.
+    /// Whether this start found a loss or a copy. Only a confirmer deletes the record of an earlier one.
     pub is_loss_new: bool,
 }
 
@@ -66,7 +66,8 @@ pub(crate) fn inspect_disk(
     let is_behind = (is_empty && !marker.is_unused_key())
         || stored_length.unwrap_or(0) < marker.confirmed_length();
     // Only a marker shows that a copy is up to date.
-    let is_restored = config.is_data_copied && marker.votes().is_none() && stored_length.is_some();
+    let is_copy = config.is_data_copied && stored_length.is_some();
+    let is_restored = is_copy && marker.votes().is_none();
     let has_lost_data = is_damaged || is_behind || is_restored;
     if has_lost_data {
         // If this fails, a later conflict is reported and does not halt this node.
@@ -99,7 +100,8 @@ pub(crate) fn inspect_disk(
     Ok(DiskReport {
         origin,
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
-        is_loss_new: has_lost_data,
+        // The marker does not cover unconfirmed entries, which any copy may lack.
+        is_loss_new: has_lost_data || is_copy,
         has_lost_data: has_lost_data || may_be_image || RecordKind::DataLoss.is_present(storage),
     })
 }

@@ -125,6 +125,12 @@ impl Cluster {
         self.nodes[node].clock_offset_ms = offset_ms;
     }
 
+    /// Like [`Self::restore_disk`], but by copying files, which the node recognizes.
+    pub fn restore_files(&mut self, node: NodeId, backup: &Backup) {
+        self.restore_disk(node, backup);
+        self.nodes[node].is_data_copied = true;
+    }
+
     /// Copies the data directory of `node` at one instant.
     pub fn back_up_disk(&mut self, node: NodeId) -> Backup {
         self.checker.ledger.record_disk_copy(node);

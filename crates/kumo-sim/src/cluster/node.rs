@@ -51,6 +51,8 @@ pub(crate) struct Node {
     pub reported_losses: BTreeSet<WriteId>,
     /// Whether the disk was restored or cloned, so that peers may have later entries of its own logs.
     pub is_copy: bool,
+    /// Whether its starts recognize copied files, until one succeeds.
+    pub is_data_copied: bool,
     /// Whether the disk's free space is limited.
     pub is_disk_full: bool,
     /// Whether the machine stays off while faults are repaired, and so misses epochs.
@@ -114,6 +116,7 @@ impl Node {
             latent_damage: None,
             reported_losses: BTreeSet::new(),
             is_copy: false,
+            is_data_copied: false,
             is_disk_full: false,
             is_dormant: false,
             disks_at_start: None,
@@ -181,7 +184,7 @@ impl Node {
             database,
             genesis: self.genesis.clone(),
             accepted_takeovers: Vec::new(),
-            is_data_copied: false,
+            is_data_copied: self.is_data_copied,
             planned_confirmer_count: config.planned_confirmer_count,
             seed,
         };
@@ -189,6 +192,7 @@ impl Node {
         let marker = Box::new(CrashingMarker { marker, disk });
         let time = self.get_time(now);
         let mut replica = Replica::open(replica_config, storage, marker, view.clone(), time)?;
+        self.is_data_copied = false;
         replica.set_snapshot_config(config.snapshots);
         if config.allows_growth_past_plan {
             replica.allow_growth_past_plan();

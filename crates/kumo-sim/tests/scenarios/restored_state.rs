@@ -99,8 +99,17 @@ fn a_node_that_lost_data_regains_unconfirmed_entries_before_its_first_write() ->
 }
 
 #[test]
+fn a_device_whose_files_are_restored_without_a_reboot_regains_unconfirmed_entries_first() {
+    check_restore_without_reboot(Cluster::restore_files);
+}
+
+#[test]
 #[should_panic(expected = "the device wrote without an entry that it had shown")]
 fn known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries() {
+    check_restore_without_reboot(Cluster::restore_disk);
+}
+
+fn check_restore_without_reboot(restore: fn(&mut Cluster, NodeId, &kumo_sim::Backup)) {
     let mut cluster = start_cluster(3, 1).unwrap();
     confirm_write(&mut cluster, 0).unwrap();
     cluster.stop_node(1, false);
@@ -110,7 +119,7 @@ fn known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries() 
     let shown_write = save_operations(&mut cluster, DEVICE, &[PUT]).unwrap();
     let is_uploaded = |cluster: &Cluster| find_receipt(cluster, 0, shown_write).is_some();
     cluster.run_until(TIMEOUT, is_uploaded).unwrap();
-    cluster.restore_disk(DEVICE, &backup);
+    restore(&mut cluster, DEVICE, &backup);
     cluster.start_node(DEVICE).unwrap();
     save_first_write(&mut cluster, DEVICE).unwrap();
     let is_regained = |cluster: &Cluster| find_receipt(cluster, DEVICE, shown_write).is_some();
