@@ -335,10 +335,16 @@ pub async fn post_operations(
         check_legacy_waybills(&state.node, operations, options.precheck).await?;
     let operations = super::conflict_groups::attach_ended_offers(&state.node, operations).await?;
     let result = match repetition {
-        Some(index) => Err(NodeError::Request(RequestError::Rejected {
-            index,
-            reason: NOT_FOUND,
-        })),
+        // A write with no operations saves nothing, and still answers a retry.
+        Some(index) => match state.node.write_operations(Vec::new(), options).await {
+            Err(NodeError::Request(RequestError::ItemCount(0))) => {
+                Err(NodeError::Request(RequestError::Rejected {
+                    index,
+                    reason: NOT_FOUND,
+                }))
+            }
+            result => result,
+        },
         None => state.node.write_operations(operations, options).await,
     };
     let saved = match result {

@@ -569,6 +569,27 @@ fn the_precheck_refuses_an_acceptance_that_repeats_a_delivery_of_the_first_rules
 }
 
 #[test]
+fn the_idempotency_key_precedes_the_search_for_a_delivery_of_the_first_rules() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.write_confirmed(&[
+        build_receive("port", "insulin", 200),
+        build_waybill_step("offer", "WB-17", 200),
+        json!({"type": "handoff.accept", "handoff": "WB-17"}),
+    ]);
+    hub.run_json(&["rules", "upgrade"]);
+    let post = |operation: Value| {
+        let request = hub.build_request(reqwest::Method::POST, "/v1/operations");
+        send_request(request.header("Idempotency-Key", "k").json(&operation))
+    };
+    let repetition = build_waybill_step("accept", "WB-17", 200);
+    post(repetition.clone()).assert_error(409, "not_found", "nothing was saved");
+    post(build_receive("port", "insulin", 1)).expect_ok();
+    post(repetition).assert_error(422, "idempotency_mismatch", "Idempotency-Key");
+}
+
+#[test]
 fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rules() {
     let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
     hub.start(&[]);

@@ -67,7 +67,6 @@ impl LegacyDeliverySearch {
         }
         let mut candidates = Vec::new();
         for (entry_index, name, route, quantity) in acceptances {
-            // Each saved acceptance leaves a row, so the retry of one is no candidate.
             if !has_waybill(reader, name, route)? {
                 candidates.push(Candidate {
                     entry_index,
