@@ -13,7 +13,7 @@ use crate::output::print_result;
 pub enum RulesCommand {
     /// Raise the database's rules to the newest version of this release. Run it on an admin's node.
     ///
-    /// Every hub must run this release. A device with an older release stops applying entries and
+    /// Every hub and admin must run this release. A device with an older release stops applying entries and
     /// refuses writes until it is upgraded. The writes that it has saved still merge.
     Upgrade,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use kumo_chain::{Change, Role, Roles};
+use kumo_chain::{Change, Member, Membership, Role, Roles};
 use kumo_ledger::Ledger;
 use kumo_node::Node;
 use kumo_view::{Application, ViewKind};
@@ -27,7 +27,7 @@ const REPORT_DELAY: Duration = Duration::from_secs(3);
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_NAMED_MEMBERS: usize = 10;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct MemberRelease {
     name: String,
     is_hub: bool,
@@ -62,19 +62,20 @@ fn format_members(members: &[MemberRelease]) -> String {
 
 /// Raises the database's rules to the newest version that this node implements.
 ///
-/// It needs an admin's node, a reachable majority of confirmers and this release on every hub, and cannot be
-/// undone. A device with an older release then stops applying entries and refuses writes until it is upgraded.
+/// It needs an admin's node, a reachable majority of confirmers and this release on every hub and admin, and
+/// cannot be undone. A device with an older release then stops applying entries and refuses writes until it is upgraded.
 #[utoipa::path(post, path = "/v1/rules/upgrade",
     params(("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 8,000.")),
     responses((status = 200, description = "The change is confirmed", body = inline(WithLengths<Receipt>)),
         (status = 202, description = "The change is saved, and `pending`", body = inline(WithLengths<Receipt>))))]
 pub async fn upgrade_rules(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
     let reader = parameters.read.open_view(&state).await?;
+    let membership = reader.chain().membership();
     if can_raise_version(&state.node, reader.chain())
-        && check_hub_releases(&state.node).await.is_err()
+        && check_releases(&state.node, membership).await.is_err()
     {
         tokio::time::sleep(REPORT_DELAY).await;
-        check_hub_releases(&state.node).await?;
+        check_releases(&state.node, membership).await?;
     }
     let change = Change::SetRulesVersion(Ledger.rules_version());
     apply_changes(&state, vec![change], &parameters.read).await
@@ -116,20 +117,40 @@ fn can_raise_version(node: &Node, chain: &kumo_chain::ChainState) -> bool {
             .contains(Role::Admin)
 }
 
-/// A hub that is too old for the rules would keep voting, and derive other effects from membership changes.
-async fn check_hub_releases(node: &Node) -> ApiResult<()> {
-    // The change itself asks every hub for its rules version, so it is safe without this list.
+/// A hub that is too old for the rules would keep voting, and derive other effects from membership changes. An admin
+/// that is too old would keep its view from before the raise, and accept invitations that are revoked or used later.
+async fn check_releases(node: &Node, membership: &Membership) -> ApiResult<()> {
+    // The change itself asks every hub for its rules version, so only the other admins need this list.
     let mut members = fetch_releases(node).await?.unwrap_or_default();
+    let is_other_admin = |member: &&Member| {
+        member.roles.contains(Role::Admin)
+            && !member.roles.contains(Role::Confirmer)
+            && member.key != node.public_key()
+    };
+    let admins = (membership.members().filter(is_other_admin)).map(|admin| {
+        let known = members.iter().find(|member| member.name == admin.name);
+        known.cloned().unwrap_or_else(|| MemberRelease {
+            name: admin.name.clone(),
+            ..MemberRelease::default()
+        })
+    });
+    let admins = Vec::from_iter(admins.filter(MemberRelease::is_too_old));
     members.retain(|member| member.is_hub && member.is_too_old());
-    if members.is_empty() {
-        return Ok(());
-    }
+    let (code, remedy, members) = match (members.is_empty(), admins.is_empty()) {
+        (true, true) => return Ok(()),
+        (false, _) => ("old_hub", "hub; upgrade and connect, or remove", members),
+        (true, false) => (
+            "old_admin",
+            "admin's node, as reported by a hub; upgrade and connect, or take the admin role from",
+            admins,
+        ),
+    };
     let message = format!(
-        "rules version {} needs this release on every hub; upgrade and connect, or remove: {}",
+        "rules version {} needs this release on every {remedy}: {}",
         Ledger.rules_version(),
         format_members(&members)
     );
-    Err(ApiError::new(StatusCode::CONFLICT, "old_hub", message))
+    Err(ApiError::new(StatusCode::CONFLICT, code, message))
 }
 
 /// Only a hub knows the whole fleet, so a device asks one. Behind a relay of release 0.1.0, there is no answer.
@@ -187,7 +208,7 @@ pub async fn describe_old_rules(
     };
     Ok(Some(format!(
         "the database uses rules version {version}, with which a merge can give wrong stock; an admin's node \
-         raises it to {newest_version} {condition}; `kumo rules upgrade` waits only for the hubs"
+         raises it to {newest_version} {condition}; `kumo rules upgrade` waits only for the hubs and admins"
     )))
 }
 

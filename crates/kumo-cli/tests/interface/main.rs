@@ -20,6 +20,7 @@ mod member_guards;
 mod members;
 mod mock_peer;
 mod names;
+mod old_admins;
 mod operations;
 mod preview_tombstones;
 mod reads;
