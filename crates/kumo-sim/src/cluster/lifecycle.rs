@@ -271,6 +271,7 @@ impl Cluster {
             self.now,
         ) {
             Ok(process) => {
+                state.is_data_copied = false;
                 let report = process.replica.storage().recovery_report();
                 let is_expected =
                     state.is_damaged || !report.has_lost_state() || self.config.defect.is_some();

@@ -51,7 +51,7 @@ pub(crate) struct Node {
     pub reported_losses: BTreeSet<WriteId>,
     /// Whether the disk was restored or cloned, so that peers may have later entries of its own logs.
     pub is_copy: bool,
-    /// Whether its starts recognize copied files, until one succeeds.
+    /// Whether its next start recognizes copied files.
     pub is_data_copied: bool,
     /// Whether the disk's free space is limited.
     pub is_disk_full: bool,
@@ -192,7 +192,6 @@ impl Node {
         let marker = Box::new(CrashingMarker { marker, disk });
         let time = self.get_time(now);
         let mut replica = Replica::open(replica_config, storage, marker, view.clone(), time)?;
-        self.is_data_copied = false;
         replica.set_snapshot_config(config.snapshots);
         if config.allows_growth_past_plan {
             replica.allow_growth_past_plan();
