@@ -62,7 +62,6 @@ mod tests;
 mod upstream_watchdog;
 
 pub use change_guards::ChangeOptions;
-pub use chosen_checkpoint::AbandonedCheckpoint;
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
 pub use divergence::ChainFault;
 pub use fleet::{FleetMember, MemberProfile, MergeProgress, SiteMerge, Transfer, TransferUnit};

@@ -6,7 +6,7 @@ use kumo_confirm::{ChainSize, Marker};
 use kumo_log::codec;
 use kumo_store::{BootMarker, Storage};
 
-use crate::{chosen_checkpoint::ChoiceRecord, startup::get_chain_size};
+use crate::{chosen_checkpoint::ChosenCheckpoint, startup::get_chain_size};
 
 /// The boot marker and a copy of its content.
 #[derive(Debug)]
@@ -108,11 +108,11 @@ impl MarkerState {
         }
     }
 
-    pub fn read_chosen_checkpoint(&self) -> Option<ChoiceRecord> {
-        codec::decode("choice record", &self.marker.read_choice_record()?).ok()
+    pub fn read_chosen_checkpoint(&self) -> Option<ChosenCheckpoint> {
+        codec::decode("choice record", &self.marker.read_choice_record()?).ok()?
     }
 
-    pub fn write_chosen_checkpoint(&mut self, checkpoint: &ChoiceRecord) {
+    pub fn write_chosen_checkpoint(&mut self, checkpoint: &Option<ChosenCheckpoint>) {
         if let Err(error) = self.marker.write_choice_record(&codec::encode(checkpoint)) {
             tracing::warn!("cannot write the choice record under XDG_STATE_HOME: {error}");
         }

@@ -209,7 +209,7 @@ pub(crate) fn advance_readiness(
     let iter_ready_members = || {
         iter_peers().filter(|peer| {
             peer.access == Access::Member
-                && !(peer.is_diverged() && storage.choice_record.get_index().is_some())
+                && !(peer.is_diverged() && storage.chosen_checkpoint.is_some())
                 && peer.status.is_some_and(|status| !status.is_catching_up)
         })
     };

@@ -9,8 +9,8 @@ use kumo_store::{HistoryRecord, Storage, StoreError};
 use kumo_view::{DisplacedRange, Displacement};
 
 use crate::{
-    chosen_checkpoint::ChoiceRecord, download_backoff::DownloadBackoff, environment::Environment,
-    event::Event,
+    chosen_checkpoint::ChosenCheckpoint, download_backoff::DownloadBackoff,
+    environment::Environment, event::Event,
 };
 
 /// Whether the replica has a chain.
@@ -29,7 +29,7 @@ pub(crate) struct ChainStorage {
     storage: Storage,
     download_backoff: DownloadBackoff,
     /// A copy of the choice record.
-    pub choice_record: ChoiceRecord,
+    pub chosen_checkpoint: Option<ChosenCheckpoint>,
 }
 
 impl ReplicaStorage {
@@ -37,7 +37,7 @@ impl ReplicaStorage {
         Self(ChainStorage {
             storage,
             download_backoff: DownloadBackoff::default(),
-            choice_record: ChoiceRecord::Empty,
+            chosen_checkpoint: None,
         })
     }
 
@@ -118,9 +118,9 @@ impl ChainStorage {
         Some(self.history().read_header(index).ok()?.0.compute_hash())
     }
 
-    /// The choice record, while the chain ends before its checkpoint.
-    pub fn find_missing_choice(&self) -> Option<&ChoiceRecord> {
-        (self.choice_record.get_index()? >= self.checkpoint_count()).then_some(&self.choice_record)
+    /// The chosen checkpoint, while the chain ends before it.
+    pub fn find_missing_choice(&self) -> Option<&ChosenCheckpoint> {
+        (self.chosen_checkpoint.as_ref()).filter(|chosen| chosen.index >= self.checkpoint_count())
     }
 
     pub fn is_confirmer(&self, key: &PublicKey) -> bool {

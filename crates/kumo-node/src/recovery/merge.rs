@@ -7,7 +7,7 @@ use kumo_log::batch::Batch;
 use kumo_order::recovery::{
     ChainPosition, ChosenHistory, LostChainError, LostChainReader, LostEntries,
 };
-use kumo_replica::{AbandonedCheckpoint, OperatorRequest, Request, is_legacy_page};
+use kumo_replica::{OperatorRequest, Request, is_legacy_page};
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 use tokio::io::AsyncRead;
@@ -72,8 +72,6 @@ impl Node {
         });
         let (mut summary, mut has_diverged, mut position) = (MergeSummary::default(), false, None);
         let mut legacy_pages = Vec::new();
-        // A choice record that has yet to get the log ends in which the chains differ.
-        let mut incomplete_record = None::<AbandonedCheckpoint>;
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
             let limit = chain.membership().get_memory_limit();
@@ -86,7 +84,7 @@ impl Node {
                         let Checkpoint { index, parent, .. } = item.checkpoint;
                         let own_history = &self.shared().history;
                         let own_header = own_history.read_header(index);
-                        let (mut is_first_difference, lacks_own) = (false, own_header.is_err());
+                        let mut is_first_difference = false;
                         if own_header.is_err() && reader.shared_count().is_none() {
                             match !has_diverged && own_history.find_last_hash(index) == Some(parent)
                             {
@@ -107,18 +105,6 @@ impl Node {
                                 Some(_) => reader.raise_shared_count(index),
                             }
                         }
-                        let mut abandoned = None;
-                        if is_first_difference {
-                            incomplete_record = None;
-                        } else if lacks_own && reader.shared_count() == Some(index) {
-                            abandoned = Some(AbandonedCheckpoint::new(&item.checkpoint));
-                            incomplete_record.clone_from(&abandoned);
-                        }
-                        if let Some(record) = (incomplete_record.as_ref())
-                            .and_then(|record| record.with_difference(&item.checkpoint, &chain))
-                        {
-                            (abandoned, incomplete_record) = (Some(record), None);
-                        }
                         let certificate = item.certificate.as_ref();
                         let unapplied = history.find_unapplied_entry(&chain, &item.checkpoint);
                         reader.add_checkpoint(&chain, item.checkpoint, &item.pack, certificate)?;
@@ -132,9 +118,6 @@ impl Node {
                         }
                         if is_first_difference {
                             let request = OperatorRequest::RecordChosenIndex(index);
-                            self.send_request(Request::Recover(request)).await?;
-                        } else if let Some(abandoned) = abandoned {
-                            let request = OperatorRequest::RecordAbandonedCheckpoint(abandoned);
                             self.send_request(Request::Recover(request)).await?;
                         }
                     }

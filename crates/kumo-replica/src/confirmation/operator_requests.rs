@@ -22,12 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ConfirmationDriver;
 use crate::{
-    Reply, RequestError,
-    chosen_checkpoint::{AbandonedCheckpoint, ChoiceRecord, ChosenCheckpoint},
-    environment::Environment,
-    missing_logs::can_apply_waivers,
-    records::RecordKind,
-    storage::ChainStorage,
+    Reply, RequestError, chosen_checkpoint::ChosenCheckpoint, environment::Environment,
+    missing_logs::can_apply_waivers, records::RecordKind, storage::ChainStorage,
 };
 
 /// How long a hub's approval of a new admin waits for those of a majority.
@@ -50,8 +46,6 @@ pub enum OperatorRequest {
     ConfirmDeferredChanges(LostEntries, Vec<PublicKey>, u64),
     /// The index of the first checkpoint in which this chain differs from the abandoned one.
     RecordChosenIndex(u64),
-    /// Replaces `RecordChosenIndex` if the sender lacks this chain's checkpoint at that index.
-    RecordAbandonedCheckpoint(AbandonedCheckpoint),
 }
 
 /// A member's key, and the number of changes that had named it. Any later change ends the approval.
@@ -71,8 +65,6 @@ pub(super) struct PendingRequests {
     choice_links: BTreeSet<LinkId>,
     /// The index of a [`ChosenCheckpoint`] to store once the chain has it.
     chosen_index: Option<u64>,
-    /// An [`AbandonedCheckpoint`] to store, unless the choice record covers it.
-    abandoned_checkpoint: Option<AbandonedCheckpoint>,
     /// Whether this process has read the choice record.
     is_choice_restored: bool,
     /// Whether it has also compared that record with the chain.
@@ -165,17 +157,10 @@ impl ConfirmationDriver {
         for link in links.difference(&self.pending_requests.choice_links) {
             let request = codec::encode(&OperatorRequest::ChooseChain);
             peers.send(*link, &Message::OperatorRequest(request.into()));
-            let request = match &storage.choice_record {
-                ChoiceRecord::Empty => continue,
-                ChoiceRecord::Chosen(chosen) => OperatorRequest::RecordChosenIndex(chosen.index),
-                ChoiceRecord::Abandoned(abandoned) => {
-                    OperatorRequest::RecordAbandonedCheckpoint(abandoned.clone())
-                }
-            };
-            peers.send(
-                *link,
-                &Message::OperatorRequest(codec::encode(&request).into()),
-            );
+            if let Some(chosen) = &storage.chosen_checkpoint {
+                let request = codec::encode(&OperatorRequest::RecordChosenIndex(chosen.index));
+                peers.send(*link, &Message::OperatorRequest(request.into()));
+            }
         }
         self.pending_requests.choice_links = links;
     }
@@ -186,35 +171,26 @@ impl ConfirmationDriver {
             self.is_confirmer && self.machine().is_some_and(|machine| machine.is_current());
         let (requests, count) = (&mut self.pending_requests, storage.checkpoint_count());
         if !std::mem::replace(&mut requests.is_choice_restored, true) {
-            storage.choice_record = self.marker.read_chosen_checkpoint().unwrap_or_default();
+            storage.chosen_checkpoint = self.marker.read_chosen_checkpoint();
         }
-        let stored_index = storage.choice_record.get_index();
-        let contradicts_chain = |record: &ChoiceRecord| {
-            (record.get_index())
-                .and_then(|index| storage.find_checkpoint_hash(index))
-                .is_some_and(|hash| record.contradicts_hash(hash))
-        };
-        let is_obsolete = stored_index.is_some_and(|index| match index < count {
-            true => {
-                !std::mem::replace(&mut requests.is_choice_compared, true)
-                    && contradicts_chain(&storage.choice_record)
-            }
-            false => is_current,
-        });
-        let abandoned = (requests.abandoned_checkpoint.take())
-            .filter(|abandoned| !storage.choice_record.covers_checkpoint(abandoned))
-            .map(ChoiceRecord::Abandoned)
-            .filter(|record| !contradicts_chain(record));
+        let is_obsolete =
+            storage
+                .chosen_checkpoint
+                .as_ref()
+                .is_some_and(|chosen| match chosen.index < count {
+                    true => {
+                        !std::mem::replace(&mut requests.is_choice_compared, true)
+                            && (storage.find_checkpoint_hash(chosen.index))
+                                .is_some_and(|hash| hash != chosen.hash)
+                    }
+                    false => is_current,
+                });
         let requested = (requests.chosen_index.take_if(|index| *index < count))
             .and_then(|index| storage.history().read_header(index).ok())
-            .map(|(checkpoint, _)| {
-                ChoiceRecord::Chosen(ChosenCheckpoint::new(&checkpoint, storage))
-            })
-            .or(abandoned)
-            .or(is_obsolete.then_some(ChoiceRecord::Empty));
-        if let Some(record) = requested.filter(|record| *record != storage.choice_record) {
-            self.marker.write_chosen_checkpoint(&record);
-            storage.choice_record = record;
+            .map(|(checkpoint, _)| ChosenCheckpoint::new(&checkpoint, storage));
+        if (is_obsolete || requested.is_some()) && requested != storage.chosen_checkpoint {
+            self.marker.write_chosen_checkpoint(&requested);
+            storage.chosen_checkpoint = requested;
         }
     }
 
@@ -277,8 +253,7 @@ impl ConfirmationDriver {
             }
             OperatorRequest::ChooseChain
             | OperatorRequest::RepeatApproval(..)
-            | OperatorRequest::RecordChosenIndex(_)
-            | OperatorRequest::RecordAbandonedCheckpoint(_) => {}
+            | OperatorRequest::RecordChosenIndex(_) => {}
             _ if !self.has_quorum(env.now()) => return Err(RequestError::NoQuorum),
             // Release 0.1.0 acknowledges neither a waiver's checkpoint nor a recovery checkpoint.
             _ if !can_apply_waivers(storage, peers, env) => {
@@ -353,10 +328,6 @@ impl ConfirmationDriver {
             }
             OperatorRequest::RecordChosenIndex(index) => {
                 self.pending_requests.chosen_index = Some(index);
-                self.update_choice_record(storage);
-            }
-            OperatorRequest::RecordAbandonedCheckpoint(abandoned) => {
-                self.pending_requests.abandoned_checkpoint = Some(abandoned);
                 self.update_choice_record(storage);
             }
             OperatorRequest::ConfirmDeferredChanges(mut entries, keys, effect_count) => {
