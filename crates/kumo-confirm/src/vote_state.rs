@@ -22,7 +22,7 @@ pub struct Marker {
 impl Marker {
     /// Whether either value is below that of `other`. They are compared separately, because a
     /// restored disk can regain one without the other.
-    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+    pub fn is_behind(&self, other: &Self) -> bool {
         (self.epoch, self.promise) < (other.epoch, other.promise)
             || (self.epoch, self.accepted) < (other.epoch, other.accepted)
     }

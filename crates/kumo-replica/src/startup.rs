@@ -63,18 +63,20 @@ pub(crate) fn inspect_disk(
         // A checkpoint confirms at least one entry.
         marker.require_confirmed_length(stored_length.unwrap_or(0) + 1);
     }
-    let is_behind = (is_empty && !marker.is_unused_key())
-        || stored_length.unwrap_or(0) < marker.confirmed_length();
-    // Only a marker shows that a copy is up to date.
+    let is_shorter = stored_length.unwrap_or(0) < marker.confirmed_length();
+    let is_behind = is_shorter || (is_empty && !marker.is_unused_key());
+    // Only a marker shows that a copy is up to date. One with higher votes can precede `trust-disk` on an older disk.
     let is_copy = config.is_data_copied && stored_length.is_some();
-    let is_restored = is_copy && marker.votes().is_none();
+    let is_restored = is_copy
+        && (marker.votes()).is_none_or(|votes| votes.is_behind(&read_stored_votes(storage)));
     let has_lost_data = is_damaged || is_behind || is_restored;
     if has_lost_data {
         // If this fails, a later conflict is reported and does not halt this node.
         let _ = RecordKind::ChosenChain.set_present(storage, false);
         sync_record(storage, RecordKind::DataLoss);
     }
-    marker.write_votes(marker.votes().filter(|_| !is_damaged))?;
+    let is_marker_void = is_damaged || is_shorter || is_restored;
+    marker.write_votes(marker.votes().filter(|_| !is_marker_void))?;
     if is_damaged && RecordKind::DataLoss.is_present(storage) {
         // If this fails, the next process recovers once more.
         let _ = storage.mark_loss_handled();
@@ -106,6 +108,12 @@ pub(crate) fn inspect_disk(
     })
 }
 
+fn read_stored_votes(storage: &Storage) -> kumo_confirm::Marker {
+    (storage.get_record(&RecordKind::Vote.build_key(&[])))
+        .and_then(|bytes| kumo_confirm::VoteRecord::decode(bytes).ok())
+        .map_or_else(Default::default, |record| record.values())
+}
+
 /// Whether the only confirmer's disk has lost a vote for a checkpoint that it lacks. That vote was a certificate, so a
 /// device can have shown the checkpoint before the marker had its confirmed length.
 fn lacks_certified_checkpoint(
@@ -116,9 +124,7 @@ fn lacks_certified_checkpoint(
     let (Some(chain), Some(votes)) = (storage.chain(), marker.votes()) else {
         return false;
     };
-    let stored_votes = (storage.get_record(&RecordKind::Vote.build_key(&[])))
-        .and_then(|bytes| kumo_confirm::VoteRecord::decode(bytes).ok())
-        .map_or_else(Default::default, |record| record.values());
+    let stored_votes = read_stored_votes(storage);
     let confirmers = chain.confirmers();
     confirmers.keys[..] == [config.keypair.public_key()]
         && confirmers.epoch == votes.epoch

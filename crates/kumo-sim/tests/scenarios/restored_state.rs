@@ -325,3 +325,43 @@ fn a_trusted_hub_fetches_a_longer_chain_that_connects_just_before_its_election()
     }
     Ok(())
 }
+
+#[test]
+fn a_backup_with_higher_ballots_than_the_marker_is_not_current() -> TestResult {
+    for is_file_copy in [false, true] {
+        let mut cluster = start_cluster(1, 0)?;
+        confirm_write(&mut cluster, 0)?;
+        run_seconds(&mut cluster, 1)?;
+        let older_backup = cluster.back_up_disk(0);
+        for _ in 0..4 {
+            restart_node(&mut cluster, 0, false)?;
+            run_seconds(&mut cluster, 10)?;
+        }
+        let backup = cluster.back_up_disk(0);
+        // Like `recover follow`, this lowers the ballots.
+        cluster.stop_node(0, true);
+        cluster.restore_disk(0, &older_backup);
+        cluster.start_node(0)?;
+        run_seconds(&mut cluster, 60)?;
+        let get_state = |cluster: &Cluster| get_status(cluster, 0).confirmer_state;
+        assert_eq!(
+            get_state(&cluster),
+            Some(kumo_replica::ConfirmerState::Current)
+        );
+        if is_file_copy {
+            cluster.restore_files(0, &backup);
+        } else {
+            confirm_write(&mut cluster, 0)?;
+            run_seconds(&mut cluster, 1)?;
+            cluster.restore_disk(0, &backup);
+        }
+        cluster.start_node(0)?;
+        run_seconds(&mut cluster, 60)?;
+        assert_eq!(
+            get_state(&cluster),
+            Some(kumo_replica::ConfirmerState::Recovering),
+            "is_file_copy {is_file_copy}"
+        );
+    }
+    Ok(())
+}
