@@ -78,6 +78,8 @@ pub(crate) struct MemberUpdates {
     effect_count: Option<u64>,
     /// The checkpoint count of the stored snapshot that awaits installation, and the other keys that it removes.
     snapshot_removals: Option<(u64, BTreeSet<PublicKey>)>,
+    /// Whether this node is the only confirmer of its chain, and is not current or not readable.
+    is_recovering_alone: bool,
 }
 
 impl MemberUpdates {
@@ -162,6 +164,21 @@ impl MemberUpdates {
         self.effect_count.replace(chain.last_effect_count()) != Some(chain.last_effect_count())
     }
 
+    /// Records `is_recovering` for the only confirmer of the chain, and reports the members if that is a change.
+    pub fn record_recovery(
+        &mut self,
+        storage: &ChainStorage,
+        is_recovering: bool,
+        env: &mut Environment,
+    ) {
+        let is_recovering_alone = is_recovering && storage.chain().confirmers().keys == [env.key()];
+        if std::mem::replace(&mut self.is_recovering_alone, is_recovering_alone)
+            != is_recovering_alone
+        {
+            env.emit_event(Event::MembersChanged);
+        }
+    }
+
     /// Applies the members of the chain, or those of a newer update, to the links and the transport.
     pub fn report_members(
         &mut self,
@@ -190,6 +207,7 @@ impl MemberUpdates {
         set.confirmers
             .retain(|key| !self.is_removed_by_snapshot(key));
         set.is_disk_full = storage.is_disk_full();
+        set.is_recovering_alone = self.is_recovering_alone;
         set.is_bootstrapping |= !readiness.has_view()
             && set.members.contains(&env.key())
             && !set.confirmers.contains(&env.key());
@@ -377,5 +395,6 @@ pub fn collect_members(chain: &ChainState) -> MemberSet {
         confirmers: chain.confirmers().keys.iter().copied().collect(),
         is_bootstrapping: false,
         is_disk_full: false,
+        is_recovering_alone: false,
     }
 }

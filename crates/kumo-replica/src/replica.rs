@@ -369,6 +369,7 @@ impl Replica {
                 | Step::WriteAnchor
                 | Step::ReportForks
                 | Step::ScanMissingLogs
+                | Step::ReportRecovery
                 | Step::ChangeMembership,
                 _,
             ) if self.is_observer => {}
@@ -551,6 +552,11 @@ impl Replica {
                 &self.snapshots,
                 env,
             ),
+            (Step::ReportRecovery, Running(storage)) => {
+                let is_current = (self.confirmation.machine()).is_some_and(Confirmer::is_current);
+                let is_recovering = !is_current || !self.readiness.is_readable();
+                (self.member_updates).record_recovery(storage, is_recovering, env)
+            }
             (Step::RepairHistory, Running(storage)) => self.history_repair.advance(
                 self.confirmation.get_role(env),
                 storage,

@@ -35,6 +35,7 @@ pub(crate) enum Step {
     ReportLag,
     SampleProgress,
     ReportFleet,
+    ReportRecovery,
     ExpireIdempotencyRecords,
     ReleaseWaiters,
     StartSync,
@@ -83,6 +84,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::ReportLag,
     Step::SampleProgress,
     Step::ReportFleet,
+    Step::ReportRecovery,
     // 6. Start one sync for the changes of all earlier steps.
     Step::ExpireIdempotencyRecords,
     Step::ReleaseWaiters,

@@ -746,3 +746,41 @@ fn a_backup_from_before_the_durable_marker_does_not_start_without_its_medium() {
     );
     assert!(output.to_string().contains("mount its medium"), "{output}");
 }
+
+#[test]
+fn a_restored_or_wiped_only_hub_dials_the_device_in_its_peer_option() {
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("tablet", &["writer"]);
+    wait_until("the hub has stored the device's address", || {
+        let bytes = fs::read(hub.get_path("node/data/addresses")).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).contains(&device.listen_address)
+    });
+    assert!(hub.terminate());
+    back_up(&hub, "node");
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+    device.wait_for_same_view(&hub);
+    assert!(hub.terminate() && device.terminate());
+    // The device keeps its address, and dials no node.
+    let settings_path = device.data_directory().join("kumo.toml");
+    fs::write(settings_path, "configured_peers_only = true").unwrap();
+    device.start(&["--site", "tablet"]);
+    device.wait_until_ready();
+
+    for is_wiped in [false, true] {
+        match is_wiped {
+            true => wipe_data(&hub),
+            false => restore_backup(&hub, "node"),
+        }
+        hub.start(&["--site", "hub", "--peer", &device.listen_address]);
+        wait_until("the hub has the device's checkpoints", || {
+            get_status(&hub)["checkpoint_count"] == get_status(&device)["checkpoint_count"]
+        });
+        hub.wait_until_ready();
+        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.wait_for_same_view(&device);
+        assert_eq!(hub.get_items("/v1/stock?item=rice")[0]["quantity"], 1);
+        assert!(hub.terminate());
+    }
+}

@@ -44,6 +44,7 @@ impl MockPeer {
             confirmers: [node_key].into(),
             is_bootstrapping: false,
             is_disk_full: false,
+            is_recovering_alone: false,
         };
         let start = async { Transport::start(config, members, forward_event) };
         let transport = runtime.block_on(start).unwrap();

@@ -81,6 +81,8 @@ pub(super) struct DialPlan<'a> {
     pub is_enrolled: bool,
     /// Unset for a device that searches for its relay. Those take turns, so they probe slowly.
     pub is_relay: bool,
+    /// Whether the node probes devices although its group is a majority.
+    pub is_recovering_alone: bool,
     pub linked_peers: &'a BTreeMap<PublicKey, LinkId>,
 }
 
@@ -98,7 +100,7 @@ impl DialPlan<'_> {
                     && target.proximity >= self.min_proximity
                     && target.is_neighbor(self.own_site)
             }
-            Purpose::Probe if self.route.group == Group::Majority => {
+            Purpose::Probe if self.route.group == Group::Majority && !self.is_recovering_alone => {
                 !target.is_hub && target.key.is_none()
             }
             Purpose::Probe => !target.is_hub && (self.is_confirmer || !is_local),

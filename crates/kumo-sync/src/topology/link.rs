@@ -57,6 +57,9 @@ pub struct MemberSet {
     pub is_bootstrapping: bool,
     /// Whether this node's disk refuses writes. It can then relay nothing, so its peers route around it.
     pub is_disk_full: bool,
+    /// Whether this node is the only confirmer and is recovering. It is a majority by itself, but only devices can
+    /// have the checkpoints that it lost, so it probes them.
+    pub is_recovering_alone: bool,
 }
 
 /// What the transport knows about keys, besides the links that are up.

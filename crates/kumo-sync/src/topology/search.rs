@@ -180,6 +180,7 @@ impl Topology {
             is_confirmer: self.members.confirmers.contains(&self.node.key),
             is_enrolled: self.members.members.contains(&self.node.key),
             is_relay: self.is_relay(),
+            is_recovering_alone: self.members.is_recovering_alone,
             linked_peers: &self.links.by_peer,
         };
         let (targets, actions) = (&mut self.targets, &mut self.actions);
@@ -191,7 +192,10 @@ impl Topology {
     fn list_purposes(&self) -> BTreeMap<Purpose, Duration> {
         let mut purposes = BTreeMap::new();
         let is_searching = self.is_searching();
-        if (is_searching && self.route.group != Group::STALLED) || self.lacks_confirmer_address() {
+        if (is_searching && self.route.group != Group::STALLED)
+            || self.lacks_confirmer_address()
+            || self.members.is_recovering_alone
+        {
             let address_count = self.targets.by_address.len() as u32;
             purposes.insert(
                 Purpose::Probe,

@@ -96,6 +96,7 @@ impl Network {
             members: MemberSet {
                 is_bootstrapping: false,
                 is_disk_full: false,
+                is_recovering_alone: false,
                 members: nodes.iter().map(|node| node.key).collect(),
                 confirmers: nodes[..hub_count].iter().map(|node| node.key).collect(),
             },
