@@ -230,3 +230,37 @@ fn a_hub_shows_its_staged_write_that_damage_took_and_a_peer_returned() -> TestRe
     assert!([first, second, third].map(get_position).is_sorted());
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the view lacks the returned write")]
+fn known_issue_a_hub_hides_returned_writes_if_damage_took_all_of_its_staged_ones() {
+    let (mut cluster, hub) = (start_cluster(3, 1).unwrap(), 1);
+    cluster.isolate_nodes(&[hub]);
+    run_seconds(&mut cluster, 30).unwrap();
+    let (key, database) = (
+        cluster.get_keypair(DEVICE).clone(),
+        *cluster.chain().database(),
+    );
+    let dependency = sign_operation(
+        &mut LogWriter::new(key, database, [0; 16]),
+        &[],
+        b"dependency",
+    );
+    assert_eq!(cluster.import_batch(hub, &dependency).unwrap(), Ok(()));
+    run_seconds(&mut cluster, 2).unwrap();
+    let operation = r#"{"type":"kv.put","key":"returned","value":1}"#;
+    let write = save_operations(&mut cluster, hub, &[operation]).unwrap();
+    damage_wal(&mut cluster, hub, [&dependency.bytes()[..]]).unwrap();
+    assert!(is_staged_in_view(&cluster, hub, write));
+
+    damage_wal(&mut cluster, hub, [&b"returned"[..]]).unwrap();
+    let WriteState::Saved(id) = *cluster.get_write_state(write) else {
+        panic!("{write:?} is not saved");
+    };
+    let graph = cluster.get_storage(hub).unwrap().graph().unwrap();
+    assert_eq!(graph.get_stored_length(&id.log), 1);
+    assert!(
+        is_staged_in_view(&cluster, hub, write),
+        "the view lacks the returned write"
+    );
+}
