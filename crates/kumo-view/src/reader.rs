@@ -134,14 +134,13 @@ impl ViewReader {
             .transpose()?)
     }
 
-    /// The position of the first entry that follows rules version 1. It is `None` unless the database was raised
-    /// from that version, or if the checkpoint of the raise is pruned.
-    pub fn find_version_1_end(&self) -> Result<Option<u64>, ViewError> {
+    /// The position of the first entry that follows the rules versions up to `last_version`. It is `None` unless the
+    /// database was raised from one of them, or if the checkpoint of the raise is pruned.
+    pub fn find_rules_end(&self, last_version: u32) -> Result<Option<u64>, ViewError> {
         let membership = self.chain().membership();
-        let is_version_1 = |count| membership.get_rules_version_at(count) == 1;
+        let is_earlier = |count| membership.get_rules_version_at(count) <= last_version;
         let mut indexes = membership.list_change_indexes().into_iter();
-        let Some(index) = indexes.find(|&index| is_version_1(index) && !is_version_1(index + 1))
-        else {
+        let Some(index) = indexes.find(|&index| is_earlier(index) && !is_earlier(index + 1)) else {
             return Ok(None);
         };
         match self.history().load_checkpoint(index) {

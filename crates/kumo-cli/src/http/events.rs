@@ -24,6 +24,7 @@ use super::lengths::Lengths;
 use super::limits::MAX_SMALL_RESPONSE_BYTES;
 use super::operations::{OutcomeName, get_reason_name};
 use super::read::Cost;
+use super::request::ViewName;
 use super::request::{Parameters, serialize_as_text};
 use super::state::ApiState;
 
@@ -316,8 +317,10 @@ async fn wait_for_confirmed_prefix(state: &ApiState, expected_length: u64) -> Ap
 pub async fn stream_events(
     State(state): State<ApiState>,
     headers: HeaderMap,
-    parameters: Parameters,
+    mut parameters: Parameters,
 ) -> ApiResult {
+    // The events continue the latest view, so `start` must describe that one.
+    parameters.read.view = ViewName::Latest;
     if parameters.read.view_id.is_some() {
         return Err(ApiError::bad_request("an event stream takes no `view_id`"));
     }

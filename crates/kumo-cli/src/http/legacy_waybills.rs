@@ -10,7 +10,7 @@ use super::error::ApiResult;
 use super::read::Cost;
 
 /// Marks each offer in `operations` that follows an early receipt of version 2. With `precheck`, also returns the
-/// index of the first operation that repeats a delivery of version 1.
+/// index of the first operation that repeats a delivery of version 1 or 2.
 pub async fn check_legacy_waybills(
     node: &Node,
     mut operations: Vec<Vec<u8>>,

@@ -590,6 +590,61 @@ fn the_idempotency_key_precedes_the_search_for_a_delivery_of_the_first_rules() {
 }
 
 #[test]
+fn the_precheck_refuses_a_delivery_that_the_second_rules_have_forgotten() {
+    let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
+    hub.write_confirmed(&[build_receive("port", "insulin", 1000)]);
+    let build_trip = |index| {
+        ["offer", "accept"].map(|verb| build_waybill_step(verb, &format!("trip-{index}"), 10))
+    };
+    hub.write_confirmed(&Vec::from_iter((0..70).flat_map(build_trip)));
+    hub.run_json(&["rules", "upgrade"]);
+    hub.write_confirmed(&[build_insulin_count("ward", 700)]);
+    let repetition = build_waybill_step("accept", "trip-0", 10);
+    (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
+    hub.write_confirmed(&[build_waybill_step("accept", "trip-70", 10)]);
+}
+
+#[test]
+fn damage_to_older_history_hides_no_delivery_of_the_first_rules() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    for batch_index in 0..3 {
+        hub.write_confirmed(&Vec::from_iter((0..9000_u32).map(|index| {
+            let hash_part = |part: u8| kumo_log::Hash::compute("value", &[&index.to_le_bytes(), &[batch_index, part]]).to_string();
+            json!({"type": "kv.put", "key": "key", "value": String::from_iter((0..8).map(hash_part))})
+        })));
+    }
+    hub.write_confirmed(&[
+        build_receive("port", "insulin", 200),
+        build_waybill_step("offer", "WB-17", 200),
+        json!({"type": "handoff.accept", "handoff": "WB-17"}),
+    ]);
+    hub.run_json(&["rules", "upgrade"]);
+    hub.terminate();
+    let files = std::fs::read_dir(hub.data_directory().join("data/history")).unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    let sealed = paths.filter(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "sealed")
+    });
+    let path = sealed.min().unwrap();
+    let mut content = std::fs::read(&path).unwrap();
+    let offset = content.len() / 2;
+    content[offset] ^= 1;
+    std::fs::write(path, content).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    let repetition = build_waybill_step("accept", "WB-17", 200);
+    (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
+}
+
+#[test]
 fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rules() {
     let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
     hub.start(&[]);

@@ -218,3 +218,20 @@ fn the_first_node_replaces_the_entries_of_an_interrupted_summary() {
     let (_, name, data) = open_events(&hub, Some(&cursor)).next().unwrap();
     assert_eq!((&*name, &data["position"]), ("reorder", &entries["start"]));
 }
+
+#[test]
+fn a_stream_starts_at_the_latest_view_whatever_view_it_names() {
+    let hub = TestNode::start_founder();
+    let device = hub.start_member("device", &["writer"]);
+    drop(hub);
+    device.write(build_receive("north", "rice", 1));
+    let latest_length = device.get("/v1/digest").expect_ok()["length"].take();
+    let request = device.build_request(Method::GET, "/v1/events?view=confirmed");
+    let mut lines = BufReader::new(request.send().unwrap())
+        .lines()
+        .map_while(Result::ok);
+    let data = lines.find_map(|line| line.strip_prefix("data: ").map(str::to_owned));
+    let start: Value = serde_json::from_str(&data.unwrap()).unwrap();
+    assert_eq!(start["length"], latest_length);
+    assert_ne!(start["confirmed_length"], latest_length);
+}

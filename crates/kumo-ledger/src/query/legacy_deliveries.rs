@@ -1,4 +1,4 @@
-//! Finds in history the deliveries of rules version 1, which left no row for the precheck.
+//! Finds in history the deliveries of rules versions 1 and 2 that have no row for the precheck.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -34,7 +34,7 @@ fn compute_route_id(Route { source, to }: Route<'_>) -> Identity {
     Identity::from_value(&(source.names(), to))
 }
 
-/// The acceptances of one request that may repeat a delivery of rules version 1.
+/// The acceptances of one request that may repeat a delivery of rules version 1 or 2.
 pub struct LegacyDeliverySearch {
     candidates: Vec<Candidate>,
     positions: Range<u64>,
@@ -81,7 +81,7 @@ impl LegacyDeliverySearch {
         }
         let start = (reader.confirmed_length()).saturating_sub(MAX_SEARCH_DISTANCE);
         // Damaged history counts as pruned, so that it blocks no write.
-        let positions = start..reader.find_version_1_end().ok().flatten().unwrap_or(0);
+        let positions = start..reader.find_rules_end(2).ok().flatten().unwrap_or(0);
         Ok((!positions.is_empty()).then_some(Self {
             candidates,
             positions,
@@ -89,13 +89,13 @@ impl LegacyDeliverySearch {
     }
 
     /// Returns the index of the first entry that accepts the offered or accepted quantity of a delivery of its waybill.
-    /// It is `None` too if the history is damaged.
+    /// The search runs backwards, and ends at damaged history.
     pub fn find_repetition(&self, reader: &ViewReader) -> Option<usize> {
         // By name, then by the entry's position and the operation's offset.
         let mut steps: BTreeMap<&[u8], BTreeMap<(u64, usize), Step>> = (self.candidates.iter())
             .map(|candidate| (&candidate.name[..], BTreeMap::new()))
             .collect();
-        visit_history(reader, self.positions.clone(), |item| {
+        let _ = visit_history(reader, self.positions.clone(), |item| {
             let Payload::Operation { bytes, .. } = item.entry().payload else {
                 return;
             };
@@ -120,8 +120,7 @@ impl LegacyDeliverySearch {
                     }
                     Ok(())
                 });
-        })
-        .ok()?;
+        });
         let is_repetition = |candidate: &&Candidate| {
             let steps = &steps[&candidate.name[..]];
             (steps.values().zip(steps.values().skip(1))).any(|pair| match pair {
