@@ -56,6 +56,8 @@ const REGRESSION_SEEDS: &[u64] = &[
     1_000_000_600_601,
     1_000_913_005_172,
     1_000_915_001_871,
+    1_919_012_935,
+    1_919_014_930,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.

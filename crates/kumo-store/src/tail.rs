@@ -26,9 +26,8 @@ pub(crate) struct Tail {
     reattached_ranges: Vec<(LogId, Range<u64>)>,
     /// The runs that were in the WAL at the start, and contradict the chain.
     losing_runs: Vec<Run>,
-    /// The last run of each log in the WAL at the start, from the log's first index there on, with its batch.
-    /// It has no batch unless the log's confirmed length is greater.
-    last_runs: BTreeMap<LogId, (RunInfo, Option<Bytes>)>,
+    /// The runs of each log that were in the WAL at the start, and begin below its confirmed length.
+    overlapping_runs: BTreeMap<LogId, OverlappingRuns>,
     /// The sequence number and id of each batch that must not be merged until it is durable.
     pub unsynced_local_ids: VecDeque<(u64, u64)>,
     spill_count: u64,
@@ -65,6 +64,17 @@ impl SpillJob {
     }
 }
 
+/// The runs of one log that overlap its confirmed entries.
+#[derive(Default)]
+struct OverlappingRuns {
+    /// Their ends ascend strictly.
+    runs: Vec<RunInfo>,
+    /// The batch of the last one, unless `has_confirmed_end`.
+    last_batch: Option<Bytes>,
+    /// Whether a run ends with the log's confirmed length and hash.
+    has_confirmed_end: bool,
+}
+
 #[derive(Default)]
 struct Pin {
     detached_run_count: usize,
@@ -96,7 +106,7 @@ impl Tail {
             pins: BTreeMap::new(),
             reattached_ranges: Vec::new(),
             losing_runs: Vec::new(),
-            last_runs: BTreeMap::new(),
+            overlapping_runs: BTreeMap::new(),
             unsynced_local_ids: VecDeque::new(),
             spill_count: 0,
             is_spilling: false,
@@ -216,13 +226,16 @@ impl Tail {
     pub fn take_uncompared_runs(
         &mut self,
         writer: PublicKey,
-    ) -> Result<Vec<(u64, Run)>, StoreError> {
+    ) -> Result<Vec<(Vec<RunInfo>, Run)>, StoreError> {
         let mut last_runs = Vec::new();
-        for (last, bytes) in std::mem::take(&mut self.last_runs).into_values() {
-            if let Some(bytes) = bytes.filter(|_| last.header.writer == writer) {
+        for mut overlapping in std::mem::take(&mut self.overlapping_runs).into_values() {
+            if let Some(bytes) = overlapping.last_batch
+                && let Some(last) = overlapping.runs.pop()
+                && last.header.writer == writer
+            {
                 let mut runs = Batch::decode(bytes)?.into_parts().1.into_iter();
                 let run = runs.find(|run| (run.slice.log, run.slice.end()) == (last.log, last.end));
-                last_runs.extend(run.map(|run| (last.start, run)));
+                last_runs.extend(run.map(|run| (overlapping.runs, run)));
             }
         }
         Ok(last_runs)
@@ -326,11 +339,18 @@ impl Tail {
         let (block, bytes) = stored.read_content()?;
         let directory = batch::read_directory(&bytes)?;
         for run in &directory {
-            let is_shorter = run.end < self.graph.chain().get_log_length(&run.log);
-            let last = self.last_runs.entry(run.log).or_insert((*run, None));
-            if run.end >= last.0.end {
-                let start = run.start.min(last.0.start);
-                *last = (RunInfo { start, ..*run }, is_shorter.then(|| bytes.clone()));
+            let state = self.graph.chain().logs().get(&run.log);
+            let Some(state) = state.filter(|state| run.start < state.length) else {
+                continue;
+            };
+            let overlapping = self.overlapping_runs.entry(run.log).or_default();
+            if (run.end, run.end_hash) == (state.length, state.hash) {
+                (overlapping.has_confirmed_end, overlapping.last_batch) = (true, None);
+            } else if !overlapping.has_confirmed_end
+                && (overlapping.runs.last()).is_none_or(|last| last.end < run.end)
+            {
+                overlapping.runs.push(*run);
+                overlapping.last_batch = Some(bytes.clone());
             }
         }
         let is_new = |run: &RunInfo| {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, EntryId, Head, LogId, RunError,
+    DatabaseId, DecodeError, EntryId, Head, LogId, Run, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::{Graph, RunStatus};
@@ -300,6 +300,17 @@ impl EntryIntake {
     ) -> Result<(), BatchError> {
         let graph = storage.graph();
         let batch = remove_runs_after_forks(graph, batch);
+        // A restart would read a run of another branch from the WAL as one that this node had stored.
+        let selection = Vec::from_iter(batch.runs().iter().map(|run| !is_fork(graph, run)));
+        for (run, is_selected) in batch.runs().iter().zip(&selection) {
+            if !is_selected {
+                env.emit_event(Event::ForkDetected(vec![run.clone()]));
+            }
+        }
+        if !selection.contains(&true) {
+            return Ok(());
+        }
+        let batch = retain_runs(batch, &selection);
         let new_logs = batch
             .runs()
             .iter()
@@ -435,6 +446,18 @@ pub(crate) fn refuse_batch(
         }
         Err(error) => env.close_link(link, &error),
     }
+}
+
+/// Whether `run` contradicts the stored entries of its log in `graph`.
+fn is_fork(graph: &Graph, run: &Run) -> bool {
+    let mut info = RunInfo::from(run);
+    let stored_length = graph.get_stored_length(&info.log);
+    if (info.start + 1..info.end).contains(&stored_length)
+        && let Some(hash) = run.compute_hash_at(stored_length)
+    {
+        (info.start, info.previous_hash) = (stored_length, hash);
+    }
+    graph.classify(&info) == RunStatus::Fork
 }
 
 /// Removes the runs that start after the stored end of a log, if `batch` reaches that end only on another branch.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kumo_log::{EntryId, LogWriter, batch::Batch};
 use kumo_sim::{Cluster, NodeId, WriteId, WriteState};
 use kumo_view::Displacement;
 
@@ -288,4 +289,198 @@ fn the_other_branch_of_an_own_log_is_no_lost_data_after_a_restart() -> TestResul
     save_operations(&mut cluster, clone, &[PUT])?;
     assert!(!read_view(&cluster, clone).has_staged_writes());
     Ok(())
+}
+
+/// Crashes a copy with three losing writes at each I/O call after it reconnects. The winning branch has
+/// `winning_length` entries.
+fn check_discards_after_crashes(winning_length: usize) -> TestResult {
+    for (call_count, is_power_loss) in (0..8).flat_map(|count| [(count, false), (count, true)]) {
+        let mut cluster = start_cluster(3, 1)?;
+        let clone = cluster.fork_node(DEVICE)?;
+        cluster.isolate_nodes(&[clone]);
+        run_seconds(&mut cluster, 7)?;
+        let losing_writes = (0..3)
+            .map(|_| save_operations(&mut cluster, clone, &[PUT]))
+            .collect::<Result<Vec<_>, _>>()?;
+        let winning = save_operations(&mut cluster, DEVICE, &vec![PUT; winning_length])?;
+        wait_until_confirmed(&mut cluster, winning)?;
+        run_seconds(&mut cluster, 2)?;
+        // Without a quorum, the key is not removed before `clone` has the checkpoint.
+        for node in [1, 2, DEVICE] {
+            cluster.stop_node(node, false);
+        }
+        cluster.crash_after_calls(clone, call_count, is_power_loss);
+        cluster.heal_network();
+        run_seconds(&mut cluster, 30)?;
+        restart_node(&mut cluster, clone, is_power_loss)?;
+        run_seconds(&mut cluster, 30)?;
+        cluster.start_node(1)?;
+        for write in losing_writes {
+            check_fork_report(&mut cluster, clone, write)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_hides_no_losing_branch_of_the_confirmed_length() -> TestResult {
+    check_discards_after_crashes(3)
+}
+
+#[test]
+fn a_crash_hides_no_early_write_of_a_longer_losing_branch() -> TestResult {
+    check_discards_after_crashes(2)
+}
+
+#[test]
+fn a_restart_discards_no_confirmed_write_of_the_winning_copy() -> TestResult {
+    for losing_length in [1, 3] {
+        let mut cluster = start_cluster(3, 1)?;
+        let clone = cluster.fork_node(DEVICE)?;
+        cluster.isolate_nodes(&[clone]);
+        run_seconds(&mut cluster, 7)?;
+        let losing = save_operations(&mut cluster, clone, &vec![PUT; losing_length])?;
+        let winning = confirm_write(&mut cluster, DEVICE)?;
+        run_seconds(&mut cluster, 2)?;
+        import_write(&mut cluster, clone, DEVICE, losing)?;
+        restart_node(&mut cluster, DEVICE, false)?;
+        assert_eq!(find_displacement(&cluster, DEVICE, winning), None);
+        cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))?;
+    }
+    Ok(())
+}
+
+/// Imports the first run of the unconfirmed `write` from `source` into `target`, which must then know of a fork.
+fn import_write(
+    cluster: &mut Cluster,
+    source: NodeId,
+    target: NodeId,
+    write: WriteId,
+) -> TestResult {
+    let WriteState::Saved(id) = *cluster.get_write_state(write) else {
+        panic!("{write:?} is not saved");
+    };
+    let graph = cluster.get_storage(source).unwrap().graph().unwrap();
+    let batch = Batch::encode(vec![graph.load_run(id).unwrap().unwrap()]);
+    let _result = cluster.import_batch(target, &batch)?;
+    let problems = get_status(cluster, target).problems.concat();
+    assert!(problems.contains("two branches"), "{problems}");
+    Ok(())
+}
+
+#[test]
+fn a_restart_extends_no_losing_branch_by_a_run_of_the_winning_one() -> TestResult {
+    let (mut cluster, honest) = (start_cluster(3, 2)?, DEVICE + 1);
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[clone]);
+    run_seconds(&mut cluster, 7)?;
+    save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, DEVICE)?;
+    run_seconds(&mut cluster, 2)?;
+    cluster.isolate_nodes(&[DEVICE, honest]);
+    run_seconds(&mut cluster, 7)?;
+    save_operations(&mut cluster, DEVICE, &[PUT; 2])?;
+    // It starts at index 3, where the losing branch ends.
+    let winning = save_operations(&mut cluster, DEVICE, &[PUT])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, honest, winning).is_some()
+    })?;
+    let dependent = save_operations(&mut cluster, honest, &[PUT])?;
+    import_write(&mut cluster, DEVICE, clone, winning)?;
+    import_write(&mut cluster, honest, clone, dependent)?;
+    for node in [1, 2, DEVICE, honest] {
+        cluster.stop_node(node, false);
+    }
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30)?;
+    restart_node(&mut cluster, clone, false)?;
+    assert_eq!(find_receipt(&cluster, clone, dependent), None);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_crash_hides_no_losing_write_of_a_known_fork() -> TestResult {
+    for call_count in 0..8 {
+        let mut cluster = start_cluster(3, 1)?;
+        let clone = cluster.fork_node(DEVICE)?;
+        cluster.isolate_nodes(&[clone]);
+        run_seconds(&mut cluster, 7)?;
+        let losing = save_operations(&mut cluster, clone, &[PUT])?;
+        cluster.isolate_nodes(&[DEVICE]);
+        let winning = save_operations(&mut cluster, DEVICE, &[PUT; 2])?;
+        import_write(&mut cluster, DEVICE, clone, winning)?;
+        cluster.heal_network();
+        cluster.isolate_nodes(&[clone]);
+        wait_until_confirmed(&mut cluster, winning)?;
+        run_seconds(&mut cluster, 2)?;
+        cluster.crash_after_calls(clone, call_count, false);
+        cluster.heal_network();
+        run_seconds(&mut cluster, 10)?;
+        restart_node(&mut cluster, clone, false)?;
+        check_fork_report(&mut cluster, clone, losing)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_discards_no_confirmed_entry_that_both_branches_have() -> TestResult {
+    for call_count in 0..8 {
+        let mut cluster = start_cluster(3, 1)?;
+        let (keypair, database) = (cluster.get_keypair(DEVICE), *cluster.chain().database());
+        let [mut losing, mut winning] =
+            [(); 2].map(|()| LogWriter::new(keypair.clone(), database, [7; 16]));
+        sign_operation(&mut winning, &[], b"common");
+        let common = sign_operation(&mut losing, &[], b"common");
+        let log = common.runs()[0].slice.log;
+        assert_eq!(cluster.import_batch(DEVICE, &common)?, Ok(()));
+        run_seconds(&mut cluster, 2)?;
+        cluster.isolate_nodes(&[DEVICE]);
+        run_seconds(&mut cluster, 7)?;
+        let batch = sign_operation(&mut losing, &[], b"losing");
+        assert_eq!(cluster.import_batch(DEVICE, &batch)?, Ok(()));
+        for _ in 0..2 {
+            let batch = sign_operation(&mut winning, &[], b"winning");
+            assert_eq!(cluster.import_batch(0, &batch)?, Ok(()));
+        }
+        run_seconds(&mut cluster, 2)?;
+        cluster.crash_after_calls(DEVICE, call_count, false);
+        cluster.heal_network();
+        run_seconds(&mut cluster, 10)?;
+        restart_node(&mut cluster, DEVICE, false)?;
+        run_seconds(&mut cluster, 10)?;
+        let view = read_view(&cluster, DEVICE);
+        assert_eq!(
+            [0, 1].map(|index| view.find_displacement(EntryId { log, index })),
+            [None, Some(Displacement::Discarded)]
+        );
+    }
+    Ok(())
+}
+
+/// See `journal/bugs/removed-losing-copy.md`.
+#[test]
+#[should_panic(expected = "the losing write has an ordinary receipt")]
+fn known_issue_a_copy_that_was_removed_while_offline_marks_no_losing_write() {
+    let run_scenario = || {
+        let mut cluster = start_cluster(3, 1)?;
+        let clone = cluster.fork_node(DEVICE)?;
+        cluster.isolate_nodes(&[clone]);
+        run_seconds(&mut cluster, 7)?;
+        let losing = save_operations(&mut cluster, clone, &[PUT])?;
+        confirm_write(&mut cluster, DEVICE)?;
+        run_seconds(&mut cluster, 2)?;
+        import_write(&mut cluster, clone, DEVICE, losing)?;
+        cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))?;
+        run_seconds(&mut cluster, 2)?;
+        cluster.heal_network();
+        run_seconds(&mut cluster, 30)?;
+        assert!(read_view(&cluster, clone).revocation().is_some());
+        assert!(
+            find_displacement(&cluster, clone, losing).is_some(),
+            "the losing write has an ordinary receipt: {:?}",
+            find_receipt(&cluster, clone, losing)
+        );
+        TestResult::Ok(())
+    };
+    run_scenario().unwrap();
 }

@@ -111,12 +111,12 @@ impl Storage {
         end.filter(|_| !self.losses.has_lost_wal_data)
     }
 
-    /// For each log of `writer` that ended below its confirmed length in the WAL at the start: its first index
-    /// there, and its last run.
+    /// For each log of `writer`, the runs that began below its confirmed length in the WAL at the start: the earlier
+    /// ones by ascending end, and the last one. It omits a log if one of them ends with its confirmed hash.
     pub fn take_uncompared_runs(
         &mut self,
         writer: PublicKey,
-    ) -> Result<Vec<(u64, Run)>, StoreError> {
+    ) -> Result<Vec<(Vec<kumo_log::batch::RunInfo>, Run)>, StoreError> {
         let tail = self.tail.as_mut().ok_or(StoreError::NoGenesis)?;
         tail.take_uncompared_runs(writer)
     }
