@@ -15,6 +15,7 @@ const MAX_ACTIONS_PER_STEP: usize = 10_000;
 pub fn check_transport(input: &[u8]) {
     let keys = [0, 1, 2, 3].map(|node| get_keypair(node).public_key());
     let members = MemberSet {
+        is_recovering_alone: false,
         is_bootstrapping: false,
         is_disk_full: false,
         members: keys.into(),
