@@ -5,5 +5,6 @@
   the node kept that write, staged, and its retry got its receipt. The status named the missing log and the waiver, as promised for a
   lost dependency. The checker expected a waiver only if the attempt that made the entry had followed the loss.
 - **Fix,** in the checker. It also expects one if the node had a disk fault while the result was unknown, reports a loss, and has
-  the entry staged at the first acknowledgment. The write must be confirmed after the waiver.
+  the entry staged at the first acknowledgment. The write must be confirmed after the waiver. A model reviewer found the first version
+  weaker: it also applied to scripted scenarios, which make no waiver, and to removed nodes. It now applies to neither.
 - **Test.** The seed is in `REGRESSION_SEEDS`, and fails without the change.

@@ -126,6 +126,7 @@ fn simulate(
     let is_aimed_at_forks = is_fork_seed(seed);
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;
+    cluster.ends_with_waivers = true;
     let mut injector = FaultInjector::new(random, is_aimed_at_hubs);
     let fault_percent = choose(random, &[8, 15, 30]);
     if cluster.config.has_single_founder {

@@ -101,8 +101,11 @@ test("shows a merge's upload on the hub and on the device, until it ends", async
   context.after(() => proxy.close());
   const proxyAddress = `${host}:${/** @type {import("node:net").AddressInfo} */ (proxy.address()).port}`;
 
-  await hub.stop();
+  // The proxy's buffers can delay the device's report until the upload ends, so the hub learns the site before it.
+  device.site = LONG_SITE;
   await device.start();
+  await findRow(device.name, LONG_SITE).waitFor();
+  await hub.stop();
   for (const key of ["first", "second"]) {
     device.writeTentative(
       Array.from({ length: 10_000 }, (_, index) => ({ type: "kv.put", key, value: hash("sha256", key + index) })),
@@ -110,7 +113,6 @@ test("shows a merge's upload on the hub and on the device, until it ends", async
   }
   await device.stop();
   await hub.start();
-  device.site = LONG_SITE;
   writeFileSync(join(device.dataDirectory, "kumo.toml"), "configured_peers_only = true\nquic = false");
   await device.start("--peer", proxyAddress);
 

@@ -49,6 +49,8 @@ pub(crate) struct Write {
     pub may_be_lost: bool,
     /// Whether the attempt that made its entries followed lost ones. It may stay unconfirmed only until the waivers.
     pub may_need_waiver: bool,
+    /// Whether a retry acknowledged it behind entries that a disk fault had taken. It must be confirmed after the waivers.
+    pub has_torn_dependency: bool,
     /// Whether its log may have forked.
     pub is_forked: bool,
     /// Whether the node still has the disk on which it may have stored the idempotency key.
@@ -313,6 +315,7 @@ impl WriteLedger {
             matches!(write.state, WriteState::Saved(first) if !is_discarded(first))
                 && !write.may_be_lost
                 && !write.may_need_waiver
+                && !write.has_torn_dependency
                 && !self.is_confirmed(*id)
         })
     }

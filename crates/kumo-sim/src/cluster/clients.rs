@@ -201,8 +201,9 @@ impl Cluster {
                     // Damage to the sync record can leave an unsynced write behind a torn dependency.
                     let is_staged = self.follows_lost_entries(node) && self.is_staged(node, first);
                     let record = &mut self.checker.ledger.writes[write.0];
-                    record.may_need_waiver |= record.is_made_by_retry_after_loss(first)
-                        || (record.has_lost_reads && is_staged);
+                    record.may_need_waiver |= record.is_made_by_retry_after_loss(first);
+                    record.has_torn_dependency |=
+                        self.ends_with_waivers && record.has_lost_reads && is_staged;
                 }
                 if is_change {
                     self.check_majority_contact(&request)?;
@@ -315,6 +316,7 @@ impl Cluster {
             has_lost_reads: false,
             may_be_lost: false,
             may_need_waiver: follows_lost_entries,
+            has_torn_dependency: false,
             is_forked: self.nodes[node].is_forked,
             is_first_attempt: true,
             is_synced: false,

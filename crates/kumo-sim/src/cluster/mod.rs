@@ -86,6 +86,8 @@ pub struct Cluster {
     pub(crate) nodes: Vec<Node>,
     pub(crate) checker: Checker,
     pub(crate) statistics: Statistics,
+    /// Whether the run ends with `confirm_blocked_writes`.
+    pub(crate) ends_with_waivers: bool,
     database: DatabaseId,
     network: Network,
     topology_seed: u64,
@@ -129,6 +131,7 @@ impl Cluster {
             database: genesis.compute_id(),
             checker: Checker::new(ChainState::new(genesis).expect("the members are valid")),
             statistics: Statistics::default(),
+            ends_with_waivers: false,
             network: Network::default(),
             topology_seed: random.random(),
             sync_delay: None,

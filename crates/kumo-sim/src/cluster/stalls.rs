@@ -133,6 +133,7 @@ impl Cluster {
         }
         for index in 0..self.checker.ledger.writes.len() {
             let node = self.checker.ledger.writes[index].node;
+            self.checker.ledger.writes[index].has_torn_dependency = false;
             if self.is_member(node) && !self.nodes[node].is_forked {
                 self.checker.ledger.writes[index].may_need_waiver = false;
             }

@@ -330,7 +330,7 @@ fn lose_log_records(
 
 #[test]
 fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> TestResult {
-    for lost_indexes in [&[0][..], &[1], &[2], &[1, 2], &[0, 1, 2]] {
+    for lost_indexes in [&[0][..], &[1], &[2], &[3], &[1, 2], &[0, 1, 2]] {
         let (mut cluster, writes) = lose_log_records(lost_indexes, &[])?;
         for write in &writes {
             assert!(
@@ -340,7 +340,10 @@ fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> Te
         }
         assert_order(&cluster, 2, &writes);
         for &index in lost_indexes {
-            let key = build_log_record_key(&cluster, writes[index]);
+            let key = match index + 1 == writes.len() {
+                true => b"l".to_vec(),
+                false => build_log_record_key(&cluster, writes[index]),
+            };
             assert!(cluster.get_storage(2).unwrap().get_record(&key).is_some());
         }
         finish_scenario(&mut cluster)?;
