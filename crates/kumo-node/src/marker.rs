@@ -13,6 +13,7 @@ use kumo_platform::{get_user_runtime_directory, read_path_identity};
 use kumo_store::{BootMarker, FileBootMarker, MemoryBootMarker};
 
 use crate::directory::{create_private_directory, sync_directory, write_private_file};
+use crate::origin::get_directory_record_path;
 use crate::{Identity, SetupError, generate_random_bytes};
 
 /// A file in `data/` that names the runtime directory of a key's first marker, until the key's first use.
@@ -306,7 +307,7 @@ pub(crate) fn remove_markers(
         sync_directory(path.parent().expect("the flag is in a directory"))?;
     }
     let growth_path = find_growth_path(identity);
-    for path in [path]
+    for path in [path, &get_directory_record_path(path)]
         .into_iter()
         .chain(growth_path.as_deref())
         .chain(find_choice_path(identity).as_deref())

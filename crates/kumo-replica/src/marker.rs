@@ -79,6 +79,16 @@ impl MarkerState {
         Ok(())
     }
 
+    /// Raises the marker's votes, if it has any, to the durable `stored_votes`.
+    pub fn raise_votes(&mut self, stored_votes: Marker) {
+        if (self.votes)
+            .is_some_and(|votes| votes != stored_votes && !stored_votes.is_behind(&votes))
+            && let Err(error) = self.write_votes(Some(stored_votes))
+        {
+            tracing::warn!("cannot write the boot marker: {error}");
+        }
+    }
+
     /// Notes the chain of `storage`, whose length the marker gets once it is durable.
     pub fn record_chain(&mut self, storage: &Storage) {
         self.unsynced_sizes

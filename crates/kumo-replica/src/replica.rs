@@ -331,8 +331,8 @@ impl Replica {
     }
 
     /// Makes everything durable. No [`Output::Sync`] may be running.
-    pub fn close(self) {
-        if let Err(error) = self.storage.close() {
+    pub fn close(mut self) {
+        if let Err(error) = self.confirmation.close_storage(self.storage) {
             tracing::error!("cannot sync at shutdown: {error}");
         }
     }

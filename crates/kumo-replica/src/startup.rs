@@ -108,7 +108,7 @@ pub(crate) fn inspect_disk(
     })
 }
 
-fn read_stored_votes(storage: &Storage) -> kumo_confirm::Marker {
+pub(crate) fn read_stored_votes(storage: &Storage) -> kumo_confirm::Marker {
     (storage.get_record(&RecordKind::Vote.build_key(&[])))
         .and_then(|bytes| kumo_confirm::VoteRecord::decode(bytes).ok())
         .map_or_else(Default::default, |record| record.values())

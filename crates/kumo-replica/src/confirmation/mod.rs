@@ -43,8 +43,8 @@ use crate::{
     marker::MarkerState,
     readiness::{Origin, Readiness},
     records::RecordKind,
-    startup::{get_chain_size, sync_record},
-    storage::ChainStorage,
+    startup::{get_chain_size, read_stored_votes, sync_record},
+    storage::{ChainStorage, ReplicaStorage},
 };
 
 /// A confirmer that holds work but sees no checkpoint for this long reports no majority, so that the
@@ -686,6 +686,14 @@ impl ConfirmationDriver {
             "an unsaved vote would count as durable"
         );
         self.with_confirmer(storage, peers, env, Confirmer::on_persisted);
+    }
+
+    /// Syncs `storage`, and puts its outstanding vote in the marker. Otherwise a copy of it would count as restored.
+    pub fn close_storage(&mut self, storage: ReplicaStorage) -> Result<(), StoreError> {
+        let stored_votes = read_stored_votes(&storage);
+        storage.close()?;
+        self.marker.raise_votes(stored_votes);
+        Ok(())
     }
 
     /// Emits [`Event::ProbeSucceeded`] after a round trip through a majority or, if this node is the

@@ -75,3 +75,18 @@ fn the_marker_has_only_a_durable_confirmed_length() {
     driver.handle_sync(storage);
     assert_eq!(read_marker().confirmed_length(), 1);
 }
+
+#[test]
+fn a_shutdown_puts_the_outstanding_vote_only_in_a_marker_with_votes() {
+    for initial_votes in [Some(Default::default()), None] {
+        let (mut node, marker) = (Fixture::new(HUB), MemoryBootMarker::default());
+        let read_marker = || MarkerState::read(Box::new(marker.clone()));
+        read_marker().write_votes(initial_votes).unwrap();
+        let mut driver = ConfirmationDriver::new(read_marker(), false, None);
+        run_confirmer(&mut node, false);
+        let stored_votes = crate::startup::read_stored_votes(&node.storage);
+        assert_ne!(stored_votes, Default::default());
+        driver.close_storage(node.storage).unwrap();
+        assert_eq!(read_marker().votes(), initial_votes.and(Some(stored_votes)));
+    }
+}

@@ -459,6 +459,39 @@ fn a_node_that_follows_keeps_its_learned_addresses() {
 }
 
 #[test]
+fn a_hub_whose_replaced_data_is_renamed_back_is_not_current() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    assert!(tablet.terminate());
+    start_second_chain(&mut hub);
+    // The second chain gets the higher ballots and the greater length.
+    for _ in 0..5 {
+        restart_node(&mut hub, "hub", &[]);
+        hub.write_confirmed(&vec![build_receive("south", "salt", 1); 20]);
+    }
+    assert!(hub.terminate());
+    restart_node(&mut tablet, "tablet", &[]);
+    let peer = &tablet.listen_address;
+    let summary = run_recovery(&hub, &["follow", "--peer", peer, "--merge-later"]);
+    tablet.kill();
+    start_node(&mut hub, "hub", &[]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    wait_until("the hub has a quorum", || {
+        get_status(&hub)["quorum"] == true
+    });
+    assert!(hub.terminate());
+
+    let data_path = hub.data_directory().join("data");
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(summary["replaced_directory"].as_str().unwrap(), data_path).unwrap();
+    start_node(&mut hub, "hub", &[]);
+    wait_for_explanation(&hub, "has not kept its data");
+    assert_eq!(get_status(&hub)["quorum"], false);
+}
+
+#[test]
 fn the_code_of_a_corrected_takeover_suffices() {
     let mut founder = TestNode::start_founder();
     let [mut survivor, mut tablet] =
