@@ -610,14 +610,71 @@ fn the_precheck_refuses_a_delivery_that_the_second_rules_have_forgotten() {
 }
 
 #[test]
+fn the_precheck_finds_a_delivery_of_the_first_rules_whose_names_have_extra_spaces() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.write_confirmed(&[build_receive("port", "insulin", 100)]);
+    assert!(hub.terminate());
+    let deliveries = [("WB-17 ", "ward"), ("WB  18", "ward"), ("WB-19", "ward ")];
+    // Like 0.1.0, an embedded node stores names as they are.
+    let directory = kumo_node::DataDirectory::new(hub.data_directory())
+        .with_runtime_directory(hub.get_path(hub.runtime_name));
+    let mut options = kumo_node::NodeOptions::default();
+    options.settings.listen = "127.0.0.1:0".parse().ok();
+    options.settings.discovery = Some(false);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = kumo_node::Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
+        let timeout = crate::support::TIMEOUT;
+        (node
+            .wait_for_view(Default::default(), timeout, |_| true)
+            .await)
+            .unwrap();
+        let operations = deliveries.iter().flat_map(|(name, destination)| {
+            let mut offer = build_waybill_step("offer", name, 10);
+            offer["to"] = json!(destination);
+            [offer, json!({"type": "handoff.accept", "handoff": name})]
+        });
+        let entries = operations.map(|operation| {
+            kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap()
+        });
+        (node
+            .write_operations(entries.collect(), Default::default())
+            .await)
+            .unwrap();
+        node.shutdown().await.unwrap();
+    });
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.write_confirmed(&[build_receive("port", "insulin", 1)]);
+    assert_eq!(hub.get_quantities("")["ward /insulin/"], 10);
+    hub.run_json(&["rules", "upgrade"]);
+    for name in ["WB-17 ", "WB-17", "WB  18", "WB-19"] {
+        let repetition = build_waybill_step("accept", name, 10);
+        (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
+    }
+    hub.write_confirmed(&[build_waybill_step("accept", "WB-20", 10)]);
+}
+
+#[test]
 fn damage_to_older_history_hides_no_delivery_of_the_first_rules() {
+    assert_delivery_is_found_after_damage(9000, 8);
+}
+
+#[test]
+fn damage_shortly_before_a_delivery_of_the_first_rules_does_not_hide_it() {
+    assert_delivery_is_found_after_damage(360, 200);
+}
+
+/// The delivery follows three writes of `entry_count` entries, each with `hash_count` hashes.
+fn assert_delivery_is_found_after_damage(entry_count: u32, hash_count: u8) {
     let mut hub = start_with_first_rules("hub", &[]);
     hub.identity = hub.run_json(&["status"]);
     hub.run_json(&["confirmer", "trust-disk"]);
     for batch_index in 0..3 {
-        hub.write_confirmed(&Vec::from_iter((0..9000_u32).map(|index| {
+        hub.write_confirmed(&Vec::from_iter((0..entry_count).map(|index| {
             let hash_part = |part: u8| kumo_log::Hash::compute("value", &[&index.to_le_bytes(), &[batch_index, part]]).to_string();
-            json!({"type": "kv.put", "key": "key", "value": String::from_iter((0..8).map(hash_part))})
+            json!({"type": "kv.put", "key": "key", "value": String::from_iter((0..hash_count).map(hash_part))})
         })));
     }
     hub.write_confirmed(&[

@@ -29,6 +29,7 @@ enum Step {
 }
 
 /// Calls `visit` with each entry at `positions` that is not pruned, in any order and possibly more than once.
+/// If an entry is unreadable, the later ones are visited before its error is returned.
 pub(super) fn visit_history(
     reader: &ViewReader,
     positions: Range<u64>,
@@ -44,15 +45,21 @@ pub(super) fn visit_history(
         Ok(())
     };
     let (Range { start, mut end }, mut entry_count) = (positions, STEP_ENTRY_COUNT);
+    let mut result = Ok(());
     while start < end && entry_count > 0 {
         let step_start = end.saturating_sub(entry_count).max(start);
         match visit_entries(step_start, end) {
-            // Shorter steps reach the oldest entry that is not pruned.
-            Err(ViewError::Pruned(_)) => entry_count /= 2,
-            result => end = result.map(|()| step_start)?,
+            Ok(()) => end = step_start,
+            Err(error) => {
+                // Shorter steps reach the oldest readable entry.
+                entry_count /= 2;
+                if !matches!(error, ViewError::Pruned(_)) {
+                    result = Err(error);
+                }
+            }
         }
     }
-    Ok(())
+    result
 }
 
 /// Whether the entry `bytes` has a `conflict.correct`.

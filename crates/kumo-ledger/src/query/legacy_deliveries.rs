@@ -10,6 +10,7 @@ use super::ended_offers::{MAX_SEARCH_DISTANCE, visit_history};
 use super::waybills::has_waybill;
 use crate::application::contains_operation;
 use crate::identity::Identity;
+use crate::names::clean_name;
 use crate::operation::{
     Acceptance, Malformed, Operation, visit_encoded_operations, visit_operations,
 };
@@ -30,8 +31,16 @@ struct Candidate {
     quantity: u64,
 }
 
+/// 0.1.0 stored names as they were typed, and a request's names are cleaned.
+fn clean_stored_name(name: &[u8]) -> Vec<u8> {
+    str::from_utf8(name).map_or_else(
+        |_| name.to_vec(),
+        |name| clean_name(name).into_owned().into(),
+    )
+}
+
 fn compute_route_id(Route { source, to }: Route<'_>) -> Identity {
-    Identity::from_value(&(source.names(), to))
+    Identity::from_value(&(source.names().map(clean_stored_name), clean_stored_name(to)))
 }
 
 /// The acceptances of one request that may repeat a delivery of rules version 1 or 2.
@@ -70,7 +79,7 @@ impl LegacyDeliverySearch {
             if !has_waybill(reader, name, route)? {
                 candidates.push(Candidate {
                     entry_index,
-                    name: name.to_vec(),
+                    name: clean_stored_name(name),
                     route_id: compute_route_id(route),
                     quantity,
                 });
@@ -91,8 +100,8 @@ impl LegacyDeliverySearch {
     /// Returns the index of the first entry that accepts the offered or accepted quantity of a delivery of its waybill.
     /// The search runs backwards, and ends at damaged history.
     pub fn find_repetition(&self, reader: &ViewReader) -> Option<usize> {
-        // By name, then by the entry's position and the operation's offset.
-        let mut steps: BTreeMap<&[u8], BTreeMap<(u64, usize), Step>> = (self.candidates.iter())
+        // By clean name, then by stored name, the entry's position and the operation's offset.
+        let mut steps: BTreeMap<&[u8], BTreeMap<_, Step>> = (self.candidates.iter())
             .map(|candidate| (&candidate.name[..], BTreeMap::new()))
             .collect();
         let _ = visit_history(reader, self.positions.clone(), |item| {
@@ -115,17 +124,21 @@ impl LegacyDeliverySearch {
                         Operation::CancelHandoff(name) => (name, Step::Cancellation),
                         _ => return Ok(()),
                     };
-                    if let Some(steps) = steps.get_mut(name) {
-                        steps.insert((item.position, range.start), step);
+                    if let Some(steps) = steps.get_mut(&clean_stored_name(name)[..]) {
+                        steps.insert((name.to_vec(), item.position, range.start), step);
                     }
                     Ok(())
                 });
         });
         let is_repetition = |candidate: &&Candidate| {
             let steps = &steps[&candidate.name[..]];
-            (steps.values().zip(steps.values().skip(1))).any(|pair| match pair {
-                (&Step::Offer(route_id, offered), &Step::Acceptance(accepted)) => {
-                    route_id == candidate.route_id
+            (steps.iter().zip(steps.iter().skip(1))).any(|pair| match pair {
+                (
+                    ((offered_name, ..), &Step::Offer(route_id, offered)),
+                    ((accepted_name, ..), &Step::Acceptance(accepted)),
+                ) => {
+                    offered_name == accepted_name
+                        && route_id == candidate.route_id
                         && (offered == candidate.quantity || accepted == Some(candidate.quantity))
                 }
                 _ => false,
