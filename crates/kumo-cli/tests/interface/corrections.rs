@@ -611,43 +611,11 @@ fn the_precheck_refuses_a_delivery_that_the_second_rules_have_forgotten() {
 
 #[test]
 fn the_precheck_finds_a_delivery_of_the_first_rules_whose_names_have_extra_spaces() {
-    let mut hub = start_with_first_rules("hub", &[]);
+    let mut hub = start_with_first_rules("spaced-names", &[]);
     hub.identity = hub.run_json(&["status"]);
     hub.run_json(&["confirmer", "trust-disk"]);
-    hub.write_confirmed(&[build_receive("port", "insulin", 100)]);
-    assert!(hub.terminate());
-    let deliveries = [("WB-17 ", "ward"), ("WB  18", "ward"), ("WB-19", "ward ")];
-    // Like 0.1.0, an embedded node stores names as they are.
-    let directory = kumo_node::DataDirectory::new(hub.data_directory())
-        .with_runtime_directory(hub.get_path(hub.runtime_name));
-    let mut options = kumo_node::NodeOptions::default();
-    options.settings.listen = "127.0.0.1:0".parse().ok();
-    options.settings.discovery = Some(false);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let node = kumo_node::Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
-        let timeout = crate::support::TIMEOUT;
-        (node
-            .wait_for_view(Default::default(), timeout, |_| true)
-            .await)
-            .unwrap();
-        let operations = deliveries.iter().flat_map(|(name, destination)| {
-            let mut offer = build_waybill_step("offer", name, 10);
-            offer["to"] = json!(destination);
-            [offer, json!({"type": "handoff.accept", "handoff": name})]
-        });
-        let entries = operations.map(|operation| {
-            kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap()
-        });
-        (node
-            .write_operations(entries.collect(), Default::default())
-            .await)
-            .unwrap();
-        node.shutdown().await.unwrap();
-    });
-    hub.start(&[]);
-    hub.wait_until_ready();
-    hub.write_confirmed(&[build_receive("port", "insulin", 1)]);
-    assert_eq!(hub.get_quantities("")["ward /insulin/"], 10);
+    let quantities = hub.get_quantities("");
+    assert_eq!(quantities["ward /insulin/"], 10, "{quantities}");
     hub.run_json(&["rules", "upgrade"]);
     for name in ["WB-17 ", "WB-17", "WB  18", "WB-19"] {
         let repetition = build_waybill_step("accept", name, 10);
