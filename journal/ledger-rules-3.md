@@ -8,7 +8,7 @@ bugs, most of which confirm wrong stock with no conflict and no flag (`needs_rec
 
 ## State
 
-The rules are in `crates/kumo-ledger/src/rules/exact/`, and `tests/ledger/frozen.rs` pins them. [Version 4](ledger-rules-4.md) has the later fixes.
+The rules are in `crates/kumo-ledger-frozen/src/rules/exact/`, and `tests/ledger/frozen.rs` pins them. [Version 4](ledger-rules-4.md) has the later fixes.
 
 ## Design
 

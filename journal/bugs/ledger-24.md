@@ -6,6 +6,6 @@ A model tester found it. An acceptance with a listed handoff's lot `"B2 "` did n
 
 **Fix.** An acceptance also keeps the spellings of the open handoffs of its name. Empty rows do not count.
 
-**Test.** `crates/kumo-ledger/tests/ledger/spellings.rs`.
+**Test.** `crates/kumo-ledger-frozen/tests/ledger/spellings.rs`.
 
 **Cost.** None.

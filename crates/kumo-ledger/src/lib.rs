@@ -13,28 +13,4 @@
 
 #![deny(clippy::disallowed_methods)]
 
-mod application;
-pub mod audit;
-mod entry_keys;
-mod goods;
-mod identity;
-mod json;
-mod limits;
-pub mod names;
-mod observed;
-mod operation;
-mod overlay;
-mod prefix;
-pub mod query;
-pub mod reason;
-mod rows;
-mod rules;
-mod tag;
-
-pub use application::{Ledger, get_required_rules_version};
-pub use json::{
-    ParseError, build_operation_schema, format_operation, parse_operation, parse_operation_into,
-    parse_recorded_operation, write_operation_json,
-};
-pub use limits::*;
-pub use rules::IMPORT_MARKER_PREFIX;
+pub use kumo_ledger_frozen::*;
