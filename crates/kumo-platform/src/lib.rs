@@ -17,8 +17,8 @@ use std::path::Path;
 use std::time::Duration;
 
 pub use system::boot::{
-    get_user_runtime_directory, matches_marker_record, read_boot_id, read_marker_link,
-    record_marker_content, write_marker_link,
+    get_user_runtime_directory, matches_marker_record, read_boot_clock, read_boot_id,
+    read_marker_link, record_marker_content, write_marker_link,
 };
 pub use system::file::{
     drop_cached_pages, is_media_error, open_directory, read_exact_at, read_file_identity,

@@ -1,6 +1,7 @@
 //! State that lasts until the next reboot.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 /// Returns the kernel's random id of this boot.
@@ -30,6 +31,16 @@ pub fn read_boot_id() -> io::Result<String> {
         return Err(io::Error::last_os_error());
     }
     parse_boot_id(String::from_utf8_lossy(&buffer).trim_end_matches('\0'))
+}
+
+/// Returns the time since the boot, including suspension. Nobody can set this clock.
+pub fn read_boot_clock() -> Duration {
+    #[cfg(not(target_os = "macos"))]
+    let clock = rustix::time::ClockId::Boottime;
+    #[cfg(target_os = "macos")]
+    let clock = rustix::time::ClockId::Monotonic;
+    let time = rustix::time::clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// A container can mask the id with an empty file, which would be the same after every reboot.

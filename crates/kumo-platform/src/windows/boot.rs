@@ -7,6 +7,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::windows::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::ptr::{null, null_mut};
+use std::time::Duration;
 use std::{env, io};
 
 use windows_sys::Win32::Foundation::ERROR_CHILD_MUST_BE_VOLATILE;
@@ -14,12 +15,19 @@ use windows_sys::Win32::System::Registry::{
     HKEY, HKEY_CURRENT_USER, KEY_QUERY_VALUE, KEY_SET_VALUE, REG_BINARY, REG_OPTION_NON_VOLATILE,
     REG_OPTION_VOLATILE, RegCloseKey, RegCreateKeyExW, RegQueryValueExW, RegSetValueExW,
 };
+use windows_sys::Win32::System::SystemInformation::GetTickCount64;
 
 use super::ffi::{check_error_code, encode_wide_string};
 
 const KEY_PATH: &str = r"Software\kumo-boot";
 /// Fits the longest path.
 const MAX_VALUE_BYTES: usize = 1 << 16;
+
+/// Returns the time since the boot, including sleep and hibernation. Nobody can set this clock.
+pub fn read_boot_clock() -> Duration {
+    // SAFETY: the call has no arguments and no preconditions.
+    Duration::from_millis(unsafe { GetTickCount64() })
+}
 
 /// Returns a random id that all processes of this user share until a reboot or the user's logoff.
 pub fn read_boot_id() -> io::Result<String> {
