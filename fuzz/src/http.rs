@@ -58,7 +58,7 @@ pub fn check_http(input: &[u8]) {
         let check = async {
             timeout(
                 INPUT_TIMEOUT,
-                kumo_cli::check_hub_query(&server.node, query),
+                kumo_http::check_hub_query(&server.node, query),
             )
             .await
         };
@@ -121,7 +121,7 @@ impl Server {
             (node, saved.first.log)
         });
         Self {
-            router: kumo_cli::build_router(node.clone(), "token".into()),
+            router: kumo_http::build_router(node.clone(), "token".into()),
             node,
             log,
             input_count: 0,
@@ -169,7 +169,7 @@ impl Server {
 fn hub_query_seeds_are_valid() {
     let server = Server::start();
     for query in crate::seeds::generate_hub_queries() {
-        let check = kumo_cli::check_hub_query(&server.node, query.as_bytes());
+        let check = kumo_http::check_hub_query(&server.node, query.as_bytes());
         assert!(server.runtime.block_on(check), "{query}");
     }
     server.runtime.block_on(server.node.shutdown()).unwrap();

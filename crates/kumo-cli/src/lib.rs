@@ -1,13 +1,11 @@
-//! The `kumo` command, and the HTTP API that `kumo serve` provides.
+//! The `kumo` command.
 
 #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
 mod bench;
 mod client;
 mod commands;
-mod http;
 mod log_queue;
 mod output;
-mod process;
 mod spreadsheet;
 
 use std::io;
@@ -17,12 +15,9 @@ use clap::Parser;
 use serde_json::json;
 
 use crate::client::ResponseError;
-use crate::output::PrintedFailure;
 #[cfg(feature = "fuzzing")]
-pub use crate::{
-    commands::import::fuzzing::check_csv,
-    http::{build_router, check_hub_query},
-};
+pub use crate::commands::import::fuzzing::check_csv;
+use crate::output::PrintedFailure;
 
 /// The command failed, but its write is saved.
 const SAVED_EXIT_CODE: u8 = 3;

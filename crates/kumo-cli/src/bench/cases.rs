@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use kumo_http::NDJSON_MEDIA_TYPE;
 use kumo_ledger::parse_operation;
 use kumo_ledger::query::{PageRequest, list_stock, list_tasks};
 use kumo_log::EntryId;
@@ -15,7 +16,6 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::fixture::{Fixture, SITE_COUNT, TIMEOUT, format_item, format_site};
-use crate::http::NDJSON_MEDIA_TYPE;
 
 const PAGE_LIMIT: u64 = 1_000;
 

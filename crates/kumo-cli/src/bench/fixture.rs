@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use kumo_http::serve_api;
 use kumo_ledger::query::{PageRequest, list_stock};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::EntryId;
@@ -14,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::client::Client;
-use crate::commands::serve::{build_runtime, serve_api};
+use crate::commands::serve::build_runtime;
 use crate::output::create_progress_bar;
 
 /// The rows are spread evenly over this many sites.

@@ -1,13 +1,13 @@
 //! Reads all pages of a list from one view.
 
 use anyhow::{Result, ensure};
+use kumo_http::limits::{MAX_PAGE_LIMIT, PINNED_VIEW_IDLE_TIMEOUT};
+use kumo_http::pinned_views::PinnedView;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Client, ResponseError};
-use crate::http::limits::{MAX_PAGE_LIMIT, PINNED_VIEW_IDLE_TIMEOUT};
-use crate::http::pinned_views::PinnedView;
 
 /// The part of a list to read, and its view. The default is the whole list in the latest view.
 #[derive(Default)]

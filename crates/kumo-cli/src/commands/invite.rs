@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use kumo_chain::Role;
+use kumo_http::invitations::InvitationItem;
 use kumo_ledger::Ledger;
 use kumo_node::{DataDirectory, Invitation, InvitationError, SetupError, download_first_view};
 use reqwest::Method;
@@ -12,7 +13,6 @@ use serde_json::json;
 
 use super::serve::NetworkArguments;
 use crate::client::Client;
-use crate::http::invitations::InvitationItem;
 use crate::output::print_result;
 
 /// The most bytes that are read as a token from standard input.

@@ -188,7 +188,7 @@ impl Command {
             Self::Confirmer(group) => group.call(is_json, confirmer::run_confirmer_command),
             Self::Recover(arguments) => block_on(recover::run_recover_command(arguments, is_json)),
             Self::Storage(group) => group.call(is_json, storage::run_storage_command),
-            Self::Openapi => Ok(print_json(&crate::http::build_openapi_document())?),
+            Self::Openapi => Ok(print_json(&kumo_http::build_openapi_document())?),
         }
     }
 }

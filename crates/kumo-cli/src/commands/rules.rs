@@ -1,12 +1,12 @@
 //! `kumo rules`.
 
 use anyhow::Result;
+use kumo_http::status::Status;
 use reqwest::Method;
 use serde_json::json;
 
 use super::member::{describe_change, send_change};
 use crate::client::Client;
-use crate::http::status::Status;
 use crate::output::print_result;
 
 #[derive(Debug, clap::Subcommand)]

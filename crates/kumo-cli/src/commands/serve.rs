@@ -6,21 +6,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use axum::serve::ListenerExt;
+use kumo_http::status::convert_clock_offset;
+use kumo_http::{divide_blocking_pool, serve_api};
 use kumo_ledger::Ledger;
-use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node, NodeOptions, Settings, resolve_address};
-use kumo_platform::tcp::{bind_listener, limit_unsent_bytes};
+use kumo_node::{DataDirectory, Node, NodeOptions, Settings, resolve_address};
 use kumo_view::ViewKind;
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::http::status::convert_clock_offset;
-use crate::http::{
-    build_router, divide_blocking_pool, serve_connections, serve_searches,
-    upgrade_rules_when_supported,
-};
 use crate::log_queue::LogQueue;
 use crate::output::print_json;
 
@@ -182,45 +177,6 @@ pub fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime>
         .context("cannot start the network threads")
 }
 
-/// Binds the API's address. The returned future answers requests until `node` stops.
-pub fn serve_api(
-    node: &Node,
-    directory: &DataDirectory,
-) -> Result<(
-    SocketAddr,
-    impl Future<Output = std::io::Result<()>> + use<>,
-)> {
-    let address = node.settings().api.unwrap_or(DEFAULT_API_ADDRESS);
-    let listener = bind_listener(address).with_context(|| {
-        format!("cannot listen on the API address {address}; choose another with --api")
-    })?;
-    let address = listener.local_addr()?;
-    if let Err(error) = directory.write_api_address(address) {
-        tracing::warn!(%error, "client commands will need --api-url");
-    }
-    if !address.ip().is_loopback() {
-        tracing::warn!(%address, "the API is reachable from other machines, and its token is sent unencrypted");
-    }
-    let listener = listener.tap_io(|stream| drop(configure_stream(stream)));
-    let router = build_router(node.clone(), directory.read_api_token()?);
-    let node = node.clone();
-    let server = async move {
-        tokio::spawn(serve_searches(node.clone()));
-        tokio::spawn(upgrade_rules_when_supported(node.clone()));
-        serve_connections(listener, router, node.wait_until_stopped()).await;
-        Ok(())
-    };
-    Ok((address, server))
-}
-
-fn configure_stream(stream: &tokio::net::TcpStream) -> std::io::Result<()> {
-    /// Linux otherwise accepts a write only once a third of its send buffer is free. A slow client takes longer
-    /// to read that than the timeout of an idle response.
-    const MAX_UNSENT_BYTES: u32 = 32 << 10;
-    stream.set_nodelay(true)?;
-    limit_unsent_bytes(stream, MAX_UNSENT_BYTES)
-}
-
 /// Runs the node, and starts it again on the same addresses whenever damage has stopped its storage.
 async fn run_node(
     directory: &DataDirectory,
@@ -279,25 +235,4 @@ async fn run_until_stopped(
     tracing::info!("node stopped");
     result?;
     Ok(needs_restart)
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod stream_tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn the_kernel_queues_few_bytes_for_a_client_that_does_not_read() {
-        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-        let client = tokio::net::TcpSocket::new_v4().unwrap();
-        client.set_recv_buffer_size(32 << 10).unwrap();
-        let _client = client
-            .connect(listener.local_addr().unwrap())
-            .await
-            .unwrap();
-        let (stream, _) = listener.accept().await.unwrap();
-        configure_stream(&stream).unwrap();
-        stream.writable().await.unwrap();
-        let byte_count: usize = std::iter::from_fn(|| stream.try_write(&[0; 4096]).ok()).sum();
-        assert!(byte_count < 256 << 10, "{byte_count} bytes are queued");
-    }
 }

@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use kumo_http::fleet::{SiteMerge, Transfer, TransferUnit};
+use kumo_http::hub::HubProgress;
+use kumo_http::status::{NodeState, Status};
+use kumo_http::{Lengths, WithLengths};
 use kumo_ledger::query::ReservationItem;
 use serde_json::Value;
 
 use crate::client::{Client, ConnectionArguments, ResponseError};
-use crate::http::fleet::{SiteMerge, Transfer, TransferUnit};
-use crate::http::hub::HubProgress;
-use crate::http::status::{NodeState, Status};
-use crate::http::{Lengths, WithLengths};
 use crate::output::{create_progress_bar, format_cell, print_outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

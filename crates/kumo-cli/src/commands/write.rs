@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use kumo_http::NDJSON_MEDIA_TYPE;
 use kumo_view::Reason;
 use reqwest::Method;
 use reqwest::header::{self, HeaderValue};
@@ -11,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::client::{Client, ResponseError, encode_path_segment};
-use crate::http::NDJSON_MEDIA_TYPE;
 use crate::output::{check_write_output, print_outcome};
 
 /// The only value of `--wait`.

@@ -7,8 +7,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::card_index::visit_history;
 use super::page::PartialPage;
-use crate::http::entry_json::EntryWriter;
-use crate::http::limits::MAX_PAGE_LIMIT;
+use crate::entry_json::EntryWriter;
+use crate::limits::MAX_PAGE_LIMIT;
 
 /// Unconfirmed entries are read in steps of this many.
 const STEP_ENTRY_COUNT: usize = 8192;

@@ -13,9 +13,9 @@ use utoipa::ToSchema;
 
 use super::card_index::{CardEntry, CardIndex, SEGMENT_LENGTH, visit_history};
 use super::page::PartialPage;
-use crate::http::entry_json::get_writer_name;
-use crate::http::error::{ApiError, ApiResult};
-use crate::http::operations::ReceiptStatus;
+use crate::entry_json::get_writer_name;
+use crate::error::{ApiError, ApiResult};
+use crate::operations::ReceiptStatus;
 
 /// One line of a stock card.
 #[derive(Serialize, ToSchema)]

@@ -16,7 +16,7 @@ macro_rules! embed_file {
         (
             $path,
             concat!($media_type, "; charset=utf-8"),
-            include_str!(concat!("../../console/static/", $name)),
+            include_str!(concat!("../console/static/", $name)),
         )
     };
 }

@@ -14,14 +14,14 @@ use super::page::PartialPage;
 use super::search::Search;
 use super::unmarked::{UnmarkedEntry, UnmarkedSearch};
 use super::writer::WriterSearch;
-use crate::http::entry_json::HistoryItem;
-use crate::http::error::{ApiError, ApiResult};
-use crate::http::history::respond_with_history;
-use crate::http::lengths::Lengths;
-use crate::http::names::resolve_member_name;
-use crate::http::read::List;
-use crate::http::request::{PageQuery, Parameters, ReadQuery};
-use crate::http::state::ApiState;
+use crate::entry_json::HistoryItem;
+use crate::error::{ApiError, ApiResult};
+use crate::history::respond_with_history;
+use crate::lengths::Lengths;
+use crate::names::resolve_member_name;
+use crate::read::List;
+use crate::request::{PageQuery, Parameters, ReadQuery};
+use crate::state::ApiState;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -18,6 +18,7 @@ mod ledger;
 mod legacy_waybills;
 mod lengths;
 pub mod limits;
+mod listener;
 mod load_wait;
 mod members;
 mod metrics;
@@ -31,6 +32,7 @@ mod recovery;
 mod repair_wait;
 mod request;
 mod request_metrics;
+mod resource_usage;
 mod rules;
 mod search;
 mod server;
@@ -48,15 +50,14 @@ use kumo_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::audit::UnmarkedEntry;
 #[cfg(feature = "fuzzing")]
 pub use self::audit::check_hub_query;
-pub use self::audit::{UnmarkedEntry, serve_searches};
 use self::error::ApiError;
 pub use self::lengths::Lengths;
+pub use self::listener::serve_api;
 pub use self::operations::NDJSON_MEDIA_TYPE;
 pub use self::read::WithLengths;
-pub use self::rules::upgrade_rules_when_supported;
-pub use self::server::serve_connections;
 use self::state::ApiState;
 pub use self::work::divide_blocking_pool;
 

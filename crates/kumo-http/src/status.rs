@@ -20,7 +20,7 @@ use super::read::WithLengths;
 use super::request::{Parameters, ReadQuery, parse_json};
 use super::rules::describe_old_rules;
 use super::state::ApiState;
-use crate::process::ResourceUsage;
+use crate::resource_usage::ResourceUsage;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

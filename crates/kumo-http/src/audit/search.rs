@@ -18,10 +18,10 @@ use super::page::PartialPage;
 use super::reversal::collect_descending;
 use super::unmarked::UnmarkedSearch;
 use super::writer::WriterSearch;
-use crate::http::error::{ApiError, ApiResult};
-use crate::http::history::explain_history_error;
-use crate::http::read::run_scan;
-use crate::http::{rules, waivers};
+use crate::error::{ApiError, ApiResult};
+use crate::history::explain_history_error;
+use crate::read::run_scan;
+use crate::{rules, waivers};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a failed query, a hub that answers a ping within this time is reachable.

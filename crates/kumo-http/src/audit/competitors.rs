@@ -10,14 +10,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::card_index::visit_history;
 use super::page::PartialPage;
-use crate::http::entry_json::{EntryWriter, HistoryItem};
-use crate::http::error::{ApiError, ApiResult};
-use crate::http::history::explain_history_error;
-use crate::http::limits::MAX_COMPETITOR_DISTANCE;
-use crate::http::operations::read_receipt;
-use crate::http::read::{List, respond_from_scan};
-use crate::http::request::{PageQuery, Parameters, PathParameter, ReadQuery};
-use crate::http::state::ApiState;
+use crate::entry_json::{EntryWriter, HistoryItem};
+use crate::error::{ApiError, ApiResult};
+use crate::history::explain_history_error;
+use crate::limits::MAX_COMPETITOR_DISTANCE;
+use crate::operations::read_receipt;
+use crate::read::{List, respond_from_scan};
+use crate::request::{PageQuery, Parameters, PathParameter, ReadQuery};
+use crate::state::ApiState;
 
 /// History is searched in steps of this many entries.
 const STEP_ENTRY_COUNT: u64 = 8192;

@@ -220,13 +220,14 @@ mod tests {
     use kumo_node::{DataDirectory, NodeOptions};
 
     use super::*;
-    use crate::commands::serve::serve_api;
+    use crate::serve_api;
 
     const TIMEOUT: Duration = Duration::from_secs(90);
 
     /// Starts a copy in `root` of the node `name` of a database with rules version 1.
     fn start_fixture(root: &Path, name: &str, peers: Vec<String>) -> (Node, DataDirectory) {
-        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/rules-1");
+        let source =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../kumo-cli/tests/fixtures/rules-1");
         for command in [
             Command::new("cp").arg("-a").arg(source.join(name)),
             Command::new("chmod").args(["-R", "go="]),
