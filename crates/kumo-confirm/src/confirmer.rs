@@ -67,7 +67,7 @@ pub struct Confirmer {
     /// Until when this node does not resign again because of a slow disk.
     pub(crate) resignation_cooldown_ends_at: Duration,
     /// Until when this node does not displace another leader because of slow links.
-    pub(crate) takeover_cooldown_ends_at: Duration,
+    pub(crate) transfer_cooldown_ends_at: Duration,
     planned_confirmer_count: u8,
     /// Why this process has stopped voting, if it has.
     pub(crate) halt_reason: Option<WaitReason>,
@@ -152,7 +152,7 @@ impl Confirmer {
             quorum_seen_at: None,
             has_new_entries: true,
             resignation_cooldown_ends_at: Duration::ZERO,
-            takeover_cooldown_ends_at: Duration::ZERO,
+            transfer_cooldown_ends_at: Duration::ZERO,
             halt_reason: None,
             is_catching_up: false,
             outputs: VecDeque::new(),

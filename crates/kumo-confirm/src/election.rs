@@ -126,7 +126,7 @@ impl Confirmer {
     }
 
     /// Stands after `min_delay`, instead of a timeout: the last leader has given up, and may be unable to return.
-    pub(crate) fn hasten_candidacy(&mut self, min_delay: Duration) {
+    pub(crate) fn shorten_election_timeout(&mut self, min_delay: Duration) {
         self.follower.contact_at = None;
         let delay = self.get_candidacy_delay(usize::from(self.acceptor.promise().confirmer) + 1);
         if let Role::Waiting { candidacy_at } = &mut self.role {
@@ -136,7 +136,7 @@ impl Confirmer {
 
     pub(crate) fn handle_resign(&mut self, ballot: Ballot) {
         if ballot == self.acceptor.promise() {
-            self.hasten_candidacy(Duration::ZERO);
+            self.shorten_election_timeout(Duration::ZERO);
         }
     }
 

@@ -8,7 +8,7 @@ use kumo_log::{Hash, Signature};
 use crate::{
     Body, BodyStatus, ChainSize, Confirmer, HashedCheckpoint, Host, Output,
     confirmer::{BodyFetch, Role, Sender},
-    takeover::LinkComparison,
+    leader_transfer::LinkComparison,
 };
 
 /// The most proposed checkpoints, and the most certificates, that wait to be committed.
@@ -116,7 +116,7 @@ impl Confirmer {
         let promise = self.acceptor.promise();
         let is_owner = promise.round > 0 && promise.confirmer == sender.index;
         if is_owner {
-            self.hasten_candidacy(self.timing.config.heartbeat_interval);
+            self.shorten_election_timeout(self.timing.config.heartbeat_interval);
         }
         let is_free = self.is_promise_abandoned();
         self.is_catching_up =

@@ -9,7 +9,7 @@ use crate::{
     Adoption, Body, Confirmer, HashedCheckpoint, Host, Proposal,
     confirmer::{Role, Sender},
     disk_lag::{ChainLengths, DiskLag},
-    takeover::LinkMonitor,
+    leader_transfer::LinkMonitor,
 };
 
 /// The most uncertified checkpoints of a leader.

@@ -21,11 +21,11 @@ mod election;
 mod follower;
 mod host;
 mod leader;
+mod leader_transfer;
 mod message;
 mod probe;
 mod quorum;
 mod status;
-mod takeover;
 mod timing;
 mod vote_state;
 

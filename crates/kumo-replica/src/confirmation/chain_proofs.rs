@@ -13,7 +13,8 @@ use kumo_sync::{
 };
 
 use crate::{
-    confirmation::envelopes::OpenedEnvelope, environment::Environment, storage::ChainStorage,
+    confirmation::envelopes::OpenedEnvelope,
+    context::{environment::Environment, storage::ChainStorage},
 };
 
 #[derive(Default)]

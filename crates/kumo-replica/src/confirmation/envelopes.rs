@@ -14,7 +14,7 @@ use kumo_sync::{
 };
 
 use super::header_transfers::HeaderTransfers;
-use crate::{environment::Environment, storage::ChainStorage};
+use crate::context::{environment::Environment, storage::ChainStorage};
 
 /// A message for this node's state machine, whose sender is authenticated.
 pub(crate) struct OpenedEnvelope {

@@ -12,13 +12,8 @@ use kumo_sync::replication::Peers;
 
 use crate::{
     confirmation::{ConfirmationDriver, pack_jobs::ProposalPoll},
-    environment::Environment,
-    event::Event,
-    local_writer::LocalWriter,
-    readiness::Readiness,
-    records::RecordKind,
-    startup::covers_known_checkpoints,
-    storage::ChainStorage,
+    context::{environment::Environment, event::Event, records::RecordKind, storage::ChainStorage},
+    local_log::{readiness::Readiness, startup::covers_known_checkpoints, writer::LocalWriter},
 };
 
 /// What the driver lends to the state machine for one call.
@@ -134,7 +129,7 @@ impl Host for ConfirmerHost<'_> {
         if self.driver.is_awaiting_history()
             || self
                 .driver
-                .healing
+                .partition_merge
                 .must_delay_proposal(self.storage, self.peers, self.env)
         {
             return Proposal::Idle;

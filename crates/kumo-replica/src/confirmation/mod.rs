@@ -1,13 +1,16 @@
 //! Driving the confirmation state machine, and carrying its messages.
 
+pub(crate) mod anchors;
 mod backlog_pacing;
 mod chain_proofs;
 pub(crate) mod envelopes;
 mod header_transfers;
-pub(crate) mod healing;
 mod host;
 pub mod operator_requests;
 pub(crate) mod pack_jobs;
+pub(crate) mod partition_merge;
+pub(crate) mod quorum_report;
+pub(crate) mod quorum_report_relay;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,20 +34,24 @@ use crate::{
     RequestError,
     confirmation::{
         envelopes::{EnvelopeRouter, OpenedEnvelope},
-        healing::Healing,
         operator_requests::PendingRequests,
         pack_jobs::{PackJobs, PackSlot},
+        partition_merge::PartitionMerge,
     },
-    environment::Environment,
-    event::Event,
-    group_commit::Waiter,
-    history_repair::HistoryRepair,
-    local_writer::LocalWriter,
-    marker::MarkerState,
-    readiness::{Origin, Readiness},
-    records::RecordKind,
-    startup::{get_chain_size, read_stored_votes, sync_record},
-    storage::{ChainStorage, ReplicaStorage},
+    context::{
+        environment::Environment,
+        event::Event,
+        group_commit::Waiter,
+        records::RecordKind,
+        storage::{ChainStorage, ReplicaStorage},
+    },
+    local_log::{
+        marker::MarkerState,
+        readiness::{Origin, Readiness},
+        startup::{get_chain_size, read_stored_votes, sync_record},
+        writer::LocalWriter,
+    },
+    replication::history_repair::HistoryRepair,
 };
 
 /// A confirmer that holds work but sees no checkpoint for this long reports no majority, so that the
@@ -103,7 +110,7 @@ pub(crate) struct ConfirmationDriver {
     marker: MarkerState,
     chain_proofs: ChainProofs,
     envelopes: EnvelopeRouter,
-    healing: Healing,
+    partition_merge: PartitionMerge,
     pack_jobs: PackJobs,
     pending_requests: PendingRequests,
 }
@@ -136,7 +143,7 @@ impl ConfirmationDriver {
             marker,
             chain_proofs: ChainProofs::default(),
             envelopes: EnvelopeRouter::default(),
-            healing: Healing::default(),
+            partition_merge: PartitionMerge::default(),
             pack_jobs: PackJobs::default(),
             pending_requests: PendingRequests::default(),
         }
@@ -173,7 +180,7 @@ impl ConfirmationDriver {
 
     /// Until when this confirmer expects an election, because it has just reached a majority.
     pub fn get_election_deadline(&self) -> Duration {
-        self.healing.compute_election_deadline()
+        self.partition_merge.compute_election_deadline()
     }
 
     pub fn describe_problem(&self) -> Option<String> {
@@ -659,12 +666,12 @@ impl ConfirmationDriver {
         env: &mut Environment,
     ) {
         // A leader may lose its quorum for a moment and keep its ballot, so it must try again too.
-        self.has_new_entries |= self.healing.is_waiting();
+        self.has_new_entries |= self.partition_merge.is_waiting();
         let Some(machine) = self.machine.as_deref() else {
             return;
         };
         if self
-            .healing
+            .partition_merge
             .advance(self.get_role(env), storage, peers, env, machine)
         {
             let now = env.now();

@@ -22,8 +22,12 @@ use serde::{Deserialize, Serialize};
 
 use super::ConfirmationDriver;
 use crate::{
-    Reply, RequestError, chosen_checkpoint::ChosenCheckpoint, environment::Environment,
-    missing_logs::can_apply_waivers, records::RecordKind, storage::ChainStorage,
+    Reply, RequestError,
+    context::{
+        chosen_checkpoint::ChosenCheckpoint, environment::Environment, records::RecordKind,
+        storage::ChainStorage,
+    },
+    replication::missing_logs::can_apply_waivers,
 };
 
 /// How long a hub's approval of a new admin waits for those of a majority.

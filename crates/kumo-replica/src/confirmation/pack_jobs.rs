@@ -15,8 +15,9 @@ use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
 use kumo_sync::replication::Peers;
 
 use crate::{
-    confirmation::backlog_pacing::BacklogPacer, environment::Environment, jobs::JobOutput,
-    missing_logs::can_apply_waivers, storage::ChainStorage,
+    confirmation::backlog_pacing::BacklogPacer,
+    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    replication::missing_logs::can_apply_waivers,
 };
 
 /// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.

@@ -7,7 +7,7 @@ use kumo_log::{LogId, PublicKey};
 use kumo_sync::replication::Peers;
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
-use crate::{environment::Environment, storage::ChainStorage};
+use crate::context::{environment::Environment, storage::ChainStorage};
 
 /// The most merges in a status.
 const MAX_LISTED_MERGES: usize = 8;

@@ -12,7 +12,10 @@ use super::{
     FleetMonitor, MergeProgress, Transfer, TransferUnit,
     message::{FleetMessage, ProgressReport},
 };
-use crate::{SnapshotProgress, environment::Environment, storage::ChainStorage};
+use crate::{
+    SnapshotProgress,
+    context::{environment::Environment, storage::ChainStorage},
+};
 
 impl FleetMonitor {
     pub(super) fn update_merges(

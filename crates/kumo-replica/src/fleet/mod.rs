@@ -3,13 +3,16 @@
 //! Reports travel towards and between the confirmers, and only when something changes. They are
 //! unsigned, so they may route a signed message or refuse a waiver, but permit nothing.
 
+pub(crate) mod links;
 mod listing;
 mod merges;
 mod message;
 mod progress;
 mod report_sender;
 mod reporting;
+pub(crate) mod stall_report;
 mod table;
+pub(crate) mod upstream_watchdog;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,7 +39,10 @@ use self::{
     report_sender::ReportSender,
     table::MemberTable,
 };
-use crate::{environment::Environment, snapshots::SnapshotManager, storage::ChainStorage};
+use crate::{
+    context::{environment::Environment, storage::ChainStorage},
+    snapshots::SnapshotManager,
+};
 
 /// The shortest time between two updates.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);

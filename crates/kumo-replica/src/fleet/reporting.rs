@@ -15,7 +15,7 @@ use super::{
     report_sender::{MemberState, MemberStates, list_lost_members},
     table::merge_head,
 };
-use crate::{environment::Environment, storage::ChainStorage};
+use crate::context::{environment::Environment, storage::ChainStorage};
 
 /// During a merge, the time before the first report on an uplink and between two, so that entries go first.
 const MERGE_REPORT_INTERVAL: Duration = Duration::from_secs(2);

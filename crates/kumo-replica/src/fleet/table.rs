@@ -13,7 +13,7 @@ use super::{
     message::{ClockReading, Contact, MAX_BACKLOG_LOGS, MemberProfile, MemberReport},
     progress::MergeProgress,
 };
-use crate::{Time, records::RecordKind};
+use crate::{Time, context::records::RecordKind};
 
 const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 

@@ -6,7 +6,10 @@ use kumo_store::StoreError;
 use serde::{Deserialize, Serialize};
 
 use super::{Enrolment, MembershipChanges, PendingChange, RequestKey};
-use crate::{ChangeOptions, environment::Environment, records::RecordKind, storage::ChainStorage};
+use crate::{
+    ChangeOptions,
+    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+};
 
 /// The most checkpoint headers that are read for one request in one step.
 const MAX_SCANNED_HEADERS: usize = 256;

@@ -18,15 +18,15 @@ use kumo_store::StoreError;
 use kumo_sync::replication::{CheckpointItem, EntryExchange, Message};
 
 use crate::{
-    Reply, RequestError, is_legacy_page,
-    readiness::Readiness,
-    records::RecordKind,
-    removed_upload::find_lost_position,
+    Reply, RequestError,
+    context::{records::RecordKind, storage::ChainStorage},
+    is_legacy_page,
+    local_log::readiness::Readiness,
     replication::{
         checkpoint_limits::check_message_limits,
         checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
+        removed_upload::find_lost_position,
     },
-    storage::ChainStorage,
 };
 
 /// The entry bytes in one batch of a bundle. Larger batches compress better.

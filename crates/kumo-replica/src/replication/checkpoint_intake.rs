@@ -14,17 +14,15 @@ use kumo_sync::{
 };
 
 use crate::{
-    environment::Environment,
-    event::Event,
-    removed_upload::find_lost_position,
+    context::{environment::Environment, event::Event, storage::ChainStorage},
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
         decoder_load::DecoderLoad,
         early_checkpoints::EarlyCheckpoints,
         message_jobs::{ReplicationJobOutput, prepare_pack_completion},
+        removed_upload::find_lost_position,
         uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
     },
-    storage::ChainStorage,
 };
 
 /// The delay before checkpoints that storage refused are requested again.

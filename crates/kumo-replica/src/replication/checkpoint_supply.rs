@@ -17,15 +17,14 @@ use kumo_sync::{
 
 use crate::{
     confirmation::ConfirmerRole,
-    divergence::Comparison,
-    environment::Environment,
+    context::{environment::Environment, storage::ChainStorage},
     replication::{
         checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},
+        divergence::Comparison,
         local_logs::StoredLogs,
         message_jobs::ReplicationJobOutput,
     },
-    storage::ChainStorage,
 };
 
 /// The bytes from which a message takes no further checkpoint.

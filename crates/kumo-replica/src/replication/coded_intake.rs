@@ -13,7 +13,7 @@ use kumo_log::{
 };
 use kumo_sync::topology::LinkId;
 
-use crate::replication::entry_intake::BatchError;
+use crate::replication::entry_receiver::BatchError;
 
 /// The most streams that a node decodes at once. Further senders fall back to plain batches.
 const MAX_STREAMS: usize = 8;

@@ -14,7 +14,10 @@ use kumo_sync::{
     replication::{Access, EntryExchange, Peers},
 };
 
-use crate::{environment::Environment, forks::Forks, storage::ChainStorage};
+use crate::{
+    context::{environment::Environment, storage::ChainStorage},
+    replication::forks::Forks,
+};
 
 /// The time between two searches, and the wait before an entry is first requested.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(10);

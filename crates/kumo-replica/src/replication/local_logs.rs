@@ -7,7 +7,7 @@ use kumo_log::{LogId, Run};
 use kumo_order::Graph;
 use kumo_sync::replication::LocalLogs;
 
-use crate::storage::ChainStorage;
+use crate::context::storage::ChainStorage;
 
 pub(crate) struct StoredLogs<'a> {
     pub graph: &'a mut Graph,

@@ -12,15 +12,13 @@ use kumo_sync::{
 
 use crate::{
     Job, JobResult,
-    environment::Environment,
-    jobs::JobOutput,
+    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
     replication::{
         checkpoint_intake::{CheckpointIntake, complete_pack},
         coded_fanout::{FanoutDecoder, FanoutResult},
         coded_intake::StreamDecoder,
-        entry_intake::{BatchError, EntryIntake, ReceivedBatch, verify_batch},
+        entry_receiver::{BatchError, EntryReceiver, ReceivedBatch, verify_batch},
     },
-    storage::ChainStorage,
 };
 
 /// Checking the signature of a run takes about as long as decoding and hashing this many entries.
@@ -110,13 +108,13 @@ pub(crate) fn prepare_batch(
 }
 
 pub(crate) fn prepare_coded_batch(
-    entry_intake: &EntryIntake,
+    entry_receiver: &EntryReceiver,
     env: &Environment,
     link: LinkId,
     index: u64,
     bytes: Bytes,
 ) -> Option<Job> {
-    let (streams, database) = (entry_intake.coded_streams(), env.database());
+    let (streams, database) = (entry_receiver.coded_streams(), env.database());
     let decoder = match index {
         0 if streams.has_capacity(env.now(), link) => None,
         _ => Some(streams.take_decoder(link, index)?),

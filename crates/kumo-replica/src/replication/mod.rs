@@ -10,12 +10,18 @@ pub(crate) mod checkpoint_supply;
 pub(crate) mod coded_fanout;
 pub(crate) mod coded_intake;
 pub(crate) mod decoder_load;
+pub(crate) mod divergence;
 pub(crate) mod early_checkpoints;
-pub(crate) mod entry_intake;
+pub(crate) mod entry_receiver;
 pub(crate) mod fork_search;
+pub(crate) mod forks;
+pub(crate) mod history_repair;
+pub(crate) mod lag;
 pub(crate) mod local_logs;
 pub(crate) mod message_jobs;
+pub(crate) mod missing_logs;
 pub(crate) mod quotas;
+pub(crate) mod removed_upload;
 mod uncertified_chain;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -34,24 +40,23 @@ use kumo_sync::{
 use crate::{
     MessageJob, RequestError,
     confirmation::ConfirmerRole,
-    environment::Environment,
-    forks::Forks,
-    local_writer::LocalWriter,
+    context::{environment::Environment, storage::ChainStorage},
+    local_log::writer::LocalWriter,
     replication::{
         admission::Deferred,
         bundle::{convert_store_error, to_invalid_record},
         checkpoint_intake::{CheckpointIntake, IntakeError},
         checkpoint_limits::check_message_limits,
         checkpoint_supply::CheckpointSupply,
-        entry_intake::{BatchError, EntryIntake, ReceivedBatch, is_stored, refuse_batch},
+        entry_receiver::{BatchError, EntryReceiver, ReceivedBatch, is_stored, refuse_batch},
         fork_search::ForkSearch,
+        forks::Forks,
         local_logs::StoredLogs,
         message_jobs::{
             ReplicationJobOutput, prepare_batch, prepare_checkpoints, prepare_coded_batch,
             prepare_coded_checkpoint,
         },
     },
-    storage::ChainStorage,
 };
 
 /// Routes the messages, jobs and steps of replication to its parts.
@@ -59,7 +64,7 @@ use crate::{
 pub(crate) struct Replicator {
     subscriptions: Subscriptions,
     exchange: EntryExchange,
-    entry_intake: EntryIntake,
+    entry_receiver: EntryReceiver,
     checkpoint_intake: CheckpointIntake,
     checkpoint_supply: CheckpointSupply,
     fork_search: ForkSearch,
@@ -75,7 +80,7 @@ impl Replicator {
     }
 
     pub fn describe_problems(&self, graph: &Graph) -> Vec<String> {
-        self.entry_intake.describe_problems(graph)
+        self.entry_receiver.describe_problems(graph)
     }
 
     pub fn set_min_stream_entries(&mut self, entry_count: u64) {
@@ -101,8 +106,8 @@ impl Replicator {
         (self.checkpoint_supply).handle_comparison(storage, link, bytes);
     }
 
-    pub fn pause_camps_until(&mut self, time: Duration) {
-        self.exchange.pause_camps_until(time);
+    pub fn pause_downstream_until(&mut self, time: Duration) {
+        self.exchange.pause_downstream_until(time);
     }
 
     /// Records that `link` leads from this device to a confirmer.
@@ -113,7 +118,7 @@ impl Replicator {
     pub fn remove_link(&mut self, link: LinkId) {
         self.subscriptions.remove_link(link);
         self.exchange.remove_link(link);
-        self.entry_intake.remove_link(link);
+        self.entry_receiver.remove_link(link);
         self.checkpoint_intake.remove_link(link);
         self.checkpoint_supply.remove_link(link);
     }
@@ -134,7 +139,7 @@ impl Replicator {
     }
 
     pub fn handle_chain_change(&mut self) {
-        self.entry_intake.handle_chain_change();
+        self.entry_receiver.handle_chain_change();
         self.exchange.recheck_offers();
     }
 
@@ -161,7 +166,7 @@ impl Replicator {
         writer: &LocalWriter,
         env: &mut Environment,
     ) {
-        while let Some((link, item)) = self.entry_intake.poll_deferred(env, || {
+        while let Some((link, item)) = self.entry_receiver.poll_deferred(env, || {
             self.checkpoint_supply
                 .count_unsent_entries(role, storage, peers, &self.subscriptions)
         }) {
@@ -170,7 +175,7 @@ impl Replicator {
                     let verified = is_verified
                         .then(|| Batch::decode(bytes.clone()))
                         .and_then(Result::ok);
-                    self.entry_intake.admit_deferred_batch(
+                    self.entry_receiver.admit_deferred_batch(
                         storage,
                         peers,
                         &mut self.exchange,
@@ -231,7 +236,7 @@ impl Replicator {
         peers: &Peers,
         env: &mut Environment,
     ) {
-        self.entry_intake
+        self.entry_receiver
             .offer_reattached_entries(storage, peers, &mut self.exchange, env);
     }
 
@@ -242,7 +247,7 @@ impl Replicator {
         writer: &LocalWriter,
         env: &mut Environment,
     ) {
-        self.entry_intake.advance(
+        self.entry_receiver.advance(
             storage,
             peers,
             &self.subscriptions,
@@ -312,14 +317,16 @@ impl Replicator {
                 self.exchange
                     .handle_stream_refused(env.now(), peers, link, &logs)
             }
-            Message::WantCompleted { sequence, ranges } => self.entry_intake.handle_want_completed(
-                env.now(),
-                &mut self.exchange,
-                &logs,
-                link,
-                sequence,
-                ranges,
-            ),
+            Message::WantCompleted { sequence, ranges } => {
+                self.entry_receiver.handle_want_completed(
+                    env.now(),
+                    &mut self.exchange,
+                    &logs,
+                    link,
+                    sequence,
+                    ranges,
+                )
+            }
             Message::Want { sequence, ranges } if is_member => {
                 self.exchange.handle_want(link, sequence, ranges, &logs)
             }
@@ -354,7 +361,7 @@ impl Replicator {
             }
             Message::Batch(bytes) => refuse_batch(&mut self.exchange, env, link, &bytes),
             Message::CodedBatch { index, bytes } => self
-                .entry_intake
+                .entry_receiver
                 .discard_coded_batch(peers, link, index, &bytes),
             Message::Checkpoints(items) => self.checkpoint_intake.refuse_checkpoints(
                 peers,
@@ -415,7 +422,7 @@ impl Replicator {
                 decoder,
                 batches,
             } => {
-                self.entry_intake
+                self.entry_receiver
                     .store_decoder(env.now(), link, index, *decoder);
                 for batch in batches {
                     let (bytes, verified) = (batch.bytes().clone(), Some(batch));
@@ -475,7 +482,7 @@ impl Replicator {
             bytes,
             verified: None,
         };
-        self.entry_intake
+        self.entry_receiver
             .store_batch(
                 storage,
                 peers,
@@ -518,10 +525,10 @@ impl Replicator {
                 .count_unsent_entries(role, storage, peers, &self.subscriptions)
         };
         if let Some(batch) =
-            self.entry_intake
+            self.entry_receiver
                 .defer_batch(role, peers, env, link, batch, count_unsent)
         {
-            self.entry_intake
+            self.entry_receiver
                 .admit_batch(storage, peers, &mut self.exchange, env, link, batch);
         }
     }
@@ -544,7 +551,7 @@ impl Replicator {
                 prepare_batch(storage, env, link, bytes, is_next).map(MessageJob::Urgent)
             }
             Message::CodedBatch { index, bytes } if is_next && !bytes.is_empty() => {
-                prepare_coded_batch(&self.entry_intake, env, link, index, bytes)
+                prepare_coded_batch(&self.entry_receiver, env, link, index, bytes)
                     .map(MessageJob::Urgent)
             }
             Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {

@@ -9,7 +9,7 @@ use kumo_log::codec;
 use kumo_store::HistoryRecord;
 use kumo_sync::replication::Message;
 
-use crate::divergence::Comparison;
+use crate::replication::divergence::Comparison;
 
 /// The pack and header bytes from one source that may wait for their certificate.
 pub(super) const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;

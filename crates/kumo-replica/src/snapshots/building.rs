@@ -15,11 +15,10 @@ use super::get_count;
 
 use crate::{
     SnapshotConfig,
-    environment::Environment,
+    context::{environment::Environment, storage::ChainStorage},
     snapshots::{
         SnapshotJobOutput, candidates::Candidates, catalog::Catalog, certification::Certification,
     },
-    storage::ChainStorage,
 };
 
 /// After a build, a confirmer starts none of a minor candidate for this long per scanned row, which is

@@ -20,7 +20,7 @@ use rand::RngExt;
 
 use super::{get_count, legacy::LegacyAgreement};
 
-use crate::{environment::Environment, snapshots::catalog::Catalog};
+use crate::{context::environment::Environment, snapshots::catalog::Catalog};
 
 /// The view interval is at least one entry per row of the view, and at least this many intervals.
 const MIN_VIEW_INTERVAL_COUNT: u64 = 4;

@@ -14,9 +14,9 @@ use kumo_store::{RemovedFiles, Storage, StoreError, snapshot::SnapshotStore};
 use kumo_sync::snapshot::SharedSnapshot;
 use kumo_view::{ConfirmedPoint, ViewHandle};
 
-use super::{RETRY_DELAY, get_count, screening::push_snapshot};
+use super::{RETRY_DELAY, chain_filter::push_snapshot, get_count};
 
-use crate::{environment::Environment, group_commit::Waiter, storage::ChainStorage};
+use crate::context::{environment::Environment, group_commit::Waiter, storage::ChainStorage};
 
 pub(crate) struct Catalog {
     store: SnapshotStore,

@@ -16,10 +16,8 @@ use kumo_sync::{
 use super::{building::BuiltSnapshot, get_count};
 
 use crate::{
-    environment::Environment,
-    group_commit::Waiter,
+    context::{environment::Environment, group_commit::Waiter, storage::ChainStorage},
     snapshots::{candidates::Candidates, catalog::Catalog},
-    storage::ChainStorage,
 };
 
 /// The most uncertified manifests that a confirmer keeps, and the most signatures of each other one.

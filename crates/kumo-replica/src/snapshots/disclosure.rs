@@ -10,14 +10,14 @@ use kumo_sync::{snapshot::SharedSnapshot, topology::LinkId};
 use super::get_count;
 
 use crate::{
-    member_updates::MembershipVersion,
+    context::storage::ChainStorage,
+    membership::member_updates::MembershipVersion,
     snapshots::{
         candidates::Candidates,
         catalog::Catalog,
         download::Downloader,
         upload::{Offers, Uploader},
     },
-    storage::ChainStorage,
 };
 
 /// The snapshots that may be passed on to the member on `link`.

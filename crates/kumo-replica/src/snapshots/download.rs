@@ -19,9 +19,8 @@ use super::{
 
 use crate::{
     SnapshotProgress,
-    environment::Environment,
+    context::{environment::Environment, storage::ChainStorage},
     snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
-    storage::ChainStorage,
 };
 
 #[derive(Default)]

@@ -13,7 +13,7 @@ use kumo_sync::{
 };
 use rand::RngExt;
 
-use crate::environment::Environment;
+use crate::context::environment::Environment;
 
 /// The delay before each request. Most relays become ready before the first.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(3);

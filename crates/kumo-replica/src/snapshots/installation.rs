@@ -18,10 +18,9 @@ use kumo_view::{SnapshotImport, SnapshotPart, ViewError, ViewHandle};
 use super::get_count;
 
 use crate::{
-    environment::Environment,
-    forks::record_skipped_branches,
+    context::{environment::Environment, storage::ChainStorage},
+    replication::forks::record_skipped_branches,
     snapshots::{candidates::Candidates, catalog::Catalog, download::Downloader},
-    storage::ChainStorage,
 };
 
 /// The delay after a failed installation. Each attempt may fill the disk for a moment.

@@ -7,6 +7,7 @@ pub(crate) mod building;
 pub(crate) mod candidates;
 pub(crate) mod catalog;
 pub(crate) mod certification;
+mod chain_filter;
 pub(crate) mod disclosure;
 pub(crate) mod download;
 pub(crate) mod hub_chain_length;
@@ -15,7 +16,6 @@ mod legacy;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
 pub(crate) mod rows;
-mod screening;
 pub(crate) mod upload;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -35,16 +35,15 @@ use self::rows::{DecodingJob, EncodingJob};
 pub use self::{legacy::check_legacy_report, rows::fuzzing::check_row_assembly};
 
 use crate::{
-    divergence::refuse_epoch_proofs,
-    environment::Environment,
-    history_repair::HistoryRepair,
-    jobs::JobOutput,
-    member_updates::MemberUpdates,
+    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    membership::member_updates::MemberUpdates,
+    replication::{divergence::refuse_epoch_proofs, history_repair::HistoryRepair},
     snapshots::{
         building::{BuildStep, Builder, Demand, continue_build},
         candidates::Candidates,
         catalog::Catalog,
         certification::Certification,
+        chain_filter::SnapshotChainFilter,
         disclosure::{list_disclosable, select_offers},
         download::Downloader,
         hub_chain_length::{HubChainLength, encode_length_reply, parse_length_request},
@@ -52,10 +51,8 @@ use crate::{
         legacy::{LegacyAgreement, LegacyJobOutput, parse_page_request},
         outcomes::{OutcomeJobOutput, OutcomeRepair, send_outcome_reply, send_signed_reply},
         pruning::{Pruning, discard_damaged_history},
-        screening::Screening,
         upload::Uploader,
     },
-    storage::ChainStorage,
 };
 
 /// The delay before a step that storage refused is tried again.
@@ -135,7 +132,7 @@ pub(crate) struct SnapshotManager {
     installation: Installation,
     outcome_repair: OutcomeRepair,
     pruning: Pruning,
-    screening: Screening,
+    chain_filter: SnapshotChainFilter,
     legacy: LegacyAgreement,
     pub hub_chain_length: HubChainLength,
 }
@@ -158,7 +155,7 @@ impl SnapshotManager {
             installation: Installation::new(view.clone()),
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
-            screening: Screening::default(),
+            chain_filter: SnapshotChainFilter::default(),
             legacy: LegacyAgreement::open(storage, view),
             hub_chain_length: HubChainLength::default(),
             catalog,
@@ -190,7 +187,7 @@ impl SnapshotManager {
     pub fn remove_link(&mut self, link: LinkId) {
         self.downloader.remove_link(link);
         self.uploader.remove_link(link);
-        self.screening.remove_link(link);
+        self.chain_filter.remove_link(link);
         self.certification.remove_link(link);
     }
 
@@ -247,7 +244,7 @@ impl SnapshotManager {
         member_updates: &MemberUpdates,
         env: &mut Environment,
     ) {
-        self.screening
+        self.chain_filter
             .advance(storage, peers, &mut self.catalog, &mut self.downloader, env);
         self.candidates.collect_candidates(&self.catalog, env);
         self.certification
@@ -357,7 +354,7 @@ impl SnapshotManager {
             member_updates.get_version(storage.chain()),
         );
         (offers.fast_forward_target)
-            .take_if(|target| !self.screening.is_matched(storage, &self.catalog, target));
+            .take_if(|target| !self.chain_filter.is_matched(storage, &self.catalog, target));
         self.uploader.advance(
             storage,
             peers,
@@ -450,7 +447,7 @@ impl SnapshotManager {
             Offer { snapshot, supply } => {
                 match self.catalog.verify_snapshot(storage, env, snapshot) {
                     Ok(snapshot) => {
-                        self.screening.add_offer(link, &snapshot, supply);
+                        self.chain_filter.add_offer(link, &snapshot, supply);
                         let usable_at = member_updates.get_download_time(link);
                         self.downloader.add_offer(link, snapshot, supply, usable_at);
                     }

@@ -21,10 +21,9 @@ use kumo_view::{
 };
 
 use crate::{
-    environment::Environment,
-    links::has_confirmer_link,
+    context::{environment::Environment, storage::ChainStorage},
+    fleet::links::has_confirmer_link,
     snapshots::{SnapshotJobOutput, catalog::Catalog, legacy::SignedPage},
-    storage::ChainStorage,
 };
 
 /// Outcomes are checked and requested in aligned pages of the size of the view's rows, so that an

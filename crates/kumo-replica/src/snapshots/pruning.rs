@@ -13,8 +13,10 @@ use kumo_view::ViewHandle;
 use super::get_count;
 
 use crate::{
-    SnapshotConfig, environment::Environment, history_repair::HistoryRepair,
-    snapshots::catalog::Catalog, storage::ChainStorage,
+    SnapshotConfig,
+    context::{environment::Environment, storage::ChainStorage},
+    replication::history_repair::HistoryRepair,
+    snapshots::catalog::Catalog,
 };
 
 #[derive(Default)]

@@ -24,11 +24,11 @@ use super::{
 };
 
 use crate::{
-    environment::Environment,
-    member_updates::MemberUpdates,
-    snapshots::outcomes::has_hub_route,
-    snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
-    storage::ChainStorage,
+    context::{environment::Environment, storage::ChainStorage},
+    membership::member_updates::MemberUpdates,
+    snapshots::{
+        SnapshotJobOutput, candidates::Candidates, catalog::Catalog, outcomes::has_hub_route,
+    },
 };
 
 /// The snapshots that a node may offer. See [`Inventory`].

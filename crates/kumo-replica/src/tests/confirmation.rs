@@ -3,8 +3,9 @@ use kumo_store::{BootMarker, MemoryBootMarker};
 
 use super::*;
 use crate::{
-    confirmation::ConfirmationDriver, group_commit::Waiter, local_writer::LocalWriter,
-    marker::MarkerState,
+    confirmation::ConfirmationDriver,
+    context::group_commit::Waiter,
+    local_log::{marker::MarkerState, writer::LocalWriter},
 };
 
 /// Runs the only confirmer, which holds one entry, for ten seconds. Returns its confirmed length.
@@ -84,7 +85,7 @@ fn a_shutdown_puts_the_outstanding_vote_only_in_a_marker_with_votes() {
         read_marker().write_votes(initial_votes).unwrap();
         let mut driver = ConfirmationDriver::new(read_marker(), false, None);
         run_confirmer(&mut node, false);
-        let stored_votes = crate::startup::read_stored_votes(&node.storage);
+        let stored_votes = crate::local_log::startup::read_stored_votes(&node.storage);
         assert_ne!(stored_votes, Default::default());
         driver.close_storage(node.storage).unwrap();
         assert_eq!(read_marker().votes(), initial_votes.and(Some(stored_votes)));

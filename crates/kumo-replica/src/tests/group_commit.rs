@@ -3,7 +3,7 @@ use kumo_store::SyncJob;
 use super::*;
 use crate::{
     Reply, RequestId,
-    group_commit::{GroupCommit, Waiter},
+    context::group_commit::{GroupCommit, Waiter},
 };
 
 fn add_change(node: &mut Fixture, commit: &mut GroupCommit, waiter: Waiter) {

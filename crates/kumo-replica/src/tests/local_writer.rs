@@ -3,9 +3,8 @@ use kumo_log::{Hash, Head};
 use super::*;
 use crate::{
     Idempotency, Reply, RequestError,
-    group_commit::GroupCommit,
-    local_writer::{LocalWriter, Write},
-    records::RecordKind,
+    context::{group_commit::GroupCommit, records::RecordKind},
+    local_log::writer::{LocalWriter, Write},
 };
 
 fn open_writer(seed: u8) -> (Fixture, LocalWriter) {

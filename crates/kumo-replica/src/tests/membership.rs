@@ -4,7 +4,7 @@ use kumo_sync::replication::{Probe, ProbeReply};
 use super::*;
 use crate::{
     ChangeOptions, RequestError, RequestId,
-    local_writer::LocalWriter,
+    local_log::writer::LocalWriter,
     membership::{ChangeRequest, MembershipChanges},
 };
 
@@ -120,10 +120,10 @@ fn a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan() {
 #[test]
 fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
     use crate::{
-        divergence::Comparison,
+        context::records::RecordKind,
         fleet::FleetMonitor,
-        records::RecordKind,
-        revocations::{Revocations, SignedRevocation},
+        membership::revocations::{Revocations, SignedRevocation},
+        replication::divergence::Comparison,
     };
 
     for (signer, writer, is_expected) in [
@@ -146,7 +146,7 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
         };
         peers.handle_status(link, status);
         let (fleet, storage) = (FleetMonitor::open(storage, env), get_running(storage));
-        let mut local_writer = crate::local_writer::LocalWriter::new(view.clone(), env);
+        let mut local_writer = crate::local_log::writer::LocalWriter::new(view.clone(), env);
         revocations.advance(storage, peers, view, &mut local_writer, env);
         let revocation = kumo_view::Revocation {
             writer: get_keypair(writer).public_key(),
@@ -168,7 +168,7 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
 
 #[test]
 fn a_revocation_record_without_outcomes_is_read_and_states_no_outcome() {
-    use crate::{records::RecordKind, revocations::read_stored_revocation};
+    use crate::{context::records::RecordKind, membership::revocations::read_stored_revocation};
 
     let (log, writer) = (kumo_log::LogId([7; 16]), get_keypair(DEVICE).public_key());
     // The signer's key begins where a current record has the length of `rejections`.

@@ -24,10 +24,12 @@ use kumo_view::{
 
 use crate::{
     Output, ReplicaConfig, Time,
-    environment::Environment,
-    event::Event,
-    readiness::{Origin, Readiness},
-    storage::{ChainStorage, Phase, ReplicaStorage},
+    context::{
+        environment::Environment,
+        event::Event,
+        storage::{ChainStorage, Phase, ReplicaStorage},
+    },
+    local_log::readiness::{Origin, Readiness},
     test_support::get_keypair,
 };
 

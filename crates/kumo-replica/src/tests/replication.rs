@@ -3,7 +3,7 @@ use kumo_sync::replication::{CheckpointItem, LogRange};
 
 use super::*;
 use crate::{
-    confirmation::ConfirmerRole, local_writer::LocalWriter, replication::Replicator,
+    confirmation::ConfirmerRole, local_log::writer::LocalWriter, replication::Replicator,
     test_support::write_first_run,
 };
 
@@ -157,7 +157,7 @@ fn membership_changes_count_towards_the_size_of_a_message() {
 
 #[test]
 fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
-    use crate::divergence::{Comparison, DivergenceMonitor};
+    use crate::replication::divergence::{Comparison, DivergenceMonitor};
 
     let (mut hub, mut monitor) = (Fixture::new(HUB), DivergenceMonitor::default());
     let link = hub.add_peer(DEVICE, Access::Member);

@@ -5,8 +5,11 @@ use kumo_sync::{
 
 use super::*;
 use crate::{
-    SnapshotConfig, group_commit::Waiter, history_repair::HistoryRepair, jobs::JobOutput,
-    member_updates::MemberUpdates, snapshots::SnapshotManager,
+    SnapshotConfig,
+    context::{group_commit::Waiter, jobs::JobOutput},
+    membership::member_updates::MemberUpdates,
+    replication::history_repair::HistoryRepair,
+    snapshots::SnapshotManager,
 };
 
 /// A hub whose view has reached a candidate.

@@ -3,8 +3,8 @@ use kumo_sync::replication::{ChainRelation, ProbeReply, Status};
 
 use super::*;
 use crate::{
-    membership_proofs::MembershipProofs, stall_report::StallMonitor,
-    upstream_watchdog::UpstreamWatchdog,
+    fleet::{stall_report::StallMonitor, upstream_watchdog::UpstreamWatchdog},
+    membership::proofs::MembershipProofs,
 };
 
 const RELAY: u8 = 3;
@@ -180,7 +180,7 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
                 ..Status::default()
             },
         );
-        let mut monitor = crate::divergence::DivergenceMonitor::default();
+        let mut monitor = crate::replication::divergence::DivergenceMonitor::default();
         monitor.advance(storage, peers, &node.view, &mut node.env);
         assert!(monitor.awaits_history(link) && peers.get(link).unwrap().is_comparison_pending(1));
 
@@ -237,7 +237,7 @@ fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_
                 ..Status::default()
             },
         );
-        let mut monitor = crate::divergence::DivergenceMonitor::default();
+        let mut monitor = crate::replication::divergence::DivergenceMonitor::default();
         for index in expected_indexes.clone().rev() {
             monitor.advance(storage, peers, &node.view, &mut node.env);
             assert!(peers.get(link).unwrap().is_comparison_pending(0));

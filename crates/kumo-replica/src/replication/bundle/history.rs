@@ -8,11 +8,11 @@ use kumo_sync::replication::CheckpointItem;
 
 use crate::{
     RequestError, SnapshotConfig,
-    environment::Environment,
-    event::Event,
-    history_repair::verify_past_certificate,
-    replication::bundle::{convert_store_error, to_invalid_record},
-    storage::ChainStorage,
+    context::{environment::Environment, event::Event, storage::ChainStorage},
+    replication::{
+        bundle::{convert_store_error, to_invalid_record},
+        history_repair::verify_past_certificate,
+    },
 };
 
 /// Fails if one of `items` is of another chain. A valid certificate of that chain is reported as a conflict.

@@ -10,8 +10,9 @@ use super::{
     reports::{ExportError, Provenance, Report, SignedPage, compute_hash},
 };
 use crate::{
-    RequestError, environment::Environment, records::RecordKind,
-    replication::bundle::to_invalid_record, storage::ChainStorage,
+    RequestError,
+    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+    replication::bundle::to_invalid_record,
 };
 
 /// The directory of a batch without runs, after which earlier releases import nothing; then a tag and its version.

@@ -32,7 +32,8 @@ use super::{
     installation::Installation,
 };
 use crate::{
-    environment::Environment, links::has_confirmer_link, records::RecordKind, storage::ChainStorage,
+    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+    fleet::links::has_confirmer_link,
 };
 
 /// The most checkpoints that one job scans, so that other jobs get their turn.

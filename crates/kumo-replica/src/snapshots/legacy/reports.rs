@@ -15,7 +15,7 @@ use kumo_view::{AdditiveHash, LegacyRows};
 use serde::{Deserialize, Serialize};
 
 use super::Choice;
-use crate::{environment::Environment, storage::ChainStorage};
+use crate::context::{environment::Environment, storage::ChainStorage};
 
 const PAGE_BYTES: usize = 16 << 10;
 /// How often a confirmer, and any other node, repeats its request on a link.

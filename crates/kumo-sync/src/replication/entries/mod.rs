@@ -80,7 +80,7 @@ impl EntryExchange {
     }
 
     /// Has a confirmer push and announce nothing to its camps before `time`.
-    pub fn pause_camps_until(&mut self, time: Duration) {
+    pub fn pause_downstream_until(&mut self, time: Duration) {
         self.camps_paused_until = time;
     }
 

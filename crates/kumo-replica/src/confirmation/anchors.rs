@@ -1,0 +1,107 @@
+//! When a confirmer without a majority appends an anchor.
+
+use std::time::Duration;
+
+use kumo_log::{Payload, codec};
+use kumo_sync::replication::Peers;
+
+use crate::{
+    confirmation::ConfirmerRole,
+    context::{environment::Environment, storage::ChainStorage},
+    local_log::{
+        readiness::Readiness,
+        writer::{LocalWriter, OwnLog},
+    },
+};
+
+/// How long a confirmer must have had no majority before it anchors.
+const OUTAGE_DELAY: Duration = Duration::from_secs(2);
+/// How long work is gathered for one anchor: the least, the addition per member and the most.
+const MIN_INTERVAL: Duration = Duration::from_millis(40);
+const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(800);
+const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// The number of unanchored entries that waits for [`MIN_INTERVAL`] only.
+const BULK_ENTRY_COUNT: u64 = 1024;
+/// How much longer a confirmer waits for each linked confirmer with a lower key, so that one anchors
+/// at a time.
+const RANK_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) struct Anchoring {
+    quorum_seen_at: Duration,
+    /// Since when unanchored work has been held with no new anchor.
+    waiting_since: Option<Duration>,
+    anchored_count: u64,
+}
+
+impl Anchoring {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            quorum_seen_at: now,
+            waiting_since: None,
+            anchored_count: 0,
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        writer: &mut LocalWriter,
+        readiness: &Readiness,
+        env: &mut Environment,
+    ) {
+        let graph = storage.graph();
+        let (now, counts) = (env.now(), graph.counts());
+        let member_count = graph.chain().membership().member_count() as u32;
+        let anchored_count = counts.held - counts.unanchored;
+        if std::mem::replace(&mut self.anchored_count, anchored_count) != anchored_count {
+            self.waiting_since = None;
+        }
+        if role.is_confirming || !role.is_confirmer {
+            self.quorum_seen_at = now;
+        }
+        // A confirmer that is behind would anchor work that may be confirmed already.
+        let is_behind = !readiness.has_view();
+        if counts.unanchored == 0 || self.quorum_seen_at == now || is_behind {
+            self.waiting_since = None;
+            return;
+        }
+        let is_earlier = |key| key < env.key() && storage.is_confirmer(&key);
+        let rank = peers
+            .iter()
+            .filter(|(_, peer)| is_earlier(peer.key))
+            .count() as u32;
+        let interval = match counts.unanchored {
+            BULK_ENTRY_COUNT.. => MIN_INTERVAL,
+            _ => (MIN_INTERVAL + INTERVAL_PER_MEMBER * member_count).min(MAX_INTERVAL),
+        };
+        let waiting_since = *self.waiting_since.get_or_insert(now);
+        let first_at = (waiting_since + interval).max(self.quorum_seen_at + OUTAGE_DELAY);
+        if env.is_due(first_at + RANK_DELAY * rank) {
+            self.waiting_since = Some(now);
+            write_anchor(storage, writer, env);
+            env.wake_at(now + interval);
+        }
+    }
+}
+
+fn write_anchor(storage: &mut ChainStorage, writer: &mut LocalWriter, env: &mut Environment) {
+    let own_log = writer
+        .get_appendable_writer(storage, env, OwnLog::Control)
+        .head()
+        .log;
+    let Some((anchor, heads)) = storage.graph().build_anchor(own_log) else {
+        return;
+    };
+    match writer.write_control_entry(
+        storage,
+        env,
+        &heads,
+        Payload::Anchor(&codec::encode(&anchor)),
+    ) {
+        Ok(_) => env.counters_mut().anchor_count += 1,
+        Err(error) => tracing::warn!("cannot write an anchor: {error}"),
+    }
+}

@@ -1,0 +1,113 @@
+//! Group commit: one sync at a time, and the actions that wait for it.
+//!
+//! A sync starts as soon as there is a change and the previous sync has finished. Clients see nothing
+//! that it does not cover: replies wait here, and views in the view engine. See `journal/durability.md`.
+
+use std::collections::VecDeque;
+
+use kumo_log::{Hash, Head};
+use kumo_store::{Storage, StoreError, SyncResult};
+
+use crate::{
+    Output, Reply, RequestError, RequestId,
+    context::{environment::Environment, event::Event},
+};
+
+/// What happens once the changes before it are durable.
+#[derive(Debug)]
+pub(crate) enum Waiter {
+    /// A client is answered.
+    Reply(RequestId, Result<Reply, RequestError>),
+    /// The driver is told that reads may be served.
+    Readable,
+    /// This process's own entries up to this head may be sent.
+    OwnEntries(Head),
+    /// The confirmer's vote record is persisted.
+    Vote,
+    /// The pending snapshot is committed.
+    Snapshot,
+    /// The snapshot manifest with this hash is signed.
+    ManifestSignature(Hash),
+    /// This confirmed length is written to the growth record.
+    GrowthRecord(u64),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct GroupCommit {
+    /// Each waiter and the storage sequence number that it needs, in ascending order.
+    waiters: VecDeque<(u64, Waiter)>,
+    is_syncing: bool,
+    /// The number of the newest sync, from 1, and the storage sequence number that it covers.
+    sync_number: u64,
+    covered_sequence: u64,
+}
+
+impl GroupCommit {
+    /// The number of the first sync that covers every change of `storage` so far.
+    pub fn get_covering_sync(&self, storage: &Storage) -> u64 {
+        self.sync_number + u64::from(storage.sequence() > self.covered_sequence)
+    }
+
+    pub fn add_waiter(&mut self, sequence: u64, waiter: Waiter) {
+        let last_sequence = self.waiters.back().map_or(0, |(sequence, _)| *sequence);
+        assert!(
+            sequence >= last_sequence,
+            "a waiter for sequence {sequence} follows one for {last_sequence}"
+        );
+        self.waiters.push_back((sequence, waiter));
+    }
+
+    /// Starts a sync if there is a change and none is running.
+    pub fn start_sync(&mut self, storage: &mut Storage, env: &mut Environment) {
+        let sequence = storage.sequence();
+        if !self.is_syncing && sequence > self.covered_sequence && storage.stop_cause().is_none() {
+            self.is_syncing = true;
+            self.sync_number += 1;
+            self.covered_sequence = sequence;
+            env.counters_mut().sync_count += 1;
+            env.push_output(Output::Sync(storage.begin_sync()));
+        }
+    }
+
+    /// Returns the number of the sync, if it succeeded.
+    pub fn finish_sync(
+        &mut self,
+        storage: &mut Storage,
+        env: &mut Environment,
+        result: SyncResult,
+    ) -> Option<u64> {
+        assert!(self.is_syncing, "sync {} finished twice", self.sync_number);
+        self.is_syncing = false;
+        let result = storage.finish_sync(result);
+        self.release_waiters(storage, env);
+        result
+            .inspect_err(|error| tracing::error!("{error}"))
+            .ok()?;
+        assert!(
+            storage.durable_sequence() >= self.covered_sequence,
+            "sync {} would reveal changes that it does not cover",
+            self.sync_number
+        );
+        Some(self.sync_number)
+    }
+
+    /// Releases the waiters whose changes are durable. Once storage has stopped, refuses the other replies.
+    pub fn release_waiters(&mut self, storage: &Storage, env: &mut Environment) {
+        let durable_sequence = storage.durable_sequence();
+        let is_durable = |(sequence, _): &mut (u64, Waiter)| *sequence <= durable_sequence;
+        while let Some((_, waiter)) = self.waiters.pop_front_if(is_durable) {
+            env.emit_event(Event::WaiterReleased(waiter));
+            env.wake_now();
+        }
+        let Some(cause) = storage.stop_cause() else {
+            return;
+        };
+        for (_, waiter) in std::mem::take(&mut self.waiters) {
+            if let Waiter::Reply(id, _) = waiter {
+                let (cause, is_damage) = (cause.to_owned(), storage.is_stopped_by_damage());
+                let reply = Err(StoreError::Stopped { cause, is_damage }.into());
+                env.emit_event(Event::WaiterReleased(Waiter::Reply(id, reply)));
+            }
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! The replica's storage before and after the genesis record is known.
+
+use std::ops::{Deref, DerefMut};
+
+use kumo_chain::{ChainState, Checkpoint, Genesis, Roles};
+use kumo_log::{Hash, Head, PublicKey, SignedHead};
+use kumo_order::{Graph, LosingBranch};
+use kumo_store::{HistoryRecord, Storage, StoreError};
+use kumo_view::{DisplacedRange, Displacement};
+
+use crate::context::{
+    chosen_checkpoint::ChosenCheckpoint, download_backoff::DownloadBackoff,
+    environment::Environment, event::Event,
+};
+
+/// Whether the replica has a chain.
+pub(crate) enum Phase<S> {
+    /// It waits for a peer or a bundle to supply the genesis record. No peer is a member yet.
+    AwaitingGenesis,
+    /// It has a chain. `S` is a reference to its [`ChainStorage`].
+    Running(S),
+}
+
+/// Storage in either [`Phase`].
+pub(crate) struct ReplicaStorage(ChainStorage);
+
+/// Storage that has a chain. Only [`Phase::Running`] gives access to it, and that phase never ends.
+pub(crate) struct ChainStorage {
+    storage: Storage,
+    download_backoff: DownloadBackoff,
+    /// A copy of the choice record.
+    pub chosen_checkpoint: Option<ChosenCheckpoint>,
+}
+
+impl ReplicaStorage {
+    pub fn new(storage: Storage) -> Self {
+        Self(ChainStorage {
+            storage,
+            download_backoff: DownloadBackoff::default(),
+            chosen_checkpoint: None,
+        })
+    }
+
+    pub fn phase(&self) -> Phase<&ChainStorage> {
+        match self.0.storage.graph() {
+            None => Phase::AwaitingGenesis,
+            Some(_) => Phase::Running(&self.0),
+        }
+    }
+
+    pub fn phase_mut(&mut self) -> Phase<&mut ChainStorage> {
+        match self.0.storage.graph() {
+            None => Phase::AwaitingGenesis,
+            Some(_) => Phase::Running(&mut self.0),
+        }
+    }
+
+    /// Starts the chain at `genesis`, whose id the caller has checked, unless there is a chain.
+    pub fn start_chain(
+        &mut self,
+        env: &mut Environment,
+        genesis: Genesis,
+    ) -> Result<(), StoreError> {
+        self.0.storage.install_genesis(genesis)?;
+        env.emit_event(Event::ChainChanged);
+        Ok(())
+    }
+
+    pub fn download_backoff(&self) -> &DownloadBackoff {
+        &self.0.download_backoff
+    }
+
+    /// Probes a disk that has refused a write. Returns whether downloads are paused.
+    pub fn probe_disk(&mut self, env: &mut Environment) -> bool {
+        let ChainStorage {
+            storage,
+            download_backoff,
+            ..
+        } = &mut self.0;
+        let was_persistent = download_backoff.is_persistent();
+        let deadline = download_backoff.advance(env.now(), |byte_count| {
+            storage.stop_cause().is_none() && storage.probe_free_space(byte_count).is_ok()
+        });
+        env.wake_at(deadline);
+        if download_backoff.is_persistent() != was_persistent {
+            env.emit_event(Event::MembersChanged);
+        }
+        download_backoff.is_paused()
+    }
+
+    pub fn close(self) -> Result<(), StoreError> {
+        self.0.storage.close()
+    }
+}
+
+impl ChainStorage {
+    pub fn graph(&self) -> &Graph {
+        self.storage.graph().expect("the phase is `Running`")
+    }
+
+    pub fn graph_mut(&mut self) -> &mut Graph {
+        self.storage.graph_mut().expect("the phase is `Running`")
+    }
+
+    pub fn chain(&self) -> &ChainState {
+        self.storage.chain().expect("the phase is `Running`")
+    }
+
+    pub fn checkpoint_count(&self) -> u64 {
+        self.chain().checkpoint_count()
+    }
+
+    /// The hash of the checkpoint at `index`, unless it is pruned, damaged or not certified.
+    pub fn find_checkpoint_hash(&self, index: u64) -> Option<Hash> {
+        if index.checked_add(1) == Some(self.checkpoint_count()) {
+            return Some(self.chain().last_hash());
+        }
+        Some(self.history().read_header(index).ok()?.0.compute_hash())
+    }
+
+    /// The chosen checkpoint, while the chain ends before it.
+    pub fn find_missing_choice(&self) -> Option<&ChosenCheckpoint> {
+        (self.chosen_checkpoint.as_ref()).filter(|chosen| chosen.index >= self.checkpoint_count())
+    }
+
+    pub fn is_confirmer(&self, key: &PublicKey) -> bool {
+        self.chain().confirmers().find_index(key).is_some()
+    }
+
+    pub fn get_roles(&self, key: &PublicKey) -> Roles {
+        self.chain().membership().get_roles(key)
+    }
+
+    /// The name of the present or former member with `key`.
+    pub fn find_name(&self, key: &PublicKey) -> Option<String> {
+        Some(self.chain().membership().get_member(key)?.name.clone())
+    }
+
+    /// Whether a probe has confirmed that the disk refuses writes.
+    pub fn is_disk_full(&self) -> bool {
+        self.download_backoff.is_persistent()
+    }
+
+    pub fn download_backoff_mut(&mut self) -> &mut DownloadBackoff {
+        &mut self.download_backoff
+    }
+
+    /// Appends verified checkpoints to the chain. The last one carries their certificate.
+    pub fn commit_records(
+        &mut self,
+        env: &mut Environment,
+        mut records: Vec<HistoryRecord>,
+    ) -> Result<(), StoreError> {
+        if self.is_confirmer(&env.key()) {
+            for record in &mut records {
+                record.audit_signatures = self.collect_audit_signatures(&record.checkpoint);
+            }
+        }
+        assert!(
+            records
+                .last()
+                .is_some_and(|last| last.certificate.is_some()),
+            "checkpoints are committed without a certificate"
+        );
+        let result = self.storage.commit_checkpoints(&records);
+        self.download_backoff.record_download(env.now(), &result);
+        report_chain_change(env, result?);
+        Ok(())
+    }
+
+    /// Replaces the chain with the later `chain` of a certified snapshot.
+    pub fn install_chain(
+        &mut self,
+        env: &mut Environment,
+        chain: ChainState,
+    ) -> Result<(), StoreError> {
+        report_chain_change(env, self.storage.install_chain_state(chain)?);
+        Ok(())
+    }
+
+    /// For each log of `checkpoint`, the writer's first signature that covers its new entries.
+    fn collect_audit_signatures(&self, checkpoint: &Checkpoint) -> Vec<SignedHead> {
+        let (graph, updates) = (self.graph(), checkpoint.logs.iter());
+        updates
+            .filter_map(|update| {
+                let indexes = update.length.saturating_sub(1)..update.length;
+                graph.get_signed_heads(&update.log, indexes).ok()?.pop()
+            })
+            .collect()
+    }
+}
+
+/// Reports the runs of `branches` as evidence of forks. Returns the ends of the branches.
+pub(crate) fn report_losing_branches(
+    env: &mut Environment,
+    branches: Vec<LosingBranch>,
+) -> Vec<Head> {
+    let report_branch = |LosingBranch {
+                             log,
+                             header,
+                             length,
+                             runs,
+                         }| {
+        if let Some(first) = runs.first().filter(|_| header.writer == env.key()) {
+            env.emit_event(Event::OwnEntriesDiscarded(DisplacedRange {
+                log,
+                indexes: first.slice.start..length,
+                displacement: Displacement::Discarded,
+            }));
+        }
+        env.emit_event(Event::ForkDetected(runs));
+        Head { log, length }
+    };
+    branches.into_iter().map(report_branch).collect()
+}
+
+fn report_chain_change(env: &mut Environment, branches: Vec<LosingBranch>) {
+    let ends = report_losing_branches(env, branches);
+    if !ends.is_empty() {
+        env.emit_event(Event::BranchesDiscarded(ends));
+    }
+    env.emit_event(Event::ChainChanged);
+}
+
+impl Deref for ReplicaStorage {
+    type Target = Storage;
+
+    fn deref(&self) -> &Storage {
+        &self.0.storage
+    }
+}
+
+impl DerefMut for ReplicaStorage {
+    fn deref_mut(&mut self) -> &mut Storage {
+        &mut self.0.storage
+    }
+}
+
+impl Deref for ChainStorage {
+    type Target = Storage;
+
+    fn deref(&self) -> &Storage {
+        &self.storage
+    }
+}
+
+impl DerefMut for ChainStorage {
+    fn deref_mut(&mut self) -> &mut Storage {
+        &mut self.storage
+    }
+}

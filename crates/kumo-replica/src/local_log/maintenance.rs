@@ -1,0 +1,56 @@
+//! Schedules the storage's own work: spilling entries to disk and compacting the write-ahead log.
+
+use std::time::Duration;
+
+use kumo_store::{SpillResult, Storage, StoreError};
+
+use crate::context::{environment::Environment, event::Event, jobs::JobOutput};
+
+/// The delay before a step that failed is tried again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct StorageMaintenance {
+    retry_at: Duration,
+}
+
+impl StorageMaintenance {
+    pub fn advance(&mut self, storage: &mut Storage, env: &mut Environment) {
+        if storage.stop_cause().is_some() || !env.is_due(self.retry_at) {
+            return;
+        }
+        if let Some(job) = storage.begin_spill() {
+            // At a low priority it could fall behind, and be repeated on this thread.
+            env.start_urgent_job(|| JobOutput::Spill(job.run()));
+        }
+        let sequence = storage.sequence();
+        let result = storage.maintain();
+        let has_written = storage.sequence() != sequence;
+        self.handle_result(env, result.map(|has_more| has_more || has_written));
+    }
+
+    pub fn finish_spill(
+        &mut self,
+        storage: &mut Storage,
+        env: &mut Environment,
+        result: SpillResult,
+    ) {
+        self.handle_result(env, storage.finish_spill(result).map(|()| true));
+    }
+
+    /// `result` says whether the step changed anything.
+    fn handle_result(&mut self, env: &mut Environment, result: Result<bool, StoreError>) {
+        match result {
+            Ok(true) => {
+                env.emit_event(Event::EntriesSpilled);
+                env.wake_now();
+            }
+            Ok(false) => {}
+            Err(error) => {
+                tracing::warn!("storage maintenance failed: {error}");
+                self.retry_at = env.now() + RETRY_DELAY;
+                env.wake_at(self.retry_at);
+            }
+        }
+    }
+}

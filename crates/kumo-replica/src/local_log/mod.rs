@@ -1,0 +1,11 @@
+//! This node's own logs, and what it concludes from its disk at a start.
+
+pub(crate) mod displaced_entries;
+pub(crate) mod entry_restoration;
+pub(crate) mod local_heads;
+pub(crate) mod log_record_copy;
+pub(crate) mod maintenance;
+pub(crate) mod marker;
+pub(crate) mod readiness;
+pub(crate) mod startup;
+pub(crate) mod writer;

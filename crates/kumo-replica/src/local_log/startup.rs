@@ -1,0 +1,290 @@
+//! What a new process concludes from its disk and boot marker, and the inputs of `Readiness`.
+
+use std::io;
+
+use kumo_chain::{ChainState, Genesis, Role};
+use kumo_confirm::ChainSize;
+use kumo_store::{Storage, blob::create_flag_file};
+use kumo_sync::replication::{Access, EntryExchange, Peers};
+use kumo_view::{LegacyState, ViewHandle, ViewKind};
+
+use crate::{
+    OpenError, Replica, ReplicaConfig,
+    confirmation::ConfirmerRole,
+    context::{
+        environment::Environment, event::Event, group_commit::Waiter, records::RecordKind,
+        storage::ChainStorage,
+    },
+    local_log::{
+        marker::MarkerState,
+        readiness::{Observation, Origin, PeerReports, Readiness, Transition},
+    },
+    replication::removed_upload::read_written_checkpoint_count,
+};
+
+/// A copy of [`RecordKind::HasView`] outside the WAL, where one damaged frame can take every record.
+const VIEW_FLAG_PATH: &str = "has-view";
+
+/// The result of [`inspect_disk`].
+pub(crate) struct DiskReport {
+    pub origin: Origin,
+    /// The confirmed length that the node had reached since boot.
+    pub previous_confirmed_length: u64,
+    pub has_lost_data: bool,
+    /// Whether this start found a loss or a copy. Only a confirmer deletes the record of an earlier one.
+    pub is_loss_new: bool,
+}
+
+impl Replica {
+    /// Declares, before [`Self::open`], that `storage` is empty because it is new, and was not wiped. Without a
+    /// boot marker it may still be an image, so the node then serves its view, and votes only as after a data loss.
+    pub fn record_first_disk(storage: &mut Storage) {
+        if storage.chain().is_none() {
+            sync_record(storage, RecordKind::FirstDisk);
+        }
+    }
+}
+
+/// Compares the disk with the marker, and durably records a loss before anything can hide it.
+pub(crate) fn inspect_disk(
+    config: &ReplicaConfig,
+    storage: &mut Storage,
+    marker: &mut MarkerState,
+) -> io::Result<DiskReport> {
+    let stored_length = storage.chain().map(ChainState::confirmed_length);
+    let is_damaged = storage.has_unhandled_loss();
+    if marker.is_first_since_boot {
+        storage.record_power_loss();
+    }
+    let is_empty = stored_length.is_none() && !RecordKind::FirstDisk.is_present(storage);
+    if is_empty && marker.is_unused_key() {
+        sync_record(storage, RecordKind::FirstDisk);
+    }
+    if lacks_certified_checkpoint(config, storage, marker) {
+        // A checkpoint confirms at least one entry.
+        marker.require_confirmed_length(stored_length.unwrap_or(0) + 1);
+    }
+    let is_shorter = stored_length.unwrap_or(0) < marker.confirmed_length();
+    let is_behind = is_shorter || (is_empty && !marker.is_unused_key());
+    // Only a marker shows that a copy is up to date. One with higher votes can precede `trust-disk` on an older disk.
+    let is_copy = config.is_data_copied && stored_length.is_some();
+    let is_restored = is_copy
+        && (marker.votes()).is_none_or(|votes| votes.is_behind(&read_stored_votes(storage)));
+    let has_lost_data = is_damaged || is_behind || is_restored;
+    if has_lost_data {
+        // If this fails, a later conflict is reported and does not halt this node.
+        let _ = RecordKind::ChosenChain.set_present(storage, false);
+        sync_record(storage, RecordKind::DataLoss);
+    }
+    let is_marker_void = is_damaged || is_shorter || is_restored;
+    marker.write_votes(marker.votes().filter(|_| !is_marker_void))?;
+    if is_damaged && RecordKind::DataLoss.is_present(storage) {
+        // If this fails, the next process recovers once more.
+        let _ = storage.mark_loss_handled();
+    }
+    let is_first_disk = stored_length.is_none()
+        && RecordKind::FirstDisk.is_present(storage)
+        && !(has_lost_data || RecordKind::DataLoss.is_present(storage));
+    // An image of a founder's first disk names no member that could report the checkpoints that it lacks.
+    let may_be_image = is_first_disk
+        && config.genesis.is_some()
+        && !marker.is_unused_key()
+        && marker.votes().is_none();
+    if may_be_image {
+        sync_record(storage, RecordKind::DataLoss);
+    }
+    let origin = if has_usable_view(config, storage)? {
+        Origin::View
+    } else if config.genesis.is_some() && (marker.is_unused_key() || is_first_disk) {
+        Origin::NewKey
+    } else {
+        Origin::NoView
+    };
+    Ok(DiskReport {
+        origin,
+        previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
+        // The marker does not cover unconfirmed entries, which any copy may lack.
+        is_loss_new: has_lost_data || is_copy,
+        has_lost_data: has_lost_data || may_be_image || RecordKind::DataLoss.is_present(storage),
+    })
+}
+
+pub(crate) fn read_stored_votes(storage: &Storage) -> kumo_confirm::Marker {
+    (storage.get_record(&RecordKind::Vote.build_key(&[])))
+        .and_then(|bytes| kumo_confirm::VoteRecord::decode(bytes).ok())
+        .map_or_else(Default::default, |record| record.values())
+}
+
+/// Whether the only confirmer's disk has lost a vote for a checkpoint that it lacks. That vote was a certificate, so a
+/// device can have shown the checkpoint before the marker had its confirmed length.
+fn lacks_certified_checkpoint(
+    config: &ReplicaConfig,
+    storage: &Storage,
+    marker: &MarkerState,
+) -> bool {
+    let (Some(chain), Some(votes)) = (storage.chain(), marker.votes()) else {
+        return false;
+    };
+    let stored_votes = read_stored_votes(storage);
+    let confirmers = chain.confirmers();
+    confirmers.keys[..] == [config.keypair.public_key()]
+        && confirmers.epoch == votes.epoch
+        && chain.checkpoint_count() < votes.accepted.length
+        && (stored_votes.epoch, stored_votes.accepted.length) < (votes.epoch, votes.accepted.length)
+}
+
+/// Whether an earlier process has caught up with this disk, and the chain still has this node's roles.
+fn has_usable_view(config: &ReplicaConfig, storage: &Storage) -> io::Result<bool> {
+    let Some(chain) = storage.chain() else {
+        if has_view_flag(storage) {
+            storage.file_system().remove_file(VIEW_FLAG_PATH)?;
+            storage.file_system().sync_directory("")?;
+        }
+        return Ok(false);
+    };
+    // An operation is written only on a view, and only by a writer.
+    let has_written = RecordKind::LastLog.is_present(storage);
+    let (membership, key) = (chain.membership(), config.keypair.public_key());
+    // A chain that has the role of the last write lacks it now only through a demotion.
+    let covers_last_write = read_written_checkpoint_count(storage).is_some_and(|count| {
+        count <= chain.checkpoint_count() && membership.has_ever_had_role(&key, Role::Writer)
+    });
+    let lacks_role = membership.get_member(&key).is_none()
+        || (has_written
+            && !covers_last_write
+            && !membership.get_roles(&key).contains(Role::Writer));
+    Ok(
+        (has_written || RecordKind::HasView.is_present(storage) || has_view_flag(storage))
+            && !(lacks_role && storage.lacks_lost_checkpoints()),
+    )
+}
+
+fn has_view_flag(storage: &Storage) -> bool {
+    storage.file_system().open_file(VIEW_FLAG_PATH).is_ok()
+}
+
+/// Creates the flag of a view. The history of that view must be durable.
+fn create_view_flag(storage: &Storage) {
+    if !has_view_flag(storage)
+        && let Err(error) = create_flag_file(&**storage.file_system(), VIEW_FLAG_PATH)
+    {
+        tracing::warn!("cannot record that the node has a view: {error}");
+    }
+}
+
+/// A node starts even on a full disk. The confirmation driver repeats a failed record of a data loss.
+pub(crate) fn sync_record(storage: &mut Storage, kind: RecordKind) {
+    let result = kind.set_present(storage, true);
+    if let Err(error) = result.and_then(|()| storage.sync_now()) {
+        tracing::warn!("cannot store the record {kind:?}: {error}");
+    }
+}
+
+pub(crate) fn get_chain_size(chain: &ChainState) -> ChainSize {
+    ChainSize {
+        checkpoint_count: chain.checkpoint_count(),
+        confirmed_length: chain.confirmed_length(),
+    }
+}
+
+pub(crate) fn advance_readiness(
+    role: ConfirmerRole,
+    storage: &mut ChainStorage,
+    peers: &Peers,
+    exchange: &EntryExchange,
+    view: &ViewHandle,
+    readiness: &mut Readiness,
+    env: &mut Environment,
+) {
+    if readiness.is_readable() {
+        return;
+    }
+    let reader = view.read(ViewKind::Confirmed);
+    let Some(reader) =
+        reader.filter(|reader| view.get_legacy_state(reader.chain()) != LegacyState::Pending)
+    else {
+        return;
+    };
+    let iter_peers = || peers.iter().map(|(_, peer)| peer);
+    for peer in iter_peers().filter(|peer| peer.checkpoint_count() > storage.checkpoint_count()) {
+        readiness.record_download_progress(peer.bulk_progress_at);
+    }
+    env.is_due(readiness.search_deadline());
+    if let Some(deadline) = readiness.get_restoration_deadline() {
+        env.is_due(deadline);
+    }
+    let iter_ready_members = || {
+        iter_peers().filter(|peer| {
+            peer.access == Access::Member
+                && !(peer.is_diverged() && storage.chosen_checkpoint.is_some())
+                && peer.status.is_some_and(|status| !status.is_catching_up)
+        })
+    };
+
+    let observation = Observation {
+        view_size: get_chain_size(reader.chain()),
+        is_member: reader.chain().membership().get_member(&env.key()).is_some(),
+        is_confirmer: storage.is_confirmer(&env.key()),
+        known_checkpoint_count: iter_peers()
+            .map(|peer| peer.checkpoint_count())
+            .fold(storage.checkpoint_count(), u64::max),
+        has_ready_confirmer: role.is_leader
+            || iter_ready_members().any(|peer| storage.is_confirmer(&peer.key)),
+        ready_peer_checkpoint_count: iter_ready_members()
+            .map(|peer| peer.checkpoint_count())
+            .max()
+            .or(role.is_leader.then(|| storage.checkpoint_count())),
+    };
+    while let Some(transition) = readiness.poll_transition(env.now(), &observation, |entries| {
+        entries.poll_completion(storage, peers, exchange, view, env)
+    }) {
+        if let Err(error) = RecordKind::HasView.set_present(storage, true) {
+            tracing::warn!("cannot record that the node has a view: {error}");
+        }
+        create_view_flag(storage);
+        match transition {
+            Transition::BecameWritable => env.emit_event(Event::MembersChanged),
+            Transition::BecameReady => env.defer_until_durable(storage, Waiter::Readable),
+        }
+        env.wake_now();
+    }
+}
+
+pub(crate) fn covers_known_checkpoints(
+    storage: &ChainStorage,
+    peers: &Peers,
+    readiness: &Readiness,
+    env: &Environment,
+    size: ChainSize,
+    proven_count: u64,
+) -> bool {
+    let find_max_count = |is_member: bool| {
+        let peers = peers.iter().map(|(_, peer)| peer);
+        peers
+            .filter(|peer| peer.status.is_some() && (peer.access == Access::Member) == is_member)
+            .map(|peer| peer.checkpoint_count())
+            .max()
+    };
+    let is_only_member = storage.chain().membership().member_count() == 1;
+    let reports = PeerReports {
+        member_checkpoint_count: find_max_count(true).or(is_only_member.then_some(0)),
+        non_member_checkpoint_count: find_max_count(false).unwrap_or(0),
+        proven_checkpoint_count: (peers.iter())
+            .filter(|(_, peer)| storage.is_confirmer(&peer.key))
+            .map(|(_, peer)| peer.checkpoint_count())
+            .fold(proven_count, u64::max),
+    };
+    readiness.covers_known_checkpoints(env.now(), size, reports)
+}
+
+/// Checks that the stored data, or else the given genesis record, is of the configured database.
+pub(crate) fn check_database(config: &ReplicaConfig, storage: &Storage) -> Result<(), OpenError> {
+    let (stored_database, expected) = (
+        storage.chain().map(|chain| *chain.database()),
+        config.database,
+    );
+    match stored_database.or(config.genesis.as_ref().map(Genesis::compute_id)) {
+        Some(actual) if actual != expected => Err(OpenError::WrongDatabase { actual, expected }),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,431 @@
+//! Detects the peers whose confirmed chain this node cannot follow.
+//!
+//! A peer's claim of a difference has no proof, so it affects only its own link and the status.
+
+mod view_comparison;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kumo_chain::{CertificateError, ChainState, LogUpdate, Role, SnapshotError};
+use kumo_log::{Hash, PublicKey, codec};
+use kumo_sync::{
+    replication::{Access, ChainRelation, CheckpointItem, Message, Peer, Peers},
+    topology::{LinkId, LinkKind},
+};
+use kumo_view::{Digest, ViewHandle};
+use serde::{Deserialize, Serialize};
+
+use self::view_comparison::ViewComparison;
+use crate::{
+    context::{environment::Environment, event::Event, storage::ChainStorage},
+    replication::{
+        bundle::history::{can_precede, list_log_ends},
+        history_repair::gap_query::HistoryAnswer,
+        removed_upload::find_lost_position,
+    },
+};
+
+/// How long a fault stays in the status after the link that showed it has closed.
+const FAULT_LIFETIME: Duration = Duration::from_secs(600);
+/// The most peers whose fault is remembered.
+const MAX_FAULT_COUNT: usize = 16;
+/// The most items of a [`Comparison::LogEnds`].
+const MAX_LOG_END_COUNT: usize = 4;
+/// The most checkpoints that a peer of release 0.1.0 is asked for.
+const COMPARED_CHECKPOINT_COUNT: u64 = 4;
+const MAX_EMPTY_REPLY_COUNT: u8 = 3;
+const HISTORY_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long this node's chain may stay at a length that a device ahead of it has not compared.
+const UNCOMPARED_CHAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why a node cannot follow a peer's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChainFault {
+    /// Each has a certified checkpoint that the other's chain contradicts.
+    Diverged,
+    /// The peer's chain has a takeover that the node's operator has not accepted.
+    UnacceptedTakeover,
+}
+
+/// The content of a [`Message::ChainComparison`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Comparison {
+    /// The sender's last checkpoint.
+    Position { index: u64, hash: Hash },
+    /// Whether the receiver's chain contradicts the sender's.
+    Result { is_diverged: bool },
+    /// The fault between the sender and another node, for devices that depend on the sender as their relay.
+    Report(Option<ChainFault>),
+    /// The confirmed view of the sending confirmer. Earlier releases ignore it.
+    View(Digest),
+    /// A branch that ends below the confirmed length of its log, on its way to a confirmer. Earlier releases ignore it.
+    Branch {
+        proof: kumo_log::ForkProof,
+        hop_count: u8,
+    },
+    /// Asks for the receiver's newest stored checkpoint before the index `end`. Earlier releases ignore it.
+    HistoryQuery { end: u64 },
+    /// The answer to a `HistoryQuery`.
+    HistoryAnswer(HistoryAnswer),
+    /// Some log ends of the sender's last checkpoint, for a receiver that has pruned `index`. Earlier releases ignore it.
+    LogEnds { index: u64, updates: Vec<LogUpdate> },
+    /// A message for one member. Earlier releases ignore it.
+    Routed(crate::rpc::routed_messages::RoutedMessage),
+    /// The last checkpoint that the sender holds without a certificate. It precedes a `Subscribe`. Earlier releases ignore it.
+    UncertifiedEnd { index: u64, hash: Hash },
+    /// Asks for the removed sender's revocation, signed by `confirmer`. Earlier releases ignore it.
+    RevocationQuery { confirmer: PublicKey },
+    /// The answer to a `RevocationQuery`.
+    Revocation(crate::membership::revocations::SignedRevocation),
+}
+
+#[derive(Default)]
+struct LinkState {
+    /// When a peer of release 0.1.0 is asked again for its last checkpoints. `Duration::MAX` once it has replied.
+    history_request_at: Option<Duration>,
+    empty_reply_count: u8,
+    /// The indexes of that peer's checkpoints that remain to be compared, from the end.
+    uncompared_indexes: Option<std::ops::Range<u64>>,
+    is_position_sent: bool,
+    is_position_received: bool,
+    /// The index and the hash of that position, while it is ahead of this node's chain.
+    pending_position: Option<(u64, Hash)>,
+    /// The [`Comparison::LogEnds`] of that position, for a chain that passes it by a snapshot.
+    pending_log_ends: Option<(u64, Vec<LogUpdate>)>,
+    /// This node's checkpoint count while that position is unreached, and since when it is unchanged.
+    stable_count: Option<(u64, Duration)>,
+    is_divergence_sent: bool,
+    sent_report: Option<ChainFault>,
+    received_report: Option<(ChainFault, PublicKey)>,
+}
+
+#[derive(Default)]
+pub(crate) struct DivergenceMonitor {
+    links: BTreeMap<LinkId, LinkState>,
+    /// When each fault was last seen with each peer.
+    faults: BTreeMap<(ChainFault, PublicKey), Duration>,
+    /// Whether this node has no usable view, so that its chain may not name the present hubs.
+    is_bootstrapping: bool,
+    /// Whether it has lost the chosen checkpoint, and so refuses the chain that would make a peer a member.
+    lacks_chosen_checkpoint: bool,
+    pub views: ViewComparison,
+}
+
+pub(crate) fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
+    peers.send(
+        link,
+        &Message::ChainComparison(codec::encode(&message).into()),
+    );
+}
+
+/// Closes a link whose proofs of past epochs are invalid.
+pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: SnapshotError) {
+    if let SnapshotError::Certificate(CertificateError::Takeover(_)) = error {
+        env.emit_event(Event::TakeoverRefused(link));
+    }
+    env.close_link(link, &error);
+}
+
+fn build_log_ends(chain: &ChainState) -> Option<Comparison> {
+    let index = chain.checkpoint_count().checked_sub(1)?;
+    let ends = list_log_ends(chain).into_iter().take(MAX_LOG_END_COUNT);
+    let updates = ends.filter_map(|(changed_at, update)| (changed_at == index).then_some(update));
+    Some(Comparison::LogEnds {
+        index,
+        updates: updates.collect(),
+    })
+}
+
+/// Whether the chain's logs show that its checkpoint at `index` lacks one of `updates`.
+fn contradicts_logs(storage: &ChainStorage, index: u64, updates: &[LogUpdate]) -> bool {
+    index < storage.checkpoint_count() && !can_precede(index, updates, storage.chain())
+}
+
+impl DivergenceMonitor {
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.views.remove_link(link);
+    }
+
+    pub fn handle_comparison(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        link: LinkId,
+        bytes: &[u8],
+    ) {
+        let Some(peer) = peers.get(link).filter(|peer| !peer.is_diverged()) else {
+            return;
+        };
+        let (key, is_member) = (peer.key, peer.access == Access::Member);
+        let state = self.links.entry(link).or_default();
+        let is_diverged = match codec::decode("chain comparison", bytes) {
+            // A comparison reads the disk, so a link gets one.
+            Ok(Comparison::Position { index, hash }) if !state.is_position_received => {
+                state.is_position_received = true;
+                if index >= storage.checkpoint_count() {
+                    state.pending_position = Some((index, hash));
+                    peers.set_position_unreached(link, !storage.is_confirmer(&key));
+                    return peers.set_chain_relation(link, ChainRelation::Pending);
+                }
+                let Some(own_hash) = storage.find_checkpoint_hash(index) else {
+                    return;
+                };
+                if own_hash == hash && is_member {
+                    send_comparison(peers, link, Comparison::Result { is_diverged: false });
+                }
+                own_hash != hash
+            }
+            Ok(Comparison::LogEnds { index, updates })
+                if contradicts_logs(storage, index, &updates) =>
+            {
+                true
+            }
+            Ok(Comparison::LogEnds { index, updates }) if updates.len() <= MAX_LOG_END_COUNT => {
+                return state.pending_log_ends = Some((index, updates));
+            }
+            Ok(Comparison::Result { is_diverged }) => is_diverged,
+            Ok(Comparison::Report(fault)) if is_member => {
+                return state.received_report = fault.zip(Some(key));
+            }
+            Ok(Comparison::View(digest)) => return self.views.handle_digest(link, digest),
+            _ => return,
+        };
+        if is_diverged {
+            return peers.set_chain_relation(link, ChainRelation::Diverged);
+        }
+        peers.set_chain_relation(link, ChainRelation::Compatible);
+        self.faults.remove(&(ChainFault::Diverged, key));
+    }
+
+    /// This node's chain may have reached a peer's position through other checkpoints than that peer's.
+    fn compare_pending_positions(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        let count = storage.checkpoint_count();
+        for (&link, state) in &mut self.links {
+            if let Some((index, hash)) =
+                (state.pending_position).take_if(|(index, _)| *index < count)
+                && match storage.find_checkpoint_hash(index) {
+                    Some(own_hash) => own_hash != hash,
+                    None => (state.pending_log_ends.take())
+                        .is_some_and(|(index, updates)| contradicts_logs(storage, index, &updates)),
+                }
+            {
+                peers.set_chain_relation(link, ChainRelation::Diverged);
+            }
+            let Some(peer) = peers.get(link) else {
+                continue;
+            };
+            // A damaged device sends a position past its chain, but no entry that follows the lost checkpoints.
+            let is_unreached = state.pending_position.is_some()
+                && !storage.is_confirmer(&peer.key)
+                && peer
+                    .status
+                    .is_none_or(|status| status.checkpoint_count > count);
+            // A link gets one comparison, so only a new link covers the checkpoints from another source.
+            state
+                .stable_count
+                .take_if(|(stable_count, _)| *stable_count != count);
+            if is_unreached && peer.is_compatible() && peer.shared_checkpoint_count < count {
+                let (_, since) = *state.stable_count.get_or_insert((count, env.now()));
+                if env.is_due(since.max(peer.bulk_progress_at) + UNCOMPARED_CHAIN_TIMEOUT) {
+                    state.stable_count = None;
+                    env.close_link(link, &"the chains must be compared again");
+                }
+            }
+            if is_unreached != peer.is_position_unreached {
+                peers.set_position_unreached(link, is_unreached);
+                env.wake_now();
+            }
+        }
+    }
+
+    /// Release 0.1.0 compares no chain, and installs any snapshot. If this node has pruned such a peer's next
+    /// checkpoint, it compares the peer's last ones before it offers a snapshot or accepts entries. Each comes with
+    /// its whole pack, so they are requested one by one.
+    fn request_last_checkpoints(&mut self, peers: &mut Peers, env: &mut Environment) {
+        let first_index = peers.local_status().first_checkpoint_index;
+        let old_peers = peers.iter().filter(|(_, peer)| {
+            peer.protocol_version < 2
+                && peer.access == Access::Member
+                && ((1..first_index).contains(&peer.checkpoint_count())
+                    || peer.is_comparison_pending(0))
+        });
+        let old_peers = old_peers
+            .map(|(link, peer)| (link, peer.checkpoint_count(), peer.has_partial_bulk_message));
+        for (link, count, is_receiving) in Vec::from_iter(old_peers) {
+            let state = self.links.entry(link).or_default();
+            let request_at = &mut state.history_request_at;
+            if request_at.is_none_or(|time| !is_receiving && env.is_due(time)) {
+                env.wake_at(*request_at.insert(env.now() + HISTORY_REPLY_TIMEOUT));
+                peers.set_chain_relation(link, ChainRelation::Pending);
+                let indexes = count.saturating_sub(COMPARED_CHECKPOINT_COUNT)..count;
+                let end = state.uncompared_indexes.get_or_insert(indexes).end;
+                peers.send(link, &Message::HistoryRequest(end.saturating_sub(1)..end));
+            }
+        }
+    }
+
+    /// Whether the next [`Message::History`] on `link` is for [`Self::handle_history`].
+    pub fn awaits_history(&self, link: LinkId) -> bool {
+        let request_at = self
+            .links
+            .get(&link)
+            .and_then(|state| state.history_request_at);
+        request_at.is_some_and(|time| time < Duration::MAX)
+    }
+
+    pub fn handle_history(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        link: LinkId,
+        items: &[CheckpointItem],
+    ) {
+        let state = self.links.entry(link).or_default();
+        // The reply is also empty if the peer's send queue is full, or its checkpoint is damaged.
+        let status = peers.get(link).and_then(|peer| peer.status);
+        if items.is_empty()
+            && status.is_some_and(|status| status.first_checkpoint_index < status.checkpoint_count)
+            && state.empty_reply_count < MAX_EMPTY_REPLY_COUNT
+        {
+            return state.empty_reply_count += 1;
+        }
+        state.history_request_at = Some(Duration::MAX);
+        let checkpoints = items.iter().map(|item| &item.checkpoint);
+        if (checkpoints.clone())
+            .any(|checkpoint| contradicts_logs(storage, checkpoint.index, &checkpoint.logs))
+        {
+            return peers.set_chain_relation(link, ChainRelation::Diverged);
+        }
+        // A device uploads its entries to both chains, whereas a hub starts new logs on a second chain.
+        let has_hub_entry = (checkpoints.flat_map(|checkpoint| &checkpoint.logs))
+            .filter_map(|update| storage.chain().logs().get(&update.log))
+            .any(|log| {
+                (storage.chain().membership())
+                    .has_ever_had_role(&log.header.writer, Role::Confirmer)
+            });
+        let first_index = status.map_or(0, |status| status.first_checkpoint_index);
+        match &mut state.uncompared_indexes {
+            Some(indexes)
+                if !has_hub_entry
+                    && !items.is_empty()
+                    && indexes.end.saturating_sub(1) > indexes.start.max(first_index) =>
+            {
+                indexes.end -= 1;
+                state.history_request_at = None;
+            }
+            _ => peers.set_chain_relation(link, ChainRelation::Compatible),
+        }
+    }
+
+    /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
+    pub fn record_fault(&mut self, now: Duration, peer: &Peer, fault: ChainFault) {
+        let blocks_bootstrap = (fault == ChainFault::UnacceptedTakeover
+            || self.lacks_chosen_checkpoint)
+            && self.is_bootstrapping;
+        if peer.access == Access::Member || peer.kind == LinkKind::Upstream || blocks_bootstrap {
+            self.faults.insert((fault, peer.key), now);
+            if self.faults.len() > MAX_FAULT_COUNT {
+                self.faults.pop_first();
+            }
+        }
+    }
+
+    /// Updates the faults, and tells each member this node's position and fault.
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        env: &mut Environment,
+    ) {
+        self.request_last_checkpoints(peers, env);
+        self.compare_pending_positions(storage, peers, env);
+        self.is_bootstrapping = peers.local_status().is_catching_up;
+        self.lacks_chosen_checkpoint = storage.find_missing_choice().is_some();
+        self.faults
+            .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
+        let report = (self.faults.keys().next().map(|(fault, _)| *fault)).filter(|_| {
+            peers.local_status().quorum_distance.is_none() && !storage.is_confirmer(&env.key())
+        });
+        let (count, hash) = match find_lost_position(storage, &env.key()) {
+            Some(position) => (position.checkpoint_count, position.last_hash),
+            None => (storage.checkpoint_count(), storage.chain().last_hash()),
+        };
+        for (_, peer) in peers.iter().filter(|(_, peer)| peer.is_diverged()) {
+            self.record_fault(env.now(), peer, ChainFault::Diverged);
+        }
+        let mut messages = Vec::new();
+        for (link, peer) in peers.iter().filter(|(_, peer)| peer.protocol_version >= 2) {
+            let state = self.links.entry(link).or_default();
+            if peer.is_diverged() {
+                if !std::mem::replace(&mut state.is_divergence_sent, true) {
+                    messages.push((link, Comparison::Result { is_diverged: true }));
+                }
+            } else if peer.access == Access::Member {
+                if let Some(index) = count.checked_sub(1)
+                    && !std::mem::replace(&mut state.is_position_sent, true)
+                {
+                    if storage.graph().counts().held > 0 && !storage.is_confirmer(&env.key()) {
+                        messages.extend(build_log_ends(storage.chain()).map(|ends| (link, ends)));
+                    }
+                    messages.push((link, Comparison::Position { index, hash }));
+                }
+                if std::mem::replace(&mut state.sent_report, report) != report {
+                    messages.push((link, Comparison::Report(report)));
+                }
+            }
+        }
+        let digests = self.views.advance(storage, peers, view, env).into_iter();
+        messages.extend(digests.map(|(link, digest)| (link, Comparison::View(digest))));
+        for (link, message) in messages {
+            if let Comparison::Position { .. } = message {
+                peers.set_shared_checkpoint_count(link, storage.checkpoint_count());
+            }
+            send_comparison(peers, link, message);
+        }
+    }
+
+    /// The first fault, with its cause and its remedy.
+    pub fn describe_fault(&self, storage: &ChainStorage) -> Option<(ChainFault, String)> {
+        let format_name = |key: &PublicKey| match storage.find_name(key) {
+            Some(name) => format!("{name:?}"),
+            None => format!("{key:?}"),
+        };
+        let (fault, subject, object) = match self.faults.keys().next() {
+            Some(&(fault, _)) => {
+                let keys = self.faults.keys().filter(|(other, _)| *other == fault);
+                let names = Vec::from_iter(keys.map(|(_, key)| format_name(key)));
+                (fault, "this node".to_owned(), names.join(", "))
+            }
+            None => {
+                let (fault, key) = self
+                    .links
+                    .values()
+                    .find_map(|state| state.received_report)?;
+                (
+                    fault,
+                    format!("member {} reports that it", format_name(&key)),
+                    "its peer".to_owned(),
+                )
+            }
+        };
+        let text = match fault {
+            ChainFault::Diverged => format!(
+                "{subject} has another confirmed chain than {object}, because hubs confirmed over lost \
+                 checkpoints; run `kumo recover choose-chain` on a hub with a bundle of the other chain, \
+                 then `kumo recover follow` on each node of that chain"
+            ),
+            ChainFault::UnacceptedTakeover => format!(
+                "{subject} has not accepted the takeover in the chain of {object}, which replaced lost hubs; \
+                 get its code from the administrator, and run `kumo recover accept CODE`"
+            ),
+        };
+        Some((fault, text))
+    }
+}

@@ -1,0 +1,499 @@
+//! Verifying and storing the unconfirmed entries that peers send.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use kumo_log::{
+    DatabaseId, DecodeError, EntryId, Head, LogId, Run, RunError,
+    batch::{Batch, RunInfo, read_directory},
+};
+use kumo_order::{Graph, RunStatus};
+use kumo_store::StoreError;
+use kumo_sync::{
+    replication::{Access, EntryExchange, LogRange, Message, Peers, Subscriptions},
+    topology::{LinkId, LinkKind},
+};
+
+use crate::{
+    confirmation::ConfirmerRole,
+    context::{environment::Environment, event::Event, storage::ChainStorage},
+    local_log::writer::LocalWriter,
+    replication::{
+        admission::{AdmissionQueue, Deferred},
+        coded_intake::{CodedIntake, StreamDecoder},
+        local_logs::StoredLogs,
+        message_jobs::ReplicationJobOutput,
+        quotas::{QuotaError, Quotas, find_linked_logs},
+        removed_upload::build_position_record,
+    },
+};
+
+#[derive(Default)]
+pub(crate) struct EntryReceiver {
+    admission: AdmissionQueue,
+    coded_streams: CodedIntake,
+    quotas: Quotas,
+    /// Whether the exchange may still track entries that have been confirmed.
+    has_stale_sessions: bool,
+    /// The logs with entries that may be relayed only after further checkpoints.
+    blocked_logs: BTreeSet<LogId>,
+}
+
+impl EntryReceiver {
+    fn record_if_blocked(&mut self, graph: &Graph, log: LogId) {
+        if graph.get_relayable_length(&log) < graph.get_stored_length(&log) {
+            self.blocked_logs.insert(log);
+        }
+    }
+
+    pub fn describe_problems(&self, graph: &Graph) -> Vec<String> {
+        self.quotas.describe_problems(graph)
+    }
+
+    pub fn coded_streams(&self) -> &CodedIntake {
+        &self.coded_streams
+    }
+
+    pub fn store_decoder(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        index: u64,
+        decoder: StreamDecoder,
+    ) {
+        self.coded_streams.store_decoder(now, link, index, decoder);
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.coded_streams.remove_link(link);
+    }
+
+    pub fn handle_chain_change(&mut self) {
+        self.has_stale_sessions = true;
+    }
+
+    /// Passes the end of a transfer to `exchange`, after the batches of `link` that wait for admission.
+    pub fn handle_want_completed(
+        &mut self,
+        now: Duration,
+        exchange: &mut EntryExchange,
+        logs: &StoredLogs<'_>,
+        link: LinkId,
+        sequence: u64,
+        ranges: Vec<LogRange>,
+    ) {
+        if self.admission.has_link(link) {
+            let item = Deferred::WantCompleted { sequence, ranges };
+            self.admission.push_item(link, item, &[]);
+        } else {
+            exchange.handle_want_completed(now, link, sequence, ranges, logs);
+        }
+    }
+
+    /// Queues `batch` if the camps must first download earlier entries, and returns it otherwise.
+    pub fn defer_batch(
+        &mut self,
+        role: ConfirmerRole,
+        peers: &Peers,
+        env: &Environment,
+        link: LinkId,
+        batch: ReceivedBatch,
+        count_unsent: impl FnOnce() -> u64,
+    ) -> Option<ReceivedBatch> {
+        let is_from_device = (peers.get(link))
+            .is_some_and(|peer| peer.access == Access::Member && peer.kind != LinkKind::Mesh);
+        if is_from_device
+            && role.is_confirming
+            && let Ok(directory) = read_directory(&batch.bytes)
+            && self
+                .admission
+                .must_defer(env.now(), &directory, count_unsent)
+        {
+            let item = Deferred::Batch {
+                bytes: batch.bytes,
+                is_verified: batch.verified.is_some(),
+            };
+            self.admission.push_item(link, item, &directory);
+            return None;
+        }
+        Some(batch)
+    }
+
+    /// Takes the oldest deferred message if it is due.
+    pub fn poll_deferred(
+        &mut self,
+        env: &mut Environment,
+        count_unsent: impl FnOnce() -> u64,
+    ) -> Option<(LinkId, Deferred)> {
+        let item = self.admission.pop_item(env.now(), count_unsent);
+        if item.is_none() {
+            env.wake_at(self.admission.get_deadline());
+        }
+        item
+    }
+
+    /// The batch is stored also if its sender has left meanwhile, which may be for days.
+    pub fn admit_deferred_batch(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+        link: LinkId,
+        batch: ReceivedBatch,
+    ) {
+        if peers.get(link).is_some() {
+            self.admit_batch(storage, peers, exchange, env, link, batch);
+        } else if let Ok(directory) = read_directory(&batch.bytes)
+            && let Err(error) = self.store_batch(
+                storage,
+                peers,
+                exchange,
+                env,
+                (batch, &directory),
+                Some(link),
+            )
+        {
+            tracing::warn!("cannot store a batch: {error}");
+        }
+    }
+
+    pub fn admit_batch(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+        link: LinkId,
+        batch: ReceivedBatch,
+    ) {
+        let Some(peer) = peers.get(link) else {
+            return;
+        };
+        let quotas = &mut self.quotas;
+        if peer.access == Access::Removed
+            && !quotas.admit_removed_upload(peer.key, batch.bytes.len())
+        {
+            return env.close_link(link, &"the removed member has exhausted its upload quota");
+        }
+        // Entries of another chain must follow its checkpoints, which only an operator can merge.
+        // A device's first batch precedes the comparison, and is requested again if the chains match.
+        let may_diverge = peer.is_comparison_pending(storage.checkpoint_count())
+            && !storage.is_confirmer(&peer.key);
+        let is_known = peer.access != Access::Unknown && !peer.is_diverged() && !may_diverge;
+        let result = read_directory(&batch.bytes)
+            .map_err(BatchError::from)
+            .and_then(|directory| {
+                let result = if is_known {
+                    self.store_batch(
+                        storage,
+                        peers,
+                        exchange,
+                        env,
+                        (batch, &directory),
+                        Some(link),
+                    )
+                } else {
+                    Ok(())
+                };
+                for run in directory {
+                    let is_stored = is_stored(storage, &run);
+                    let head = Head {
+                        log: run.log,
+                        length: run.end,
+                    };
+                    exchange.record_received(env.now(), link, head, is_stored);
+                }
+                result
+            });
+        match result {
+            Ok(()) => {}
+            Err(BatchError::Store(error)) => {
+                tracing::warn!("cannot store a batch: {error}");
+                env.emit_event(Event::BatchRefused);
+            }
+            Err(error) => env.close_link(link, &error),
+        }
+    }
+
+    /// Handles a coded batch that got no job: the end of a stream, a duplicate, or one without a decoder.
+    pub fn discard_coded_batch(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        index: u64,
+        bytes: &[u8],
+    ) {
+        let streams = &mut self.coded_streams;
+        if bytes.is_empty() {
+            streams.remove_link(link);
+        } else if index == 0 || !streams.is_duplicate(link, index) {
+            streams.remove_link(link);
+            peers.send(link, &Message::StreamRefused);
+        }
+    }
+
+    /// Verifies and stores the runs of an encoded batch that continue a log and are within quota.
+    pub fn store_batch(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+        (batch, directory): (ReceivedBatch, &[RunInfo]),
+        source: Option<LinkId>,
+    ) -> Result<(), BatchError> {
+        let graph = storage.graph();
+        let (now, quotas) = (env.now(), &self.quotas);
+        let mut selection = quotas.select_runs(now, graph, directory, &BTreeSet::new());
+        let has_many_logs =
+            (selection.refusals.values()).any(|(_, error)| *error == QuotaError::UnconfirmedLogs);
+        if has_many_logs || selection.flags.contains(&true) {
+            let ReceivedBatch { bytes, verified } = batch;
+            let is_verified = verified.is_some();
+            let batch = verified.map_or_else(|| Batch::decode(bytes), Ok)?;
+            if has_many_logs {
+                let linked_logs = find_linked_logs(graph, batch.runs());
+                selection = quotas.select_runs(now, graph, directory, &linked_logs);
+            }
+            // Another chain of the same length would release an entry that follows uncompared checkpoints.
+            if let Some(link) = source
+                && let Some(peer) = peers.get(link)
+                && peer.is_position_unreached
+            {
+                for (is_selected, run) in selection.flags.iter_mut().zip(batch.runs()) {
+                    let counts = (run.slice.entries.iter()).map(|entry| entry.checkpoint_count);
+                    let limit = peer.shared_checkpoint_count;
+                    if let Some(count) = counts.max().filter(|count| *count > limit) {
+                        *is_selected = false;
+                        let (log, index) = (run.slice.log, run.slice.start);
+                        exchange.record_refused_run(link, EntryId { log, index }, count, limit);
+                    }
+                }
+            }
+            if selection.flags.contains(&true) {
+                let batch = retain_runs(batch, &selection.flags);
+                if !is_verified {
+                    verify_runs(&batch, &env.database())?;
+                }
+                self.store_runs(storage, peers, exchange, env, batch, source)?;
+            }
+        }
+        self.quotas.record_refusals(&selection);
+        // A peer is asked again for what was refused, but a bundle is read once.
+        match selection.refusals.values().next() {
+            Some((head, error)) if source.is_none() => Err(BatchError::Quota(head.log, *error)),
+            _ => Ok(()),
+        }
+    }
+
+    fn store_runs(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+        batch: Batch,
+        source: Option<LinkId>,
+    ) -> Result<(), BatchError> {
+        let graph = storage.graph();
+        let batch = remove_runs_after_forks(graph, batch);
+        // A restart would read a run of another branch from the WAL as one that this node had stored.
+        let selection = Vec::from_iter(batch.runs().iter().map(|run| !is_fork(graph, run)));
+        for (run, is_selected) in batch.runs().iter().zip(&selection) {
+            if !is_selected {
+                env.emit_event(Event::ForkDetected(vec![run.clone()]));
+            }
+        }
+        if !selection.contains(&true) {
+            return Ok(());
+        }
+        let batch = retain_runs(batch, &selection);
+        let new_logs = batch
+            .runs()
+            .iter()
+            .filter(|run| graph.get_stored_length(&run.slice.log) == 0 && run.slice.start == 0);
+        let new_log_writers: Vec<_> = new_logs.map(|run| run.header.writer).collect();
+        let position_record =
+            (!storage.is_confirmer(&env.key())).then(|| build_position_record(storage));
+        let result = storage.append_batch(batch, Vec::from_iter(position_record.flatten()));
+        storage
+            .download_backoff_mut()
+            .record_download(env.now(), &result);
+        let insertion = result?;
+        for writer in new_log_writers {
+            self.quotas.record_new_log(env.now(), writer);
+        }
+        env.emit_event(Event::BatchStored);
+        for (log, indexes) in insertion.stored {
+            env.counters_mut().received_entry_count += indexes.end - indexes.start;
+            exchange.record_stored(env.now(), peers, log, source);
+            self.record_if_blocked(storage.graph(), log);
+        }
+        for run in insertion.forks {
+            env.emit_event(Event::ForkDetected(vec![run]));
+        }
+        env.emit_event(Event::EntriesChanged);
+        Ok(())
+    }
+
+    /// Offers the entries that followed a damaged one, once that is stored again.
+    pub fn offer_reattached_entries(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+    ) {
+        for (log, _) in storage.take_reattached_ranges() {
+            exchange.record_stored(env.now(), peers, log, None);
+            self.record_if_blocked(storage.graph(), log);
+            env.emit_event(Event::EntriesChanged);
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &Subscriptions,
+        exchange: &mut EntryExchange,
+        writer: &LocalWriter,
+        env: &mut Environment,
+    ) {
+        let mut logs = StoredLogs::new(storage, writer.durable_lengths());
+        if std::mem::take(&mut self.has_stale_sessions) {
+            for log in std::mem::take(&mut self.blocked_logs) {
+                exchange.record_stored(env.now(), peers, log, None);
+            }
+            if logs.graph.counts().staged > 0 {
+                for (log, ..) in logs.graph.iter_logs() {
+                    self.record_if_blocked(logs.graph, log);
+                }
+            }
+            // A subscriber's lengths are kept until its checkpoints are sent, to omit what it stores.
+            let links = peers.iter().map(|(link, _)| link);
+            for link in links.filter(|link| !subscriptions.has_subscriber(*link)) {
+                exchange.forget_confirmed(link, &logs);
+            }
+        }
+        let anchored_logs = logs.graph.take_anchored_logs();
+        if !anchored_logs.is_empty() {
+            exchange.record_anchored(peers, &anchored_logs);
+        }
+        let deadline = exchange.advance(env.now(), peers, &mut logs);
+        env.wake_at(deadline);
+        while let Some(task) = exchange.poll_encode_task() {
+            let database = env.database();
+            env.start_urgent_job(move || {
+                ReplicationJobOutput::EncodedUpload(task.run(database)).into()
+            });
+        }
+    }
+}
+
+/// An encoded batch from a peer or a bundle.
+pub(crate) struct ReceivedBatch {
+    pub bytes: Bytes,
+    /// The result of [`verify_batch`] for `bytes`, if a job has computed it.
+    pub verified: Option<Batch>,
+}
+
+/// Why a batch was not stored.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BatchError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Run(#[from] RunError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("entries of log {0} were not imported: {1}; import the bundle again later")]
+    Quota(LogId, QuotaError),
+}
+
+/// Decodes a batch, and verifies all its runs.
+pub(crate) fn verify_batch(bytes: Bytes, database: &DatabaseId) -> Result<Batch, BatchError> {
+    let batch = Batch::decode(bytes)?;
+    verify_runs(&batch, database)?;
+    Ok(batch)
+}
+
+fn verify_runs(batch: &Batch, database: &DatabaseId) -> Result<(), RunError> {
+    batch.runs().iter().try_for_each(|run| run.verify(database))
+}
+
+/// Whether the log of `run` is stored up to its end, or closed.
+pub(crate) fn is_stored(storage: &ChainStorage, run: &RunInfo) -> bool {
+    let graph = storage.graph();
+    graph.get_stored_length(&run.log) >= run.end || graph.classify(run) == RunStatus::Closed
+}
+
+/// Treats a batch that arrived before the genesis record as an offer.
+pub(crate) fn refuse_batch(
+    exchange: &mut EntryExchange,
+    env: &mut Environment,
+    link: LinkId,
+    bytes: &Bytes,
+) {
+    match read_directory(bytes) {
+        Ok(directory) => {
+            for RunInfo { log, end, .. } in directory {
+                exchange.record_received(env.now(), link, Head { log, length: end }, false);
+            }
+        }
+        Err(error) => env.close_link(link, &error),
+    }
+}
+
+/// Whether `run` contradicts the stored entries of its log in `graph`.
+fn is_fork(graph: &Graph, run: &Run) -> bool {
+    let mut info = RunInfo::from(run);
+    let stored_length = graph.get_stored_length(&info.log);
+    if (info.start + 1..info.end).contains(&stored_length)
+        && let Some(hash) = run.compute_hash_at(stored_length)
+    {
+        (info.start, info.previous_hash) = (stored_length, hash);
+    }
+    graph.classify(&info) == RunStatus::Fork
+}
+
+/// Removes the runs that start after the stored end of a log, if `batch` reaches that end only on another branch.
+///
+/// `graph` would ignore them, but a restart would read them from the WAL as entries that follow lost data.
+fn remove_runs_after_forks(graph: &Graph, batch: Batch) -> Batch {
+    let is_after_end = |log: &LogId, start: u64| start > graph.get_stored_length(log);
+    let slices = || batch.runs().iter().map(|run| &run.slice);
+    if !slices().any(|slice| is_after_end(&slice.log, slice.start)) {
+        return batch;
+    }
+    let (mut forked_logs, mut extended_logs) = (BTreeSet::new(), BTreeSet::new());
+    for run in batch.runs() {
+        let mut info = RunInfo::from(run);
+        let stored_length = graph.get_stored_length(&info.log);
+        if (info.start..info.end).contains(&stored_length)
+            && let Some(hash) = run.compute_hash_at(stored_length)
+        {
+            (info.start, info.previous_hash) = (stored_length, hash);
+            match graph.classify(&info) {
+                RunStatus::Fork => forked_logs.insert(info.log),
+                _ => extended_logs.insert(info.log),
+            };
+        }
+    }
+    forked_logs.retain(|log| !extended_logs.contains(log));
+    let selection: Vec<_> = slices()
+        .map(|slice| !(forked_logs.contains(&slice.log) && is_after_end(&slice.log, slice.start)))
+        .collect();
+    retain_runs(batch, &selection)
+}
+
+/// The runs of `batch` whose flag in `selection` is set.
+fn retain_runs(batch: Batch, selection: &[bool]) -> Batch {
+    if !selection.contains(&false) {
+        return batch;
+    }
+    let runs = batch.runs().iter().zip(selection);
+    let selected = runs.filter(|(_, is_selected)| **is_selected);
+    Batch::encode(selected.map(|(run, _)| run.clone()).collect())
+}

@@ -1,0 +1,537 @@
+//! Refetching confirmed history that is damaged, or that a confirmer skipped with a snapshot.
+//!
+//! Ranges are fetched from their end, because the stored checkpoint after a range authenticates it.
+
+pub(crate) mod gap_query;
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
+use kumo_log::{Hash, PublicKey, codec};
+use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
+use kumo_sync::{
+    fetch::{Backoff, RequestTracker, SourceSelector},
+    replication::{Access, CheckpointItem, Message, Peer, Peers},
+    topology::LinkId,
+};
+use kumo_view::ViewHandle;
+
+use self::gap_query::{HistoryGapQuery, StoredRange, build_answer};
+use crate::{
+    confirmation::ConfirmerRole,
+    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    replication::{
+        checkpoint_intake::IntakeError,
+        divergence::{Comparison, send_comparison},
+    },
+    snapshots::catalog::Catalog,
+};
+
+/// The pack bytes from which a reply takes no further checkpoint. Each reply becomes one file.
+const REPLY_BYTES: usize = 2 << 20;
+const MAX_REPLY_CHECKPOINTS: usize = 4096;
+/// The bytes of a reply from which it keeps another certificate. The receiver's subscribers commit only at those.
+const CERTIFICATE_INTERVAL_BYTES: usize = 32 << 10;
+/// How often the history is checked for damage that a read on another thread has found.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a peer may take to reply before the next one is asked.
+const REPLY_TIMEOUT: Backoff = Backoff::constant(Duration::from_secs(20));
+/// The pause between two replies and their fsync calls, which leaves time for confirmation.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a confirmer may block a majority with a damaged checkpoint before it gives that up.
+const BLOCKING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pack bytes from which one scrub step reads no further checkpoint.
+const SCRUB_STEP_BYTES: usize = 256 << 10;
+const SCRUB_STEP_CHECKPOINTS: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct HistoryRepair {
+    /// The checkpoints that the present pass of the scrub has not verified.
+    unverified_indexes: Range<u64>,
+    /// Since when a majority has lacked a checkpoint that is damaged here.
+    blocking_since: Option<Duration>,
+    request: RequestTracker,
+    /// The requests since the last useful reply, apart from the next one to its source.
+    attempt_count: usize,
+    /// The end of the indexes of the last request.
+    requested_end: u64,
+    /// The link and the requested end of each reply with no checkpoint since the last useful reply.
+    empty_replies: BTreeSet<(LinkId, u64)>,
+    /// The epoch in which the operator waived the missing checkpoints, and their end.
+    waived_gap: Option<(u64, u64)>,
+    /// When the history is checked next, unless a request is outstanding.
+    check_at: Duration,
+    /// Whether a job is storing a reply. At most one does.
+    is_storing: bool,
+    gap_query: HistoryGapQuery,
+    /// Set if the last request was for a result of `gap_query`.
+    reported_range: Option<StoredRange>,
+}
+
+impl HistoryRepair {
+    /// Whether no peer offers the end of `indexes`, or two requests per peer had no success.
+    pub fn is_history_unobtainable(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+        indexes: &Range<u64>,
+    ) -> bool {
+        rank_sources(storage, peers, env, indexes).is_empty()
+            || self.attempt_count > 2 * peers.iter().count()
+    }
+
+    /// Whether this node stores all confirmed history, apart from a gap that the operator has waived or
+    /// that every other confirmer has too. Neither a timeout nor a missing link shows the latter, and
+    /// nor does a confirmer that has the checkpoints and cannot read them.
+    pub fn has_complete_history(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+    ) -> bool {
+        let Some(indexes) = storage.history().find_missing_range(0) else {
+            return true;
+        };
+        let confirmers = storage.chain().confirmers();
+        let has_same_gap = |(link, peer): (LinkId, &Peer)| {
+            (peer.status).is_some_and(|status| status.first_checkpoint_index >= indexes.end)
+                && [indexes.end, indexes.start + 1]
+                    .iter()
+                    .all(|end| self.empty_replies.contains(&(link, *end)))
+        };
+        let mut other_keys = confirmers.keys.iter().filter(|key| **key != env.key());
+        self.waived_gap == Some((confirmers.epoch, indexes.end))
+            || (self.is_history_unobtainable(storage, peers, env, &indexes)
+                && self.reported_range.is_none()
+                && !self.gap_query.may_find_history(storage)
+                && other_keys.all(|key| {
+                    (peers.iter().filter(|(_, peer)| peer.key == *key)).any(has_same_gap)
+                }))
+    }
+
+    /// Counts the present history as complete until the confirmers change, on the operator's word.
+    pub fn waive_gap(&mut self, storage: &ChainStorage) {
+        let indexes = storage.history().find_missing_range(0);
+        self.waived_gap = indexes.map(|indexes| (storage.chain().confirmers().epoch, indexes.end));
+    }
+
+    /// What the missing history of a confirmer or a candidate prevents, and the remedy.
+    pub fn describe_problem(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        catalog: &Catalog,
+        env: &Environment,
+    ) -> Option<String> {
+        (needs_all_history(storage, catalog, env) && !self.has_complete_history(storage, peers, env)).then(|| {
+            "this node is no complete copy of the history yet, so do not wipe another hub; connect every hub, \
+             and only if no node can supply the missing checkpoints, run `kumo confirmer trust-disk` here"
+                .to_owned()
+        })
+    }
+
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        catalog: &Catalog,
+        env: &mut Environment,
+    ) {
+        let needs_history = needs_all_history(storage, catalog, env);
+        if needs_history {
+            self.gap_query.send_queries(storage, peers);
+        }
+        let deadline = self.request.get_deadline(peers, REPLY_TIMEOUT);
+        if self.is_storing || !env.is_due(deadline.unwrap_or(self.check_at)) {
+            return;
+        }
+        self.request.fail_request();
+        if storage.stop_cause().is_none()
+            && let Err(error) = storage.restore_active_history_file()
+        {
+            tracing::warn!("cannot restore the deleted history file: {error}");
+        }
+        self.unverified_indexes = self.scrub_history(storage, env);
+        let missing = (catalog.find_missing_history(storage, view, env)).and_then(|indexes| {
+            probe_adjacent_damage(storage, &indexes);
+            catalog.find_missing_history(storage, view, env)
+        });
+        self.empty_replies
+            .retain(|&(link, _)| missing.is_some() && peers.get(link).is_some());
+        self.reported_range = (needs_history && !peers.is_download_paused())
+            .then(|| {
+                self.gap_query
+                    .find_stored_range(storage, peers, &env.key(), self.attempt_count)
+            })
+            .flatten();
+        if let Some(StoredRange { link, indexes, .. }) = self.reported_range.clone() {
+            self.attempt_count += 1;
+            self.request.start_request(env.now(), link);
+            self.requested_end = indexes.end;
+            peers.send(link, &Message::HistoryRequest(indexes));
+        } else if let Some(indexes) = missing
+            && !peers.is_download_paused()
+            && let Some(link) =
+                rank_sources(storage, peers, env, &indexes).select_next(&self.request)
+        {
+            let follows_success =
+                self.request.last_source().is_some() && self.request.failure_count() == 0;
+            self.attempt_count = if follows_success {
+                0
+            } else {
+                self.attempt_count + 1
+            };
+            self.request.start_request(env.now(), link);
+            self.requested_end = self.select_request_end(link, &indexes);
+            peers.send(
+                link,
+                &Message::HistoryRequest(indexes.start..self.requested_end),
+            );
+        } else {
+            (self.request, self.attempt_count) = (RequestTracker::default(), 0);
+            self.check_at = env.now() + CHECK_INTERVAL;
+        }
+        self.blocking_since =
+            self.abandon_blocking_checkpoint(role, storage, peers, view, catalog, env);
+        env.wake_at(
+            self.request
+                .get_deadline(peers, REPLY_TIMEOUT)
+                .unwrap_or(self.check_at),
+        );
+    }
+
+    /// The end of the next request for `indexes` to `link`. A peer that lacks the last checkpoint is asked
+    /// for the first, since it may store a part of `indexes` that this node cannot authenticate yet.
+    fn select_request_end(&self, link: LinkId, indexes: &Range<u64>) -> u64 {
+        let is_empty = |end| self.empty_replies.contains(&(link, end));
+        match is_empty(indexes.end) && !is_empty(indexes.start + 1) {
+            true => indexes.start + 1,
+            false => indexes.end,
+        }
+    }
+
+    /// Reads the newest checkpoints of a confirmer that this pass has not verified, so that it finds damage
+    /// while other copies exist. Returns the indexes that remain. A call that starts a pass reads nothing,
+    /// which keeps the start of the process fast.
+    fn scrub_history(&self, storage: &ChainStorage, env: &Environment) -> Range<u64> {
+        let (history, mut indexes) = (storage.history(), self.unverified_indexes.clone());
+        if indexes.is_empty() {
+            history.close_cached_segments();
+        }
+        if indexes.is_empty() || !storage.is_confirmer(&env.key()) {
+            return 0..history.checkpoint_count();
+        }
+        let mut byte_count = 0;
+        for index in indexes.by_ref().rev().take(SCRUB_STEP_CHECKPOINTS) {
+            // A read that finds damage adds `index` to the missing range.
+            if let Ok(record) = history.read_record(index) {
+                byte_count += record.pack.len();
+            }
+            if byte_count >= SCRUB_STEP_BYTES {
+                break;
+            }
+        }
+        indexes
+    }
+
+    /// An election waits for the longest certified chain. If this confirmer alone has its end and
+    /// cannot read it, it restarts without it, as `recovering`. The majority that accepted those
+    /// checkpoints then certifies them again. Returns since when that has been the case.
+    fn abandon_blocking_checkpoint(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        view: &ViewHandle,
+        catalog: &Catalog,
+        env: &Environment,
+    ) -> Option<Duration> {
+        let (missing, confirmers) = (
+            catalog.find_missing_history(storage, view, env)?,
+            storage.chain().confirmers(),
+        );
+        let peer_count = peers
+            .iter()
+            .map(|(_, peer)| peer.checkpoint_count())
+            .max()?;
+        let linked = confirmers
+            .keys
+            .iter()
+            .filter(|key| peers.find_link(key).is_some());
+        if !role.is_confirmer || peer_count >= missing.end || linked.count() < confirmers.majority()
+        {
+            return None;
+        }
+        let since = self.blocking_since.unwrap_or(env.now());
+        // A range that a snapshot skipped is missing too, but the snapshot replaces it.
+        let index = missing.start.max(peer_count);
+        let is_damaged = || {
+            matches!(
+                storage.history().read_record(index),
+                Err(StoreError::Damaged { .. })
+            )
+        };
+        if env.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
+            let error = storage.abandon_history(index);
+            tracing::error!("{error}");
+        }
+        Some(since)
+    }
+
+    /// Handles a member's [`Message::ChainComparison`], if it is about the history before a gap.
+    pub fn handle_comparison(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &Environment,
+        link: LinkId,
+        bytes: &[u8],
+    ) {
+        match codec::decode("chain comparison", bytes) {
+            Ok(Comparison::HistoryQuery { end }) => send_comparison(
+                peers,
+                link,
+                Comparison::HistoryAnswer(build_answer(storage, end)),
+            ),
+            Ok(Comparison::HistoryAnswer(answer)) if self.gap_query.record_answer(link, answer) => {
+                self.check_at = self.check_at.min(env.now() + REQUEST_INTERVAL)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_history(
+        &mut self,
+        storage: &mut ChainStorage,
+        view: &ViewHandle,
+        catalog: &Catalog,
+        env: &mut Environment,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        let Some((missing, last)) = catalog
+            .find_missing_history(storage, view, env)
+            .zip(items.last())
+        else {
+            if self.reported_range.is_some() && self.request.source() == Some(link) {
+                self.gap_query.discard_answers(link);
+            }
+            let is_new_reply = items.is_empty()
+                && self.request.source() == Some(link)
+                && self.empty_replies.insert((link, self.requested_end));
+            self.finish_history_request(env, link, false);
+            // A hub is `recovering` until every other one has answered each kind of request.
+            if is_new_reply && storage.is_confirmer(&env.key()) {
+                self.check_at = env.now() + REQUEST_INTERVAL;
+            }
+            return;
+        };
+        self.empty_replies.retain(|&(source, _)| source != link);
+        let reported_range = (self.reported_range.clone()).filter(|range| range.link == link);
+        let last_hash = reported_range.as_ref().map(|range| range.last_hash);
+        let missing = reported_range.map_or(missing, |range| range.indexes);
+        let is_requested = !self.is_storing
+            && last.checkpoint.index.checked_add(1) == Some(missing.end)
+            && items.len() as u64 <= missing.end - missing.start;
+        match is_requested.then(|| prepare_backfill(storage, env, items, last_hash)) {
+            Some(Ok(job)) => {
+                self.is_storing = true;
+                return env.start_job(move || JobOutput::Backfill(link, job.run()));
+            }
+            Some(Err(error)) => tracing::warn!("cannot use refetched checkpoints: {error}"),
+            None => {}
+        }
+        self.finish_history_request(env, link, false);
+    }
+
+    pub fn finish_backfill(
+        &mut self,
+        storage: &mut ChainStorage,
+        env: &Environment,
+        link: LinkId,
+        result: BackfillResult,
+    ) {
+        assert!(self.is_storing, "a backfill finished twice");
+        self.is_storing = false;
+        let result = storage.finish_backfill(result);
+        storage
+            .download_backoff_mut()
+            .record_download(env.now(), &result);
+        if let Err(error) = &result {
+            tracing::warn!("cannot store refetched checkpoints: {error}");
+        }
+        self.finish_history_request(env, link, result.is_ok());
+    }
+
+    fn finish_history_request(&mut self, env: &Environment, link: LinkId, is_useful: bool) {
+        if self.request.source() != Some(link) {
+            return;
+        }
+        if is_useful {
+            self.empty_replies.clear();
+            self.request.complete_request();
+            self.check_at = env.now() + REQUEST_INTERVAL;
+        } else {
+            self.request.fail_request();
+            self.check_at = env.now() + CHECK_INTERVAL;
+        }
+    }
+}
+
+fn needs_all_history(storage: &ChainStorage, catalog: &Catalog, env: &Environment) -> bool {
+    storage.is_confirmer(&env.key()) || catalog.is_candidate(env)
+}
+
+/// Reads outwards from `indexes` up to an intact checkpoint. Damage usually spans many checkpoints, and a
+/// client's read finds only one, so each of the others would fail a later read.
+fn probe_adjacent_damage(storage: &ChainStorage, indexes: &Range<u64>) {
+    let history = storage.history();
+    let is_damaged = |index| matches!(history.read_record(index), Err(StoreError::Damaged { .. }));
+    let _ = (0..indexes.start).rev().all(is_damaged);
+    let _ = (indexes.end..history.checkpoint_count()).all(is_damaged);
+}
+
+/// Whether this node takes history from `peer`. The checkpoints verify themselves, so a confirmer also
+/// takes them from a removed one, which may have the only intact copy.
+pub(crate) fn is_history_source(storage: &ChainStorage, peer: &Peer, own_key: &PublicKey) -> bool {
+    let membership = storage.chain().membership();
+    peer.access == Access::Member
+        || (storage.is_confirmer(own_key)
+            && membership.has_ever_had_role(&peer.key, Role::Confirmer))
+}
+
+fn advertises_end(peer: &Peer, indexes: &Range<u64>) -> bool {
+    peer.status.is_some_and(|status| {
+        status.first_checkpoint_index < indexes.end && indexes.end <= status.checkpoint_count
+    })
+}
+
+/// The members that may have the end of `indexes`, first those that advertise it.
+fn rank_sources(
+    storage: &ChainStorage,
+    peers: &Peers,
+    env: &Environment,
+    indexes: &Range<u64>,
+) -> SourceSelector<bool> {
+    let membership = storage.chain().membership();
+    let candidates = peers.iter().filter_map(|(link, peer)| {
+        let status = peer
+            .status
+            .filter(|status| status.first_checkpoint_index < indexes.end);
+        let is_advertised = advertises_end(peer, indexes);
+        // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
+        let is_candidate =
+            status.is_some() || membership.has_ever_had_role(&peer.key, Role::Confirmer);
+        (is_candidate && is_history_source(storage, peer, &env.key()))
+            .then_some((link, !is_advertised))
+    });
+    SourceSelector::with_priorities(peers, candidates)
+}
+
+/// Replies with the readable end of `indexes`. A link with a full queue gets no reply.
+pub(crate) fn handle_history_request(
+    storage: &ChainStorage,
+    peers: &mut Peers,
+    link: LinkId,
+    indexes: Range<u64>,
+) {
+    if !peers.get(link).is_some_and(Peer::has_reply_capacity) {
+        return;
+    }
+    let (mut items, mut byte_count, mut certificate_offset) = (Vec::new(), 0, 0);
+    for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
+        if byte_count >= REPLY_BYTES {
+            break;
+        }
+        let Ok(record) = storage.history().read_record(index) else {
+            break;
+        };
+        let is_needed = byte_count >= certificate_offset || !record.checkpoint.effects.is_empty();
+        if is_needed && record.certificate.is_some() {
+            certificate_offset = byte_count + CERTIFICATE_INTERVAL_BYTES;
+        }
+        byte_count += record.pack.len()
+            + size_of::<CheckpointItem>()
+            + record.checkpoint.estimate_memory_bytes();
+        items.push(CheckpointItem {
+            checkpoint: record.checkpoint,
+            pack: record.pack,
+            is_partial: false,
+            certificate: record.certificate.filter(|_| is_needed),
+        });
+    }
+    items.reverse();
+    peers.send(link, &Message::History(items));
+}
+
+fn prepare_backfill(
+    storage: &mut ChainStorage,
+    env: &Environment,
+    items: Vec<CheckpointItem>,
+    last_hash: Option<Hash>,
+) -> Result<BackfillJob, IntakeError> {
+    let chain = storage.chain();
+    items
+        .iter()
+        .try_for_each(|item| verify_past_certificate(chain, item, env))?;
+    let to_record = |item: CheckpointItem| HistoryRecord {
+        checkpoint: item.checkpoint,
+        pack: item.pack,
+        certificate: item.certificate,
+        audit_signatures: Vec::new(),
+    };
+    let records: Vec<_> = items.into_iter().map(to_record).collect();
+    let result = storage.begin_backfill_with_hash(&records, last_hash);
+    if result.is_err() {
+        storage
+            .download_backoff_mut()
+            .record_download(env.now(), &result);
+    }
+    Ok(result?)
+}
+
+/// Checks the certificate that this node will pass on with `item`. A checkpoint that may end an
+/// epoch must have one, and so must the last of the chain.
+pub(crate) fn verify_past_certificate(
+    chain: &ChainState,
+    item: &CheckpointItem,
+    env: &Environment,
+) -> Result<(), IntakeError> {
+    let Checkpoint {
+        index, ref effects, ..
+    } = item.checkpoint;
+    let Some(certificate) = &item.certificate else {
+        let is_optional = effects.is_empty() && index.saturating_add(1) < chain.checkpoint_count();
+        return is_optional
+            .then_some(())
+            .ok_or(IntakeError::Mismatch(index));
+    };
+    if (certificate.vote.index, certificate.vote.hash) != (index, item.checkpoint.compute_hash()) {
+        return Err(IntakeError::Mismatch(index));
+    }
+    let membership = chain.membership();
+    let keys = membership.all_members().map(|member| member.key);
+    let mut keys: Vec<_> = keys
+        .filter(|key| {
+            membership
+                .get_roles_at(key, index)
+                .contains(Role::Confirmer)
+        })
+        .collect();
+    keys.sort_unstable();
+    // The signatures cover the epoch, so a wrong one fails to verify.
+    let (epoch, first_index) = (certificate.vote.epoch, 0);
+    let confirmers = ConfirmerSet {
+        epoch,
+        first_index,
+        keys,
+    };
+    Ok(certificate.verify_with_takeovers(
+        chain.database(),
+        &confirmers,
+        env.accepted_takeovers(),
+    )?)
+}

@@ -1,0 +1,465 @@
+//! Staged entries whose dependency no linked peer offers, and the waivers that confirm them.
+
+mod holders;
+mod waivers;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_sync::{
+    fetch::Backoff,
+    replication::{EntryExchange, Peers},
+};
+
+use self::holders::{DependentWriters, HolderAnswer, HolderAnswers, REPORT_LIFETIME};
+pub use self::waivers::Waiver;
+use crate::{
+    context::{environment::Environment, storage::ChainStorage},
+    fleet::FleetMonitor,
+    replication::forks::Forks,
+    rpc::routed_messages::{MAX_ITEM_COUNT, MessageBody, is_reachable, send_message},
+};
+
+/// The time between two scans, which grows while their inputs are constant.
+const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
+/// The wait before another writer's entry is reported, since its dependency is usually in transit.
+const REPORT_DELAY: Duration = Duration::from_secs(3);
+/// The most missing logs that are tracked for the entries of one writer.
+const MAX_LOGS_PER_WRITER: usize = 2048;
+/// The first link protocol version whose confirmers acknowledge a checkpoint that applies a waiver.
+const WAIVER_PROTOCOL_VERSION: u8 = 2;
+
+/// For each writer, the first missing entry of each log that its staged entries wait for.
+type MissingEntries = BTreeMap<PublicKey, BTreeSet<EntryId>>;
+
+/// The staged entries of one writer that wait for entries which no linked peer offers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockedWriter {
+    /// The writer's member name.
+    pub name: String,
+    /// The number of its staged entries.
+    pub entry_count: u64,
+    /// The logs whose missing entries they wait for.
+    pub missing_logs: Vec<LogId>,
+    /// The names of the members that may store those entries. Only a hub's list is complete.
+    pub possible_holders: BTreeSet<String>,
+    remedy: Remedy,
+}
+
+/// What ends the wait for a missing entry.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Remedy {
+    Waiver,
+    /// This member may store the entry.
+    Contact(String),
+    /// A site has announced this member's entry, and has not sent it.
+    Upload(String),
+    /// A hub stores the entry, or this device cannot tell whether one does.
+    Download,
+}
+
+impl BlockedWriter {
+    pub(crate) fn describe_problem(&self) -> String {
+        let logs: Vec<_> = self.missing_logs.iter().map(LogId::to_string).collect();
+        let logs = logs.join(" ");
+        let remedy = match &self.remedy {
+            Remedy::Waiver => format!(
+                "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on an admin's node"
+            ),
+            Remedy::Contact(name) => format!(
+                "Member {name:?} may store them; connect it, and upgrade it if it runs an earlier release. \
+                 If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
+            ),
+            Remedy::Upload(name) => format!(
+                "The upload of member {name:?} was interrupted; connect that member or the other devices of its site, which may have a copy. \
+                 If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
+            ),
+            Remedy::Download => "Connect this node to a node that has them, or to a hub, whose status names any further remedy".to_owned(),
+        };
+        format!(
+            "{} saved entries of member {:?} cannot be confirmed: they depend on missing entries of \
+             log {logs}, which no linked peer offers. {remedy}",
+            self.entry_count, self.name
+        )
+    }
+
+    /// Whether every member that may have stored the missing entries lacks them, so that any admin may waive them.
+    pub fn is_waivable(&self) -> bool {
+        self.remedy == Remedy::Waiver
+    }
+}
+
+/// Says why the entries of `writers` are not confirmed although a majority works.
+pub(crate) fn explain_blocked_entries(writers: &[BlockedWriter]) -> Option<String> {
+    let log = writers.first()?.missing_logs.first()?;
+    let entry_count: u64 = writers.iter().map(|writer| writer.entry_count).sum();
+    Some(format!(
+        "{entry_count} saved entries depend on missing entries, such as those of log {log}; other \
+         writes are confirmed, and the listed problems name the remedy"
+    ))
+}
+
+/// The ways in which the wait for an entry can still end.
+pub(crate) struct EntrySources<'a> {
+    pub exchange: &'a EntryExchange,
+    pub forks: &'a Forks,
+    pub fleet: &'a FleetMonitor,
+}
+
+impl EntrySources<'_> {
+    fn is_expected(&self, id: EntryId) -> bool {
+        // A fork proof releases what waits for a discarded branch.
+        self.exchange.is_offered(id) || self.forks.is_forked(&id.log)
+    }
+}
+
+/// The missing entries, and what other members have reported about them.
+#[derive(Debug, Default)]
+pub(crate) struct MissingLogs {
+    scanned_at: Duration,
+    /// The scans since `scan_inputs` last changed.
+    scan_count: u32,
+    /// The numbers of staged entries and of changes in the fleet at the last scan.
+    scan_inputs: [u64; 2],
+    /// When this process first missed each entry.
+    first_missed_at: BTreeMap<EntryId, Duration>,
+    answers: HolderAnswers,
+}
+
+/// What decides the remedy for a missing entry.
+struct RemedyContext<'a> {
+    storage: &'a ChainStorage,
+    peers: &'a Peers,
+    env: &'a Environment,
+    fleet: &'a FleetMonitor,
+    announced: BTreeMap<LogId, (u64, &'a str)>,
+    dependents: DependentWriters,
+}
+
+impl<'a> RemedyContext<'a> {
+    fn new(
+        storage: &'a ChainStorage,
+        peers: &'a Peers,
+        fleet: &'a FleetMonitor,
+        env: &'a Environment,
+    ) -> Self {
+        Self {
+            storage,
+            peers,
+            env,
+            fleet,
+            announced: fleet.collect_announced_logs(storage),
+            dependents: DependentWriters::new(storage),
+        }
+    }
+
+    /// The name of the writer of the entry `id`, if a site has announced that entry.
+    fn find_announced_writer(&self, id: EntryId) -> Option<&'a str> {
+        let &(length, name) = self.announced.get(&id.log)?;
+        (id.index < length).then_some(name)
+    }
+
+    /// The members whose answers this node needs about `log`. A confirmer answers a device for the other devices.
+    fn list_queried_members(&self, log: &LogId) -> Vec<PublicKey> {
+        let mut keys = Vec::new();
+        if self.storage.is_confirmer(&self.env.key()) {
+            keys.extend(self.dependents.list_devices(self.storage, log));
+        }
+        keys.extend(&self.storage.chain().confirmers().keys);
+        keys.retain(|key| *key != self.env.key());
+        keys
+    }
+}
+
+impl MissingLogs {
+    fn is_reportable(&self, now: Duration, id: &EntryId) -> bool {
+        (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
+    }
+
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        sources: &EntrySources<'_>,
+        env: &mut Environment,
+    ) {
+        let (now, staged_count) = (env.now(), storage.graph().counts().staged);
+        let inputs = [staged_count, sources.fleet.change_count()];
+        if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
+            self.scan_count = 0;
+        }
+        if staged_count == 0 {
+            self.answers.clear();
+            return self.first_missed_at.clear();
+        }
+        if !env.is_due(self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count)) {
+            return;
+        }
+        (self.scanned_at, self.scan_count) = (now, self.scan_count + 1);
+        env.wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
+
+        let missing = find_missing_entries(storage, sources);
+        self.send_queries(storage, peers, sources.fleet, env, &missing);
+        let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
+        self.first_missed_at = missing.values().flatten().map(get_time).collect();
+        (self.answers).retain(|(id, _), _| self.first_missed_at.contains_key(id));
+    }
+
+    /// Asks about the entries that the previous scan missed too. A device asks only for its own writes.
+    fn send_queries(
+        &self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        fleet: &FleetMonitor,
+        env: &Environment,
+        missing: &MissingEntries,
+    ) {
+        let is_confirmer = storage.is_confirmer(&env.key());
+        let writers = (missing.iter()).filter(|(writer, _)| is_confirmer || **writer == env.key());
+        let mut ids = BTreeSet::from_iter(writers.flat_map(|(_, ids)| ids).copied());
+        ids.retain(|id| self.first_missed_at.contains_key(id));
+        if ids.is_empty() {
+            return;
+        }
+        let context = RemedyContext::new(storage, peers, fleet, env);
+        let mut queries = BTreeMap::<_, Vec<_>>::new();
+        for id in ids {
+            for member in context.list_queried_members(&id.log) {
+                queries.entry(member).or_default().push(id);
+            }
+        }
+        for (member, ids) in queries {
+            for chunk in ids.chunks(MAX_ITEM_COUNT) {
+                send_message(
+                    storage,
+                    peers,
+                    fleet,
+                    env,
+                    member,
+                    MessageBody::HolderQuery(chunk.to_vec()),
+                );
+            }
+        }
+    }
+
+    /// Tells `sender` who may store each of `ids`.
+    pub fn answer_query(
+        &self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        sources: &EntrySources<'_>,
+        env: &Environment,
+        sender: PublicKey,
+        ids: Vec<EntryId>,
+    ) {
+        let context = RemedyContext::new(storage, peers, sources.fleet, env);
+        let find_holder = |id: EntryId| {
+            if id.index < storage.graph().get_stored_length(&id.log) || sources.is_expected(id) {
+                return Some(env.key());
+            }
+            if let Some(name) = context.find_announced_writer(id) {
+                let mut members = storage.chain().membership().members();
+                return members
+                    .find(|member| member.name == name)
+                    .map(|member| member.key);
+            }
+            if storage.is_confirmer(&sender) {
+                return None;
+            }
+            let devices = context.dependents.list_devices(storage, &id.log);
+            let mut others = devices.into_iter().filter(|device| *device != sender);
+            others.find_map(|device| self.find_reported_holder(&context, id, device))
+        };
+        let report = ids.into_iter().map(|id| (id, find_holder(id))).collect();
+        send_message(
+            storage,
+            peers,
+            sources.fleet,
+            env,
+            sender,
+            MessageBody::HolderReport(report),
+        );
+    }
+
+    pub fn record_answers(
+        &mut self,
+        now: Duration,
+        sender: PublicKey,
+        report: Vec<(EntryId, Option<PublicKey>)>,
+    ) {
+        for (id, holder) in report {
+            if self.first_missed_at.contains_key(&id) {
+                self.answers.insert(
+                    (id, sender),
+                    HolderAnswer {
+                        holder,
+                        received_at: now,
+                    },
+                );
+            }
+        }
+    }
+
+    /// The member that may store `id` according to `member`. Without a valid answer, that is `member` itself.
+    fn find_reported_holder(
+        &self,
+        context: &RemedyContext<'_>,
+        id: EntryId,
+        member: PublicKey,
+    ) -> Option<PublicKey> {
+        let RemedyContext {
+            storage,
+            peers,
+            env,
+            ..
+        } = context;
+        let is_linked = || match storage.is_confirmer(&env.key()) {
+            true => (peers.iter()).any(|(_, peer)| peer.key == member && is_reachable(peer)),
+            false => peers.local_status().quorum_distance.is_some(),
+        };
+        let is_valid = |answer: &&HolderAnswer| {
+            !storage.is_confirmer(&member)
+                || (env.now() < answer.received_at + REPORT_LIFETIME && is_linked())
+        };
+        match self.answers.get(&(id, member)).filter(is_valid) {
+            Some(answer) => (answer.holder).filter(|holder| !storage.get_roles(holder).is_empty()),
+            None => Some(member),
+        }
+    }
+
+    fn list_possible_holders(&self, context: &RemedyContext<'_>, id: EntryId) -> BTreeSet<String> {
+        let remedies = self.list_copy_remedies(context, id).into_iter();
+        remedies
+            .filter_map(|remedy| match remedy {
+                Remedy::Contact(name) | Remedy::Upload(name) => Some(name),
+                Remedy::Waiver | Remedy::Download => None,
+            })
+            .collect()
+    }
+
+    /// The ways to get a copy of `id`. There is none if every member that may have stored one lacks it.
+    fn list_copy_remedies(&self, context: &RemedyContext<'_>, id: EntryId) -> Vec<Remedy> {
+        let upload =
+            (context.find_announced_writer(id)).map(|name| Remedy::Upload(name.to_owned()));
+        let members = context.list_queried_members(&id.log).into_iter();
+        let remedies = members.filter_map(|member| {
+            let holder = self.find_reported_holder(context, id, member)?;
+            let answer = self.answers.get(&(id, holder));
+            let is_on_hub = context.storage.is_confirmer(&holder)
+                && answer.is_some_and(|answer| answer.holder == Some(holder));
+            Some(
+                match is_on_hub && !context.storage.is_confirmer(&context.env.key()) {
+                    true => Remedy::Download,
+                    false => {
+                        Remedy::Contact(context.storage.find_name(&holder).unwrap_or_default())
+                    }
+                },
+            )
+        });
+        let announcers = upload
+            .is_some()
+            .then(|| self.list_announcer_remedies(context, id));
+        let announcers = announcers.into_iter().flatten();
+        upload
+            .into_iter()
+            .chain(remedies)
+            .chain(announcers)
+            .collect()
+    }
+
+    /// An announcement names only the writer of `id`, and devices move between sites, so any member may have sent it.
+    /// A connected one would offer the entry.
+    fn list_announcer_remedies(&self, context: &RemedyContext<'_>, id: EntryId) -> Vec<Remedy> {
+        let lacks_entry =
+            |key| (self.answers.get(&(id, key))).is_some_and(|answer| answer.holder.is_none());
+        (context.storage.chain().membership().members())
+            .filter(|member| {
+                member.key != context.env.key()
+                    && context.fleet.has_lost_contact(&member.key)
+                    && !lacks_entry(member.key)
+            })
+            .map(|member| Remedy::Contact(member.name.clone()))
+            .collect()
+    }
+
+    /// The dependencies of an own entry were stored here, so their absence is reported at once.
+    pub fn list_blocked_writers(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        sources: &EntrySources<'_>,
+        env: &Environment,
+    ) -> Vec<BlockedWriter> {
+        let context =
+            std::cell::LazyCell::new(|| RemedyContext::new(storage, peers, sources.fleet, env));
+        let has_quorum = peers.local_status().quorum_distance.is_some();
+        let mut writers = Vec::new();
+        for (writer, mut ids) in find_missing_entries(storage, sources) {
+            let Some(name) = storage.find_name(&writer) else {
+                continue;
+            };
+            let is_own = writer == env.key();
+            ids.retain(|id| is_own || self.is_reportable(env.now(), id));
+            let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
+            for id in ids {
+                let remedy = match (is_own && has_quorum) || storage.is_confirmer(&env.key()) {
+                    true => self.list_copy_remedies(&context, id).into_iter().next(),
+                    false => Some(Remedy::Download),
+                };
+                let holders = match remedy {
+                    Some(Remedy::Contact(_) | Remedy::Upload(_)) => {
+                        self.list_possible_holders(&context, id)
+                    }
+                    _ => BTreeSet::new(),
+                };
+                let key = (remedy.unwrap_or(Remedy::Waiver), holders);
+                logs_by_remedy.entry(key).or_default().push(id.log);
+            }
+            writers.extend(logs_by_remedy.into_iter().map(
+                |((remedy, possible_holders), missing_logs)| {
+                    let logs = (storage.graph().iter_logs())
+                        .filter(|(_, header, _)| header.writer == writer);
+                    BlockedWriter {
+                        name: name.clone(),
+                        entry_count: logs
+                            .map(|(.., lengths)| lengths.stored - lengths.held)
+                            .sum(),
+                        possible_holders,
+                        missing_logs,
+                        remedy,
+                    }
+                },
+            ));
+        }
+        writers
+    }
+}
+
+/// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
+/// confirmer would refuse it.
+pub(crate) fn can_apply_waivers(storage: &ChainStorage, peers: &Peers, env: &Environment) -> bool {
+    let peers = peers.iter().map(|(_, peer)| peer);
+    let versions: BTreeMap<_, _> = peers
+        .filter(|peer| storage.is_confirmer(&peer.key))
+        .map(|peer| (peer.key, peer.protocol_version))
+        .chain([(env.key(), WAIVER_PROTOCOL_VERSION)])
+        .collect();
+    versions.len() >= storage.chain().confirmers().majority()
+        && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
+}
+
+fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {
+    let mut missing = MissingEntries::new();
+    for (writer, id) in storage.graph().iter_missing_entries() {
+        if !sources.is_expected(id) {
+            let ids = missing.entry(writer).or_default();
+            if ids.len() < MAX_LOGS_PER_WRITER {
+                ids.insert(id);
+            }
+        }
+    }
+    missing
+}
