@@ -14,17 +14,22 @@ use super::request::{PageQuery, Parameters, ReadQuery};
 use super::search::{Searchable, search_list};
 use super::state::ApiState;
 
+/// What a transfer counts.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TransferUnit {
+    /// Unconfirmed entries.
     Entries,
+    /// Chunks of a snapshot.
     SnapshotChunks,
+    /// Confirmed checkpoints.
     Checkpoints,
 }
 
 /// One direction of a merge.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Transfer {
+    /// What the counts measure.
     pub unit: TransferUnit,
     /// What has arrived.
     pub completed_count: u64,
@@ -75,7 +80,9 @@ impl From<MergeProgress> for Merge {
 pub struct SiteMerge {
     /// The member name of this node, or of another site's relay.
     pub name: Option<String>,
+    /// The site that is merging.
     pub site: Option<String>,
+    /// Its upload and download.
     #[serde(flatten)]
     pub progress: Merge,
 }
@@ -146,6 +153,7 @@ impl Searchable for FleetItem {
     }
 }
 
+/// The filters of the fleet list.
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

@@ -24,6 +24,7 @@ impl From<&ViewReader> for Lengths {
 }
 
 impl Lengths {
+    /// Sets `Kumo-Confirmed-Length` and `Kumo-Length`.
     pub fn insert_headers(self, headers: &mut HeaderMap) {
         headers.insert("kumo-confirmed-length", self.confirmed_length.into());
         headers.insert("kumo-length", self.length.into());

@@ -46,8 +46,10 @@ impl Lengths {
 /// A response object, with the lengths of its view.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct WithLengths<T> {
+    /// The result of the read.
     #[serde(flatten)]
     pub body: T,
+    /// The lengths of the view that it used.
     #[serde(flatten)]
     pub lengths: Lengths,
 }

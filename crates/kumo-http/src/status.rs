@@ -22,10 +22,13 @@ use super::rules::describe_old_rules;
 use super::state::ApiState;
 use crate::resource_usage::ResourceUsage;
 
+/// Whether the node serves reads.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
+    /// It has a usable view.
     Ready,
+    /// It has no usable view yet.
     CatchingUp,
 }
 
@@ -34,6 +37,7 @@ pub enum NodeState {
 pub struct Peer {
     /// Its member name, if it has one.
     pub name: Option<String>,
+    /// The peer's key.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
     /// `upstream`, `downstream`, `mesh` or `lateral`.
@@ -52,6 +56,7 @@ pub struct SnapshotDownload {
     pub confirmed_length: u64,
     /// Its approximate size.
     pub byte_count: u64,
+    /// The number of chunks in the snapshot.
     pub chunk_count: u64,
     /// The chunks that the node has.
     pub stored_chunk_count: u64,
@@ -62,11 +67,15 @@ pub struct SnapshotDownload {
 pub struct Status {
     /// The node's member name, once it has learned that it is a member.
     pub name: Option<String>,
+    /// The node's roles.
     #[schema(value_type = Vec<String>)]
     pub roles: Vec<Role>,
+    /// The node's site.
     pub site: Option<String>,
+    /// The node's key.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
+    /// The hash of the genesis record.
     #[schema(value_type = String)]
     pub database_id: DatabaseId,
     /// The address for peers.
@@ -81,6 +90,7 @@ pub struct Status {
     /// The newest version of the rules that this node implements.
     #[serde(default)]
     pub newest_rules_version: u32,
+    /// Whether the node serves reads.
     pub state: NodeState,
     /// Whether a majority of confirmers is reachable.
     pub quorum: bool,
@@ -98,6 +108,7 @@ pub struct Status {
     /// Risks in the configuration of a healthy database.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// The number of checkpoints that the node holds.
     pub checkpoint_count: u64,
     /// The checkpoints that reads show. Null while the node has no view.
     pub applied_checkpoint_count: Option<u64>,
@@ -116,12 +127,17 @@ pub struct Status {
     pub staged_entry_count: u64,
     /// Null if the node has reached no hub since it started.
     pub seconds_since_hub_contact: Option<f64>,
+    /// The number of heads of the held entries.
     pub head_count: usize,
+    /// The linked peers.
     pub peers: Vec<Peer>,
+    /// Bytes sent to peers since the process started.
     pub bytes_sent: u64,
+    /// Bytes received from peers since the process started.
     pub bytes_received: u64,
     /// Executions of entries, repeated ones included.
     pub entries_applied: u64,
+    /// The process's CPU time and memory.
     #[serde(flatten)]
     pub usage: ResourceUsage,
     /// Internal counters, for diagnosis. Their names may change.
@@ -260,6 +276,7 @@ pub async fn get_status(
     lengths.respond(status)
 }
 
+/// The error of the node's wall clock.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ClockOffset {
@@ -289,6 +306,7 @@ pub fn convert_clock_offset(offset_seconds: f64) -> Result<i64, String> {
     }
 }
 
+/// The hubs whose disks an admin trusts.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HubNames {

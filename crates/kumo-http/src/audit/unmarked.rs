@@ -18,6 +18,7 @@ use super::page::PartialPage;
 /// An applied entry that only receives stock.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct UnmarkedEntry {
+    /// The entry's log.
     #[schema(value_type = String)]
     pub log: LogId,
     /// The writer's wall clock, which is equal for the entries of one write.
