@@ -4,7 +4,6 @@
 mod bench;
 mod client;
 mod commands;
-mod log_queue;
 mod output;
 mod spreadsheet;
 

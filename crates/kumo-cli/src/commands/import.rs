@@ -81,7 +81,7 @@ pub async fn import_file(
             (
                 source,
                 read_items(source, &MEMBER_SCHEMA, |row| {
-                    convert_member(row, &mut seen_rows).map(Some)
+                    convert_member(row, &mut seen_rows)
                 })?,
             )
         }
@@ -99,6 +99,7 @@ pub async fn import_file(
             )
         }
     };
+    let (empty_items, items): (Items, Items) = items.into_iter().partition(is_empty_stock);
     if source.dry_run {
         if matches!(command, ImportCommand::Stock { .. }) {
             group_rows(&items)?;
@@ -118,15 +119,19 @@ pub async fn import_file(
             repeat,
             idempotency_key,
             ..
-        } => import_stock(&client, &items, repeat, idempotency_key).await?,
+        } => import_stock(&client, &items, &empty_items, repeat, idempotency_key).await?,
     };
     check_write_output(print_result(is_json, &result, &text))
+}
+
+fn is_empty_stock((_, item): &(u64, Value)) -> bool {
+    item["quantity"] == 0
 }
 
 fn read_items(
     source: &SourceArguments,
     schema: &Schema,
-    mut convert_row: impl FnMut(&Row) -> Result<Option<Value>>,
+    mut convert_row: impl FnMut(&Row) -> Result<Value>,
 ) -> Result<Items> {
     let bytes = read_input(&source.file)?;
     let mut read = || {
@@ -146,9 +151,9 @@ fn read_items(
         let mut items = Vec::new();
         for row in &sheet.rows {
             let item = convert_row(row).with_context(|| format!("row {}", row.number))?;
-            items.extend(item.map(|item| (row.number, item)));
+            items.push((row.number, item));
         }
-        ensure!(!items.is_empty(), "every quantity is 0");
+        ensure!(!items.iter().all(is_empty_stock), "every quantity is 0");
         Ok(items)
     };
     read().with_context(|| format!("nothing was imported from {}", source.file.display()))
@@ -192,12 +197,9 @@ fn convert_member(row: &Row, seen_rows: &mut HashMap<String, u64>) -> Result<Val
     Ok(json!({"name": name, "public_key": key, "roles": roles}))
 }
 
-/// A row with quantity 0 gives no operation.
-fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Option<Value>> {
+/// The result is a valid operation unless its quantity is 0.
+fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Value> {
     let quantity = parse_quantity(row.get_cell("quantity"), decimal_separator)?;
-    if quantity == 0 {
-        return Ok(None);
-    }
     let (site, item) = (read_name(row, "site")?, read_name(row, "item")?);
     let mut operation =
         json!({"type": "stock.receive", "site": site, "item": item, "quantity": quantity});
@@ -209,8 +211,10 @@ fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Option<Va
             operation[field] = text.into();
         }
     }
-    kumo_ledger::parse_operation(operation.to_string().as_bytes())?;
-    Ok(Some(operation))
+    if quantity > 0 {
+        kumo_ledger::parse_operation(operation.to_string().as_bytes())?;
+    }
+    Ok(operation)
 }
 
 async fn import_members(

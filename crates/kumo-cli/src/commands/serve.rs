@@ -16,7 +16,6 @@ use tokio::runtime::{Builder, Runtime};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::log_queue::LogQueue;
 use crate::output::print_json;
 
 /// How long responses in progress may take after the node has stopped.
@@ -101,11 +100,14 @@ pub struct ServeArguments {
 
 /// Runs the node until SIGINT or SIGTERM. With `is_json`, it prints its addresses once it listens.
 pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
-    let (log_queue, _flush_guard) =
-        LogQueue::start_thread().context("cannot start the log thread")?;
+    // A thread writes the log, and drops lines beyond its queue, so a blocked standard error cannot stop the node.
+    let (log_writer, _flush_guard) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        .buffered_lines_limit(4096)
+        .thread_name("kumo-log")
+        .finish(std::io::stderr());
     let logger = tracing_subscriber::fmt()
         .with_max_level(arguments.log_level)
-        .with_writer(move || log_queue.clone())
+        .with_writer(log_writer)
         .log_internal_errors(false);
     // The library's only warning is about the size of its cache, which holds no filter or index here.
     let filter = Targets::new()

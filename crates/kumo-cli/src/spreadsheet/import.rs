@@ -2,20 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use encoding_rs::Encoding;
 use kumo_ledger::names::clean_name;
 
-use super::quotes::{check_quotes, split_line};
-use super::shifts::check_shifts;
+use super::artifacts::{RunningSums, check_name, has_total_word};
+use super::header::Header;
+use super::quotes::{check_quotes, split_record};
+use super::shifts::check_shift;
 use super::{needs_escape, parse_quantity};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is searched for in this many non-empty rows.
 const MAX_HEADER_SEARCH_ROWS: usize = 50;
-/// A cell with this many hexadecimal digits is taken for a key, which may be mistyped.
-const MIN_KEY_HEX_DIGITS: usize = 32;
 
 /// How to decode a CSV file.
 #[derive(Debug, clap::Args)]
@@ -121,23 +121,37 @@ fn read_table(
     delimiter: u8,
     schema: &Schema,
 ) -> Result<Sheet> {
-    let header = get_column_names(&records[header_index].1);
-    let is_row = |line: &str| has_row_form(split_line(line, delimiter.into()), &header, schema);
-    let quantity_index = header.iter().position(|name| name == "quantity");
-    for (number, record, source) in &records {
-        check_quotes(
-            source,
-            delimiter.into(),
-            record.len() < header.len(),
-            quantity_index,
-            is_row,
-        )
-        .with_context(|| format!("row {number}"))?;
+    let header = Header {
+        names: get_column_names(&records[header_index].1),
+        delimiter: delimiter.into(),
+        is_quoted: records[header_index].2.starts_with('"'),
+        schema,
+    };
+    let quantity_index = header.names.iter().position(|name| name == "quantity");
+    let is_rectangular =
+        (records[header_index..].iter()).all(|(_, record, _)| record.len() == header.names.len());
+    let mut body = Vec::new();
+    for (index, (number, record, source)) in records.iter().enumerate() {
+        let is_data = index > header_index && get_column_names(record) != header.names;
+        let check_record = || {
+            let raw_cells = split_record(source, header.delimiter)?;
+            ensure!(
+                raw_cells.len() == record.len(),
+                "a byte order mark precedes a quote"
+            );
+            check_quotes(&raw_cells, &header)?;
+            match is_data {
+                true => check_shift(&Vec::from_iter(record), &raw_cells, &header, is_rectangular),
+                false => Ok(()),
+            }
+        };
+        check_record().map_err(|error| anyhow!("row {number}: {error}"))?;
+        body.extend(is_data.then_some((*number, record)));
     }
     let mut title_row_numbers = Vec::new();
     for (number, record, source) in &records[..header_index] {
         ensure!(
-            !has_row_form(record.iter(), &header, schema)
+            !header.has_row_form(&Vec::from_iter(record))
                 || quantity_index.is_some_and(|index| {
                     let rows = records[header_index + 1..].iter().map(|(_, row, _)| row);
                     is_numbered_title(record, index, rows)
@@ -147,35 +161,10 @@ fn read_table(
         );
         title_row_numbers.extend((!source.starts_with("sep=")).then_some(*number));
     }
-    let body = Vec::from_iter(
-        (records.into_iter().skip(header_index + 1))
-            .map(|(number, record, source)| (number, record, source.lines().next().unwrap_or("")))
-            .filter(|(_, record, _)| get_column_names(record) != header),
-    );
-    check_shifts(&header, &body, delimiter, schema)?;
     Ok(Sheet {
         title_row_numbers,
-        ..read_body(&header, &body, schema)?
+        ..read_body(&header.names, &body, schema)?
     })
-}
-
-/// Whether `cells` has every required cell, with a number as its `quantity` or hexadecimal digits as its `public_key`.
-fn has_row_form<'a>(
-    cells: impl Iterator<Item = &'a str> + Clone,
-    header: &[String],
-    schema: &Schema,
-) -> bool {
-    let cells = header.iter().zip(cells);
-    let cells =
-        cells.filter(|(name, cell)| schema.required.contains(&name.as_str()) && !cell.is_empty());
-    cells.clone().count() == schema.required.len()
-        && cells.into_iter().any(|(name, cell)| match name.as_str() {
-            "quantity" => has_quantity_form(cell),
-            "public_key" => {
-                cell.chars().filter(char::is_ascii_hexdigit).count() >= MIN_KEY_HEX_DIGITS
-            }
-            _ => false,
-        })
 }
 
 /// Whether the cell of `record` at `quantity_index` is a year or a page number, as the cell before it shows. A site
@@ -226,14 +215,6 @@ fn is_numbered_title<'a>(
         && !rows.any(shares_cell)
 }
 
-/// Whether `cell` is a valid or an invalid number, and neither a date nor a time.
-fn has_quantity_form(cell: &str) -> bool {
-    let is_date =
-        cell.trim_start_matches('-').contains(['/', '-', ':']) || cell.matches('.').count() > 1;
-    parse_quantity(cell, None).is_ok()
-        || (cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic) && !is_date)
-}
-
 /// Returns the non-empty records of `text`, each with its line number and the text from its start on.
 fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord, &str)> {
     let mut builder = csv::ReaderBuilder::new();
@@ -274,16 +255,16 @@ fn get_column_names(record: &StringRecord) -> Vec<String> {
         .collect()
 }
 
-/// Removes the apostrophe that the export puts before a formula or a number.
+/// Removes the apostrophe that the export puts before a formula or a number, or that marks a label as a name.
 fn clean_cell(cell: &str) -> &str {
     cell.strip_prefix('\'')
-        .filter(|text| needs_escape(text))
+        .filter(|text| needs_escape(text) || has_total_word(text))
         .unwrap_or(cell)
 }
 
 fn read_body(
     header: &[String],
-    records: &[(u64, StringRecord, &str)],
+    records: &[(u64, &StringRecord)],
     schema: &Schema,
 ) -> Result<Sheet> {
     let find_column = |name: &String| {
@@ -302,11 +283,11 @@ fn read_body(
             header[index]
         );
     }
-    let mut rows = Vec::new();
-    for (number, record, _) in records {
+    let (mut rows, mut sums) = (Vec::new(), RunningSums::default());
+    for (number, record) in records {
         let cells = columns
             .iter()
-            .zip(record)
+            .zip(*record)
             .filter_map(|(column, cell)| Some(((*column)?, clean_cell(cell).to_owned())));
         let row = Row {
             number: *number,
@@ -334,12 +315,22 @@ fn read_body(
                 "row {number}: {column} {cell:?} has a terminal colour code; save the file without colours"
             );
         }
+        // A total is a whole number, so any separator that leaves a fraction groups its digits.
+        let quantity = ['.', ',']
+            .into_iter()
+            .filter_map(|separator| parse_quantity(row.get_cell("quantity"), Some(separator)).ok());
+        let is_sum = sums.add_quantity(quantity.max().unwrap_or(0));
+        for (column, cell) in columns.iter().zip(*record) {
+            if let Some(column @ ("site" | "item" | "lot" | "name")) = *column {
+                check_name(column, cell, is_sum).with_context(|| format!("row {number}"))?;
+            }
+        }
         rows.push(row);
     }
     ensure!(!rows.is_empty(), "the file has no rows below its header");
     let describe_column = |index: usize| match header[index].as_str() {
         "" => (records.iter())
-            .any(|(_, record, _)| record.get(index).is_some_and(|cell| !cell.is_empty()))
+            .any(|(_, record)| record.get(index).is_some_and(|cell| !cell.is_empty()))
             .then(|| format!("unnamed column {}", index + 1)),
         name => Some(name.to_owned()),
     };
@@ -352,377 +343,4 @@ fn read_body(
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SCHEMA: Schema = Schema {
-        required: &["item", "quantity"],
-        optional: &["lot"],
-    };
-    const OPTIONS: CsvOptions = CsvOptions {
-        encoding: encoding_rs::UTF_8,
-    };
-
-    fn read_cells(bytes: &[u8]) -> Result<Vec<[String; 3]>> {
-        let rows = read_rows(bytes, &SCHEMA, &OPTIONS)?.rows;
-        Ok(rows
-            .iter()
-            .map(|row| ["item", "lot", "quantity"].map(|column| row.get_cell(column).to_owned()))
-            .collect())
-    }
-
-    #[test]
-    fn spreadsheet_forms_give_the_rows_of_the_clean_file() {
-        let clean = "item,lot,quantity\nthé,A,5\n'=salt,,7\n";
-        let utf16: Vec<u8> = format!("\u{feff}{clean}")
-            .replace(',', "\t")
-            .encode_utf16()
-            .flat_map(u16::to_le_bytes)
-            .collect();
-        let forms: [&[u8]; 5] = [
-            clean.as_bytes(),
-            "\u{feff}Opening stock, north;;\r\n;;\r\nITEM;Lot; Quantity \r\nthé;A;5\r\n;;\r\n=salt;;7".as_bytes(),
-            "sep=;\rquantity;item;lot;\r5;\"thé\";A;\r7;=salt;;\r".as_bytes(),
-            "item,quantity,lot,comment\nthé, 5 ,A,x\n\nitem,quantity,lot,comment\n=salt,7\n".as_bytes(),
-            &utf16,
-        ];
-        for form in forms {
-            assert_eq!(
-                read_cells(form).unwrap(),
-                [["thé", "A", "5"], ["=salt", "", "7"]]
-            );
-        }
-    }
-
-    #[test]
-    fn a_stray_quote_in_any_column_is_an_error_in_its_row() {
-        for body in [
-            "rice,1,\"torn bags\nsalt,2,\ntea,3,\n",
-            "rice,1,\"torn bags",
-            "rice,1,\"torn \"\"bags\"\"\nsalt,2,\n",
-            "rice,1,\"torn bags\nsalt,2,\"dry, sealed\"\ntea,3,\n",
-            "rice,1,\"torn bags\n\"salt\",2,\n",
-            "rice,1,\"torn bags\npipe,2,size 5\"\ntea,3,\n",
-            "rice,1,\"\nsalt,2,\"\ntea,3,\n",
-        ] {
-            let error =
-                read_cells(format!("item,quantity,comment\n{body}").as_bytes()).unwrap_err();
-            assert!(
-                format!("{error:#}").starts_with("row 2: a quote"),
-                "{body:?}: {error:#}"
-            );
-        }
-        let file = "item,quantity,comment\nrice,1,\"torn,\nwet, \"\"old\"\", dirty\"\n5\" pipe,2,\"big\" ones\n";
-        assert_eq!(
-            read_cells(file.as_bytes()).unwrap(),
-            [["rice", "", "1"], ["5\" pipe", "", "2"]]
-        );
-    }
-
-    #[test]
-    fn ambiguous_rows_are_errors() {
-        for (file, expected) in [
-            (
-                "item,unit,quantity\nrice,\",20\nnets,\",30\n",
-                "row 2: a quote joins 2 rows",
-            ),
-            (
-                "item,unit,quantity\n\"rice, red\",\",20\nnets,\",30\n",
-                "row 2: a quote joins 2 rows",
-            ),
-            (
-                "item,unit,size,quantity,price\nrice,\",\",20,7\n",
-                "row 2: a quote joins several cells",
-            ),
-            (
-                "beans,5\nitem,quantity\nrice,1\n",
-                "row 1: it looks like data",
-            ),
-            (
-                "item,quantity,lot\nsoap,75,\nrice,1,200,\n",
-                "row 3: 1,200 may be",
-            ),
-            (
-                "item,quantity,lot\nsoap,2,500,\nrice,1,200,\n",
-                "row 2: 2,500 may be",
-            ),
-            (
-                "item,quantity,lot\nsoap,75\nrice,1,200\n",
-                "row 3: 1,200 may be",
-            ),
-            ("item,quantity,\nrice,1,200\n", "row 2: 1,200 may be"),
-            ("item,quantity,lot\nrice,12,5,\n", "row 2: 12,5 may be"),
-            (
-                "quantity,item,lot\n1,soap,\n5,rice, red,\n",
-                "row 3: it has 4 cells",
-            ),
-            (
-                "item,quantity\n\x1b[31mrice\x1b[0m,1\n",
-                "terminal colour code",
-            ),
-        ] {
-            let message = format!("{:#}", read_cells(file.as_bytes()).unwrap_err());
-            assert!(message.contains(expected), "{file:?}: {message}");
-        }
-    }
-
-    #[test]
-    fn trailing_delimiters_and_dated_titles_are_not_ambiguous() {
-        for file in [
-            "item,quantity,lot\nrice,1,A,\nsalt,2,,\n",
-            "item,quantity,lot\nrice,1,A\nsalt,2,,,\n",
-            "item,quantity,price,lot\nrice,1,200,A\nsalt,2,,\n",
-            "Stock,2027-01-08\nitem,comment,quantity,lot\nrice,\"torn\nwet\",1,A\nsalt,,2\n",
-        ] {
-            let expected = [["rice", "A", "1"], ["salt", "", "2"]];
-            assert_eq!(read_cells(file.as_bytes()).unwrap(), expected, "{file:?}");
-        }
-    }
-
-    fn count_stock_rows(file: &str) -> Result<usize> {
-        Ok(read_stock_rows(file)?.len())
-    }
-
-    fn read_stock_rows(file: &str) -> Result<Vec<Row>> {
-        let schema = Schema {
-            required: &["site", "item", "quantity"],
-            optional: &["lot", "note"],
-        };
-        Ok(read_rows(file.as_bytes(), &schema, &OPTIONS)?.rows)
-    }
-
-    #[test]
-    fn ditto_marks_in_incomplete_rows_are_errors() {
-        for body in [
-            "north,rice,\",5\n,insulin,\",60\n",
-            "north,rice,\",\nnorth,insulin,\",60\n",
-            "north,rice,\" ,-\nnorth,insulin, \",60\n",
-            "north,rice,\"\n,insulin,\",60\n",
-            "north,rice,\"torn,5\n,insulin,\",60\n",
-            "north,rice,\",\nnorth,pipe,size 5\",60\n",
-        ] {
-            let error = count_stock_rows(&format!("site,item,note,quantity\n{body}")).unwrap_err();
-            assert!(
-                format!("{error:#}").starts_with("row 2: a quote joins 2 rows"),
-                "{body:?}: {error:#}"
-            );
-        }
-    }
-
-    #[test]
-    fn stray_quotes_in_incomplete_rows_are_errors() {
-        for table in [
-            "note,quantity\nnorth,rice,\"torn bags,5\n,pipe,size 2\",60\n",
-            "note,quantity\nnorth,rice,\"not counted,\nsouth,pipe,size 2\",60\n",
-            "note,quantity\nnorth,rice,\"not counted\nnorth,pipe,size 2\",60\n",
-            "note,quantity\nnorth,rice,\"torn bags,5 kg\nnorth,pipe,size 2\",60\n",
-            "note,quantity\nnorth,rice,\"torn bags,5\n,tea,,7\n,pipe,size 2\",60\n",
-            "quantity,note\nnorth,rice,5,\"torn bags\n,pipe,60,size 2\"\n",
-            "quantity,note\nnorth,rice,5,\"torn bags\nnorth,pipe,60 m,size 2\"\n",
-        ] {
-            let error = count_stock_rows(&format!("site,item,{table}")).unwrap_err();
-            assert!(
-                format!("{error:#}").starts_with("row 2: a quote joins"),
-                "{table:?}: {error:#}"
-            );
-        }
-    }
-
-    #[test]
-    fn punctuation_in_a_multiline_note_joins_no_rows() {
-        for table in [
-            "quantity,note\nnorth,rice,5,\"signed by\nAli, Omar, Sara,\"\n",
-            "quantity,note\nnorth,rice,5,\"lots\nA1,A2,A3,A4\"\n",
-            "note,quantity\nnorth,rice,\"signed by\nAli, Omar,\",5\n",
-            "note,quantity\nnorth,rice,\"signed by\nAli,Omar,Sara\",5\n",
-            "note,quantity\nnorth,rice,\"torn, wet\nAli, Omar, Sara\",5\n",
-        ] {
-            let file = format!("site,item,{table}");
-            assert_eq!(count_stock_rows(&file).unwrap(), 1, "{file:?}");
-        }
-    }
-
-    #[test]
-    fn a_note_that_starts_with_a_number_needs_rows_of_equal_length_or_a_space() {
-        let count_rows = |column, cells: &str| {
-            count_stock_rows(&format!(
-                "site,item,quantity,{column}\nnorth,rice,5\nnorth,salt,{cells}\n"
-            ))
-        };
-        for note in ["2 bags are torn", "12 boxes wet"] {
-            for cells in [format!("70, {note}"), format!("70,\"{note}\"")] {
-                assert_eq!(count_rows("note", &cells).unwrap(), 2);
-            }
-            let file = format!("site,item,quantity,note\nnorth,rice,5,\nnorth,salt,70,{note}\n");
-            assert_eq!(count_stock_rows(&file).unwrap(), 2);
-        }
-        for (column, cells) in [
-            ("note", "1,200 bags of salt"),
-            ("note", "12,5 bags"),
-            ("note", "12,5kg net"),
-            ("note", "12,5 metric tons"),
-            ("note", "12,5 kilogrammes net"),
-            ("note", "12,5 кг нетто"),
-            ("note", "70,2 bags are torn"),
-            ("lot", "12,5 large bags"),
-        ] {
-            let message = count_rows(column, cells).unwrap_err().to_string();
-            assert!(message.contains("may be one quantity"), "{message}");
-        }
-    }
-
-    #[test]
-    fn a_note_that_starts_with_a_number_keeps_its_cells_or_names_a_correction_that_does() {
-        let read_cells = |first_row, cells: &str| {
-            let file = format!("site,item,quantity,note\n{first_row}\nnorth,salt,{cells}\n");
-            let rows = read_stock_rows(&file)?;
-            anyhow::Ok(["quantity", "note"].map(|column| rows[1].get_cell(column).to_owned()))
-        };
-        for note in ["2 bags are torn", "12 boxes wet", "5 kilogrammes net"] {
-            let cells = format!("70,{note}");
-            let message = read_cells("north,rice,5", &cells).unwrap_err().to_string();
-            assert!(
-                message.starts_with(&format!("row 3: {cells} may be one quantity or two cells"))
-                    && message.ends_with("give every row 4 cells"),
-                "{message}"
-            );
-            for (first_row, cells) in [
-                ("north,rice,5,", cells),
-                ("north,rice,5", format!("70, {note}")),
-                ("north,rice,5", format!("70,\"{note}\"")),
-            ] {
-                assert_eq!(read_cells(first_row, &cells).unwrap(), ["70", note]);
-            }
-        }
-    }
-
-    #[test]
-    fn an_unquoted_comma_in_a_name_among_shorter_rows_is_an_error() {
-        let count_rows =
-            |row| count_stock_rows(&format!("site,quantity,item,lot\nnorth,7,salt\n{row}\n"));
-        for row in [
-            "north,5,\"rice, red\"",
-            "north,5,rice,L1",
-            "north,5,rice,\"5, rice\"",
-            "north, 5, rice, L1",
-            "north,5, rice,L1",
-        ] {
-            assert_eq!(count_rows(row).unwrap(), 2);
-        }
-        for row in [
-            "north,5,rice, red",
-            "north,5,rice , red",
-            "north,5,rice,  red",
-        ] {
-            let message = count_rows(row).unwrap_err().to_string();
-            assert!(message.contains("may be one cell or two"), "{message}");
-        }
-    }
-
-    #[test]
-    fn a_split_quantity_among_shorter_rows_is_an_error() {
-        let count_rows = |cells| {
-            count_stock_rows(&format!(
-                "site,item,quantity,lot,note\nnorth,rice,5\nnorth,salt,{cells}\n"
-            ))
-        };
-        for cells in [
-            "1,20,000",
-            "12,5",
-            "1200,50",
-            "1,200 kg",
-            "1,5kg",
-            "1,200 pcs.",
-            "1,200 kg (net)",
-            "12,5m3",
-            "12,5 m³",
-            "12,5 किलोग्राम",
-            "1, 200 kg",
-        ] {
-            let message = count_rows(cells).unwrap_err().to_string();
-            assert!(message.contains("may be one quantity"), "{message}");
-        }
-        for cells in ["12,A5", "12,12JAN27", "12,240115", "12,27-01"] {
-            assert_eq!(count_rows(cells).unwrap(), 2);
-        }
-    }
-
-    #[test]
-    fn the_cells_after_a_multiline_note_are_no_row() {
-        for cells in [
-            "\"keep dry\nchecked\",WFP,2027-05-01",
-            "\"keep dry\nchecked\",A1,Omar",
-            "\"keep dry, cool\nchecked\",A1,12",
-            "\"keep dry\nchecked, sealed\",A1,12",
-            "\"keep dry\nchecked, sealed\",2027-05-01,12",
-        ] {
-            let file = format!("site,item,quantity,note,lot,other\nnorth,rice,5,{cells}\n");
-            assert_eq!(count_stock_rows(&file).unwrap(), 1);
-        }
-    }
-
-    #[test]
-    fn a_year_or_page_number_in_a_title_is_no_quantity() {
-        for (line, is_title) in [
-            ("Stock report,January,2027", true),
-            ("Stock report,8 Jan.,2027", true),
-            ("Opening stock,Page,1", true),
-            ("camp,nets,2027", false),
-            ("camp,may,5", false),
-            ("north,page,1", false),
-        ] {
-            let file = format!("{line}\nsite,item,quantity\nnorth,rice,5\n");
-            assert_eq!(
-                count_stock_rows(&file).ok(),
-                is_title.then_some(1),
-                "{line}"
-            );
-        }
-    }
-
-    #[test]
-    fn a_row_above_the_header_that_may_be_data_is_refused() {
-        for file in [
-            "south,beans,Jan,2000\nsite,item,lot,quantity\nnorth,rice,Feb,5\n",
-            "south,beans,Jan,2027\nsite,item,lot,quantity\nnorth,rice,Feb,5\n",
-            "Opening stock,beans,Jan,2027\nsite,item,lot,quantity\nnorth,rice,Feb,5\n",
-            "south,Situation report,2027\nsite,item,quantity\nnorth,rice,5\n",
-            "south,page,1\nsite,item,quantity\nnorth,rice,5\n",
-            "stock,page,1\nsite,item,quantity\nnorth,rice,5\n",
-        ] {
-            let error = count_stock_rows(file).expect_err(file).to_string();
-            assert!(error.contains("row 1: it looks like data"), "{error}");
-        }
-    }
-
-    #[test]
-    fn a_title_with_hexadecimal_letters_is_no_row() {
-        for cells in [
-            "North,Dec 2026",
-            "North,3 Feb 2027",
-            "North,B2",
-            "2026,North",
-        ] {
-            let file = format!("Stock report,{cells}\nsite,item,quantity\nnorth,rice,5\n");
-            assert_eq!(count_stock_rows(&file).unwrap(), 1);
-        }
-    }
-
-    #[test]
-    fn errors_name_the_row_or_column() {
-        let cases: [(&[u8], &str); 5] = [
-            (
-                b"title\n\nitem,quantity\r\n\r\n\r\nrice,\r\n",
-                "row 6: quantity is empty",
-            ),
-            (b"item,quantity\nrice,1,200\n", "row 2: the cell \"200\""),
-            (b"item,quantity\nth\xe9,1\n", "row 2 is not valid UTF-8"),
-            (b"item,amount\nrice,1\n", "lacks the columns [\"quantity\"]"),
-            (b"item,quantity\n", "no rows"),
-        ];
-        for (bytes, expected) in cases {
-            let message = read_cells(bytes).unwrap_err().to_string();
-            assert!(message.contains(expected), "{message}");
-        }
-    }
-}
+mod tests;

@@ -1,6 +1,8 @@
 //! CSV files as spreadsheets read and write them.
 
+mod artifacts;
 mod export;
+mod header;
 mod import;
 mod number;
 mod quotes;
@@ -30,6 +32,7 @@ fn needs_escape(text: &str) -> bool {
     text.starts_with(['\t', '\r', '\n'])
         || text.trim_start().starts_with(FORMULA_PREFIXES)
         || is_reformatted(text)
+        || artifacts::is_artifact(text)
 }
 
 /// Whether a spreadsheet reads `text` as a number or date and saves it differently, as it does `007`,

@@ -1,100 +1,81 @@
 //! Finds a stray quote, with which the lenient `csv` reader would take later rows for the text of one cell.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, ensure};
 
-/// Checks the quoted cells of the record at the start of `source`. `is_row` says whether a line has the form
-/// of a row of the table, and `is_short` whether the record has fewer cells than the header.
-/// `quantity_index` is the column of the quantity, if the table has one.
-pub fn check_quotes(
-    source: &str,
-    delimiter: char,
-    is_short: bool,
-    quantity_index: Option<usize>,
-    is_row: impl Fn(&str) -> bool,
-) -> Result<()> {
-    let (mut text, mut column_index) = (source, 0);
-    let (mut may_join_rows, mut has_ditto_mark, mut has_aligned_quotes) = (false, false, false);
-    let record_end = loop {
+use super::header::Header;
+
+/// Splits the record at the start of `source` into cells, which keep their quotes and spaces.
+pub fn split_record(source: &str, delimiter: char) -> Result<Vec<&str>> {
+    let (mut text, mut cells) = (source, Vec::new());
+    loop {
+        let mut suffix = text;
         if let Some(quoted) = text.strip_prefix('"') {
-            let Some((content, remainder)) = split_at_closing_quote(quoted) else {
-                bail!("a quote opens a cell and is never closed");
-            };
-            if content.contains('\n')
-                && (!is_cell_end(remainder, delimiter) || content.lines().any(&is_row))
-            {
-                let line_count = content.lines().count();
-                bail!(
-                    "a quote opens a cell that contains {line_count} lines of the table; is its closing quote missing?"
-                );
-            }
-            if is_short && content.starts_with(delimiter) && content.ends_with(delimiter) {
-                bail!(
-                    "a quote joins several cells of the row; replace each ditto mark with its value"
-                );
-            }
-            if let Some((_, last_line)) = content.rsplit_once('\n') {
-                // The last line of joined rows has the cells that precede the closing quote.
-                let closing_index = last_line.matches(delimiter).count();
-                may_join_rows |= is_short || column_index == 0 || closing_index > 0;
-                let is_aligned = closing_index == column_index && !is_prose(content, delimiter);
-                has_aligned_quotes |= is_aligned;
-                has_ditto_mark |= is_bounded_by_ditto_mark(content, delimiter, is_aligned);
-            }
-            text = remainder;
+            let content;
+            (content, suffix) = split_at_closing_quote(quoted)
+                .context("a quote opens a cell and is never closed")?;
+            ensure!(
+                !content.contains('\n') || is_cell_end(suffix, delimiter),
+                "a quote opens a cell that contains {} lines of the table; is its closing quote missing?",
+                content.lines().count()
+            );
         }
-        match text.find([delimiter, '\n']) {
-            Some(offset) if !text[offset..].starts_with('\n') => {
-                text = &text[offset + 1..];
-                column_index += 1;
-            }
-            offset => break source.len() - text.len() + offset.unwrap_or(text.len()),
+        let end =
+            text.len() - suffix.len() + suffix.find([delimiter, '\n']).unwrap_or(suffix.len());
+        cells.push(&text[..end]);
+        match text[end..].strip_prefix(delimiter) {
+            Some(remainder) => text = remainder,
+            None => return Ok(cells),
         }
-    };
-    let record = &source[..record_end];
-    let is_joined = has_ditto_mark
-        || (has_aligned_quotes
-            && quantity_index.is_some_and(|index| has_partial_rows(record, delimiter, index)));
-    let rows = record
-        .lines()
-        .filter(|line| is_joined || (may_join_rows && is_row(line)));
-    if let row_count @ 2.. = rows.count() {
-        bail!(
-            "a quote joins {row_count} rows of the table; is it a ditto mark, or is its closing quote missing?"
-        );
     }
+}
+
+/// Fails if the `cells` of one record, from [`split_record`], have a second reading in which quotes are text.
+pub fn check_quotes(cells: &[&str], header: &Header<'_>) -> Result<()> {
+    let delimiter = header.delimiter;
+    let is_unquoted_text =
+        |cell: &&str| !cell.starts_with('"') && cell.contains(char::is_alphabetic);
+    let is_complete = cells.len() == header.names.len();
+    // Only a program quotes every text, and it leaves no stray quote.
+    if is_complete && header.is_quoted && !cells.iter().any(is_unquoted_text) {
+        return Ok(());
+    }
+    let mut contents =
+        (cells.iter()).filter_map(|cell| Some(split_at_closing_quote(cell.strip_prefix('"')?)?.0));
+    ensure!(
+        is_complete
+            || !(contents.clone()).any(|content| content.starts_with(delimiter)
+                && content.ends_with(delimiter)
+                && !content.contains('\n')),
+        "a quote joins several cells of the row; replace each ditto mark with its value"
+    );
+    let is_row = |line: &str| {
+        let line_cells = Vec::from_iter(split_line(line, delimiter));
+        header.has_value_cell(&line_cells)
+            || (line_cells.len() > 1 && line_cells[0] == cells[0].trim())
+    };
+    let record = cells.join(&delimiter.to_string());
+    // In a complete record, the cells after a closing quote must fill their line, and the quote must have a reading
+    // as text: a ditto or inch mark, or any quote if the first line is a row too.
+    let first_cells = Vec::from_iter(split_line(record.lines().next().unwrap_or(""), delimiter));
+    let may_be_text = header.has_value_cell(&first_cells)
+        || (contents.clone()).any(|content| {
+            content.contains('\n') && !content.trim_end_matches('.').ends_with(char::is_alphabetic)
+        });
+    let is_joined_row = |line: &str| {
+        is_row(line)
+            && (!is_complete || (may_be_text && split_line(line, delimiter).count() >= cells.len()))
+    };
+    ensure!(
+        !contents.any(|content| content.lines().skip(1).any(is_row))
+            && !record.lines().skip(1).any(is_joined_row),
+        "a quote joins {} rows of the table; if it is a ditto mark or lacks its closing quote, correct it, or else remove the cell's line breaks",
+        record.lines().count()
+    );
     Ok(())
 }
 
-/// Whether the delimiters in `content` are punctuation: each ends a word, and one precedes a space.
-fn is_prose(content: &str, delimiter: char) -> bool {
-    content.contains(&format!("{delimiter} "))
-        && content.split([' ', '\n']).all(|word| {
-            (word.split_once(delimiter))
-                .is_none_or(|(prefix, suffix)| !prefix.is_empty() && suffix.is_empty())
-        })
-}
-
-/// Whether the first and last lines of `record` are rows that may lack cells: the last has a number at
-/// `quantity_index`, and either the first reaches that column or the last repeats or omits its first cell.
-fn has_partial_rows(record: &str, delimiter: char, quantity_index: usize) -> bool {
-    let mut lines = (record.lines()).map(|line| Vec::from_iter(split_line(line, delimiter)));
-    let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else {
-        return false;
-    };
-    (last.get(quantity_index)).is_some_and(|cell| cell.starts_with(char::is_numeric))
-        && (first.len() > quantity_index || last[0].is_empty() || last[0] == first[0])
-}
-
-/// Whether the quotes around the multi-line `content` are cells of their own. With `is_aligned`, both are
-/// in the same column of their lines, and one such quote suffices.
-fn is_bounded_by_ditto_mark(content: &str, delimiter: char, is_aligned: bool) -> bool {
-    let (content, boundaries) = (content.trim_matches(' '), [delimiter, '\n']);
-    (content.starts_with(delimiter) || content.ends_with(delimiter))
-        && (is_aligned || (content.starts_with(boundaries) && content.ends_with(boundaries)))
-}
-
 /// Splits one `line` into cells. A quote that does not enclose a whole cell is text.
-pub fn split_line(line: &str, delimiter: char) -> impl Iterator<Item = &str> + Clone {
+fn split_line(line: &str, delimiter: char) -> impl Iterator<Item = &str> + Clone {
     let mut remainder = Some(line);
     std::iter::from_fn(move || {
         let text = remainder?;

@@ -211,7 +211,6 @@ fn a_short_row_or_a_trailing_delimiter_does_not_make_other_cells_ambiguous() {
     for file in [
         "site;item;lot;quantity;note\nnord;huile 1,5 L;A1;40;fragile, urgent\nnord;riz;A2;5\n",
         "site\titem\tlot\tquantity\tnote\nnord\tNaCl 0,9%, 500 ml\tA1\t40\tsterile\nnord\triz\tA2\t5\n",
-        "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,oil,5,240116,\n",
         "site,item,quantity,lot\n\"north\",\"rice\",\"40\",\"17\"\n\"north\",\"oil\",\"5\"\n",
     ] {
         let output = node.run_text(&arguments, file.as_bytes());
@@ -224,43 +223,47 @@ fn a_short_row_or_a_trailing_delimiter_does_not_make_other_cells_ambiguous() {
         "north,rice,40,2500,\nnorth,oil,5,0000,",
     ] {
         let file = format!("site,item,quantity,lot\n{rows}\n");
-        node.assert_command_fails(&arguments, file.as_bytes(), "may be one quantity");
+        node.assert_command_fails(&arguments, file.as_bytes(), "or two cells");
     }
 }
 
-fn is_imported(file: &str) -> bool {
-    let arguments = ["import", "stock", "--dry-run", "-"];
-    TestNode::create()
-        .run_command(&arguments, file.as_bytes())
-        .status
-        .success()
+#[test]
+fn a_file_with_two_readings_is_refused() {
+    let node = TestNode::create();
+    for (file, fragment) in [
+        (
+            "site,quantity,item,lot\nnorth,7,salt\nnorth,5,rice,red\n",
+            "row 3: \"rice,red\" may be one item",
+        ),
+        (
+            "site,item,quantity,lot\nnorth,rice,40,A1,\nnorth,gloves,7,300001,\n",
+            "row 3: \"7,300001\" may be one quantity",
+        ),
+        (
+            "site,item,quantity,note\nnorth,rice,5,\"dry\nnorth,pipe 5\"\n",
+            "row 2: a quote joins 2 rows",
+        ),
+    ] {
+        node.assert_command_fails(
+            &[IMPORT, &["--dry-run"]].concat(),
+            file.as_bytes(),
+            fragment,
+        );
+    }
 }
 
-/// A file with the item `rice` and the lot `red` has the same bytes.
 #[test]
-#[should_panic(expected = "the item \"rice,red\" is split")]
-fn known_issue_an_unquoted_comma_in_a_name_is_missed_if_the_row_fits_the_header() {
-    let file = "site,quantity,item,lot\nnorth,7,salt\nnorth,5,rice,red\n";
-    assert!(!is_imported(file), "the item \"rice,red\" is split");
-}
-
-/// A file with the quantity `7`, the lot `300001` and a trailing comma has the same bytes.
-#[test]
-#[should_panic(expected = "the quantity 300001 is imported as a lot")]
-fn known_issue_an_unquoted_comma_in_a_name_is_missed_if_every_row_has_one_extra_cell() {
-    let file = "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,gloves,7,300001,\n";
-    assert!(
-        !is_imported(file),
-        "the quantity 300001 is imported as a lot"
+fn a_correction_of_an_imported_lot_to_zero_is_refused() {
+    let node = TestNode::start_founder();
+    let file = b"site,item,lot,quantity\nnorth,ORS,A1,500\nnorth,ORS,A1,0\nnorth,ORS,A2,0\n";
+    node.run_text(IMPORT, file);
+    assert!(node.run_text(IMPORT, file).contains("nothing was saved"));
+    node.assert_command_fails(
+        IMPORT,
+        b"site,item,lot,quantity\nnorth,ORS,A1,0\nnorth,ORS,A2,500\n",
+        "row 2: this lot of \"ORS\" at \"north\" was already imported with the quantity 500, and the file has 0",
     );
-}
-
-/// A file with a note of two lines has the same bytes.
-#[test]
-#[should_panic(expected = "two rows are joined")]
-fn known_issue_stray_quotes_join_an_incomplete_row_to_a_note() {
-    let file = "site,item,quantity,note\nnorth,rice,5,\"dry\nnorth,pipe 5\"\n";
-    assert!(!is_imported(file), "two rows are joined");
+    assert_eq!(node.get_quantities(""), json!({"north/ORS/A1": 500}));
 }
 
 #[test]
@@ -270,34 +273,34 @@ fn a_comma_in_a_name_is_ambiguous_if_every_row_exceeds_the_header() {
     for (file, fragment) in [
         (
             "site,item,quantity,lot\nnorth,needle 0,8,1251,\nnorth,gloves,7,3000,\n",
-            "row 2: 8,1251 may be",
+            "row 2: \"8,1251\" may be",
         ),
         (
             "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,gloves,7,3000,\n",
             "give every row 4 cells",
         ),
         (
-            "site,item,quantity,lot\nnorth,rice,40,240115,\n\"a,b\",size 7,5,300000,\n",
-            "row 3: \"size 7,5\" may be one cell",
+            "site,item,quantity,lot\nnorth,rice,40,A1,\n\"a,b\",size 7,5,300000,\n",
+            "row 3: \"5,300000\" may be one quantity",
         ),
         (
-            "site,item,quantity,lot\nnorth,rice,40,240115,\nnorth,gloves, 7,300000,\n",
-            "row 3: \"gloves, 7\" may be one cell",
+            "site,item,quantity,lot\nnorth,rice,40,A1,\nnorth,gloves, 7,300000,\n",
+            "row 3: \"7,300000\" may be one quantity",
         ),
         (
             "site,quantity,item,lot\nnorth,5,size 7,5,\nnorth,9,needle 0,8,\n",
-            "row 2: \"size 7,5\" may be one cell",
+            "row 2: \"size 7,5\" may be one item",
         ),
         (
             "site,quantity,item,lot\nnorth,5,rice, red,\nnorth,9,oil,A1,\n",
-            "row 2: \"rice, red\" may be one cell",
+            "row 2: \"rice, red\" may be one item",
         ),
     ] {
         node.assert_command_fails(&arguments, file.as_bytes(), fragment);
     }
     for file in [
         "site,item,lot,quantity,note\nnorth,rice,A1,40,dry,\nnorth,oil,A2,5,,\n",
-        "site,item,quantity,lot\nnorth,\"size 7\",5,240115,\nnorth,oil,5,240116,\n",
+        "site,item,quantity,lot\nnorth,\"size 7\",5,\"240115\",\nnorth,\"oil\",5,\"240116\",\n",
     ] {
         assert_eq!(
             node.run_text(&arguments, file.as_bytes()).lines().count(),

@@ -49,6 +49,6 @@ fn read_stock(bytes: &[u8], options: &CsvOptions, separator: Option<char>) -> Op
     assert!((rows.iter()).all(|row| (2..=line_break_count + 1).contains(&row.number)));
     let operations = rows
         .iter()
-        .filter_map(|row| convert_stock(row, separator).ok()?);
+        .filter_map(|row| convert_stock(row, separator).ok());
     Some(operations.collect())
 }

@@ -46,15 +46,17 @@ impl Lot {
 }
 
 /// Saves the rows that the database lacks in one request, which the node saves whole or not at all.
+/// `empty_items` are the rows with quantity 0, which are only compared with earlier imports.
 pub async fn import_stock(
     client: &Client,
     items: &Items,
+    empty_items: &Items,
     is_repeat_allowed: bool,
     idempotency_key: Option<HeaderValue>,
 ) -> Result<(Value, String)> {
     let mut lots = group_rows(items)?;
     if !is_repeat_allowed {
-        lots = select_new_lots(client, lots).await?;
+        lots = select_new_lots(client, lots, empty_items).await?;
         for lot in &mut lots {
             // A correction compares the last marker, which is therefore the lot's own.
             let markers = lot.escaped_markers.last().into_iter().chain([&lot.marker]);
@@ -188,7 +190,11 @@ fn join_notes(operations: &mut Vec<Value>) {
 }
 
 /// Drops the lots that were imported with the same quantity. Fails at one that may or may not be counted.
-async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>> {
+async fn select_new_lots(
+    client: &Client,
+    mut lots: Vec<Lot>,
+    empty_items: &Items,
+) -> Result<Vec<Lot>> {
     let mut imported = HashMap::new();
     client
         .visit_items(
@@ -202,6 +208,12 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
             },
         )
         .await?;
+    let markers: HashSet<_> = lots.iter().flat_map(Lot::iter_markers).cloned().collect();
+    let empty_lots = group_rows(empty_items)?.into_iter();
+    lots.extend(
+        empty_lots
+            .filter(|lot| !markers.contains(&lot.marker) && lot.find_quantity(&imported).is_some()),
+    );
     lots.retain(|lot| {
         lot.find_quantity(&imported)
             .is_none_or(|quantity| *quantity != lot.quantity)
