@@ -6,6 +6,9 @@ use std::path::Path;
 
 use serde::Serialize;
 
+/// `USER_HZ`, the unit of the times in `/proc`.
+const TICKS_PER_SECOND: f64 = 100.0;
+
 /// What the threads with one name have used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct ThreadUsage {
@@ -36,6 +39,17 @@ pub fn read_written_bytes(pid: u32) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     let mut lines = text.lines();
     lines.find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok())
+}
+
+/// Reads the user and system time of the process `pid`, its ended threads included.
+pub fn read_cpu_seconds(pid: u32) -> Option<f64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields = text.rsplit_once(')')?.1.split_whitespace();
+    let ticks = fields
+        .skip(11)
+        .take(2)
+        .map(|field| field.parse::<f64>().ok());
+    Some(ticks.sum::<Option<f64>>()? / TICKS_PER_SECOND)
 }
 
 /// Reads the resident anonymous memory of the process `pid`.

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 
+use kumo_chain::MAX_CONFIRMERS;
 use serde_json::json;
 
 use super::control::{self, ControlRequest};
@@ -82,6 +83,9 @@ pub struct ShapeArgs {
     /// Number of hubs, each a confirmer.
     #[arg(long, default_value_t = 3)]
     confirmers: usize,
+    /// The most hubs that a new database may grow to [default: --confirmers].
+    #[arg(long)]
+    planned_hubs: Option<u8>,
     /// Number of camps. Device i is in camp i * CAMPS / DEVICES.
     #[arg(long, default_value_t = 2)]
     camps: usize,
@@ -207,7 +211,16 @@ impl ClusterCommand {
 
 impl ShapeArgs {
     fn build_config(self) -> anyhow::Result<ClusterConfig> {
-        let plan = ClusterPlan::new(self.confirmers, self.camps, self.devices)?;
+        let plan = ClusterPlan {
+            planned_hub_count: self.planned_hubs,
+            ..ClusterPlan::new(self.confirmers, self.camps, self.devices)?
+        };
+        let planned_count = self.planned_hubs.map_or(self.confirmers, usize::from);
+        anyhow::ensure!(
+            (self.confirmers..=MAX_CONFIRMERS).contains(&planned_count),
+            "--planned-hubs is {planned_count}; expected {} to {MAX_CONFIRMERS}",
+            self.confirmers
+        );
         Ok(ClusterConfig {
             directory: Some(self.cluster.directory),
             ..self.program.configure(ClusterConfig::new(plan)?)

@@ -1,4 +1,4 @@
-//! Link parameters: the `lan` and `field` profiles and their overrides.
+//! Link parameters: the named profiles and their overrides.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -111,9 +111,13 @@ pub enum ProfileName {
     /// Unshaped.
     #[default]
     Lan,
-    /// Uplinks of 600 ms, 2 Mbit/s down and 512 kbit/s up; hub links of 100 ms and 100 Mbit/s;
+    /// VSAT uplinks of 600 ms, 2 Mbit/s down, 512 kbit/s up and 1% loss; hub links of 100 ms and 100 Mbit/s;
     /// site links of 2 ms and 100 Mbit/s.
     Field,
+    /// Like `field`, with uplinks of 1,100 ms, 256 kbit/s each way and 1% loss.
+    Bgan,
+    /// Like `field`, with uplinks of 40 ms, 100 Mbit/s down, 10 Mbit/s up and 0.5% loss.
+    Starlink,
 }
 
 /// Command-line options that select a [`LinkProfile`].
@@ -157,13 +161,21 @@ impl LinkArgs {
 
     /// Returns the named profile with the overrides applied.
     pub fn build_profile(&self) -> LinkProfile {
-        let [uplink, hub_link, site_link] = match self.links {
-            ProfileName::Lan => [LinkShape::default(); 3],
-            ProfileName::Field => [
-                LinkShape::new(600, 2_000.0, 512.0),
+        let build_shapes = |uplink, loss_probability| {
+            [
+                LinkShape {
+                    loss_probability,
+                    ..uplink
+                },
                 LinkShape::new(100, 100_000.0, 100_000.0),
                 LinkShape::new(2, 100_000.0, 100_000.0),
-            ],
+            ]
+        };
+        let [uplink, hub_link, site_link] = match self.links {
+            ProfileName::Lan => [LinkShape::default(); 3],
+            ProfileName::Field => build_shapes(LinkShape::new(600, 2_000.0, 512.0), 0.01),
+            ProfileName::Bgan => build_shapes(LinkShape::new(1_100, 256.0, 256.0), 0.01),
+            ProfileName::Starlink => build_shapes(LinkShape::new(40, 100_000.0, 10_000.0), 0.005),
         };
         let apply =
             |overrides: Option<LinkOverride>, shape| overrides.unwrap_or_default().apply(shape);
@@ -267,8 +279,18 @@ mod tests {
             ..LinkArgs::default()
         };
         let profile = args.build_profile();
-        assert_eq!(profile.truck_uplink, LinkShape::new(2_000, 2_000.0, 20.0));
-        assert_eq!(profile.camp_uplink, LinkShape::new(600, 2_000.0, 512.0));
+        let add_loss = |shape| LinkShape {
+            loss_probability: 0.01,
+            ..shape
+        };
+        assert_eq!(
+            profile.truck_uplink,
+            add_loss(LinkShape::new(2_000, 2_000.0, 20.0))
+        );
+        assert_eq!(
+            profile.camp_uplink,
+            add_loss(LinkShape::new(600, 2_000.0, 512.0))
+        );
     }
 
     #[test]

@@ -115,6 +115,7 @@ impl Cluster {
                 directory.path.display()
             );
             plan.secret.clone_from(&stored.plan.secret);
+            plan.planned_hub_count = stored.plan.planned_hub_count;
             plan.has_single_founder = stored.plan.has_single_founder;
             plan.states_planned_count = stored.plan.states_planned_count;
             plan.rules_version = stored.plan.rules_version;

@@ -28,6 +28,9 @@ pub struct ClusterPlan {
     /// release 0.1.0 does not.
     #[serde(default)]
     pub states_planned_count: bool,
+    /// The planned count that the genesis record states instead, so that hubs can be added.
+    #[serde(default)]
+    pub planned_hub_count: Option<u8>,
     /// Every key and API token derives from it.
     pub secret: String,
     /// The version of the ledger's rules in the genesis record.
@@ -68,6 +71,7 @@ impl ClusterPlan {
             trucks: Vec::new(),
             has_single_founder: false,
             states_planned_count: true,
+            planned_hub_count: None,
             secret,
             rules_version: Ledger.rules_version(),
         })
@@ -133,7 +137,9 @@ impl ClusterPlan {
             rules_version: self.rules_version,
             members: (0..founder_count).map(create_member).collect(),
         };
-        if founder_count == 1 && self.states_planned_count {
+        if let Some(count) = self.planned_hub_count {
+            genesis.set_planned_confirmer_count(count);
+        } else if founder_count == 1 && self.states_planned_count {
             genesis.set_planned_confirmer_count(self.confirmer_count as u8);
         }
         genesis

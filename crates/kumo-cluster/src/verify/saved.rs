@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::operation::{Fingerprint, fingerprint_written};
 use crate::client::{MAX_PAGE_SIZE, NodeClient};
-use crate::workload::OperationLines;
+use crate::workload::{OperationLines, is_relative_reversal, resolve_reversal};
 
 /// A batch ends at this size, so that large values stay below the API's limit on a body.
 const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -49,6 +49,9 @@ impl SavedOperations {
         client: &NodeClient,
         operations: Vec<String>,
     ) -> anyhow::Result<Vec<EntryId>> {
+        if operations.is_empty() {
+            return Ok(Vec::new());
+        }
         let receipts: Vec<ShortReceipt> = client.write_batch(&operations).await?;
         let (writer, saved) = (client.get_name().to_owned(), self.clone());
         let (receipt_count, line_count) = (receipts.len(), operations.len());
@@ -70,21 +73,53 @@ impl SavedOperations {
     }
 
     /// Saves all of `lines` at `client` in large batches, and waits until they are confirmed there.
-    /// Returns their number.
+    /// Returns their number. A reversal needs its target's id, so it moves to the next request.
     pub async fn write_confirmed(
         &self,
         client: &NodeClient,
         mut lines: OperationLines,
     ) -> anyhow::Result<u64> {
-        let (mut operation_count, mut last_id) = (0, None);
-        while let Some(batch) = read_batch(&mut lines, MAX_PAGE_SIZE)? {
+        let (sender, mut batches) = tokio::sync::mpsc::channel(1);
+        let reader = tokio::task::spawn_blocking(move || {
+            while let Some(batch) = read_batch(&mut lines, MAX_PAGE_SIZE)?
+                && sender.blocking_send(batch).is_ok()
+            {}
+            anyhow::Ok(())
+        });
+        let (mut operation_count, mut previous_id, mut last_id) = (0, None, None);
+        while let Some(batch) = batches.recv().await {
             operation_count += batch.len() as u64;
-            last_id = self.write_batch(client, batch).await?.pop();
+            let (mut operations, mut reversals) = (Vec::new(), Vec::new());
+            for line in batch {
+                match is_relative_reversal(&line) {
+                    true => reversals.push((operations.len(), line)),
+                    false => operations.push(line),
+                }
+            }
+            let ids = self.write_batch(client, operations).await?;
+            let find_previous_id = |index: usize| ids[..index].last().copied().or(previous_id);
+            let reversals = (reversals.iter())
+                .map(|(index, line)| resolve_reversal(line, find_previous_id(*index)))
+                .collect::<anyhow::Result<_>>()?;
+            previous_id = find_previous_id(ids.len());
+            last_id = self
+                .write_batch(client, reversals)
+                .await?
+                .pop()
+                .or(previous_id);
         }
+        reader.await??;
         if let Some(id) = last_id {
             client.wait_for_confirmation(&id.to_string()).await?;
         }
         Ok(operation_count)
+    }
+
+    /// Returns a record that later writes do not change.
+    pub fn copy_record(&self) -> SavedOperations {
+        SavedOperations {
+            logs: Arc::new(Mutex::new(self.copy_fingerprints())),
+        }
     }
 
     pub(super) fn copy_fingerprints(&self) -> FingerprintsByLog {

@@ -9,6 +9,7 @@ use rand_distr::weighted::WeightedAliasIndex;
 
 pub(super) const SITE_COUNT: usize = 150;
 pub(super) const LOT_COUNT: usize = 3;
+const NOTE_PROBABILITY: f64 = 0.1;
 const MAX_QUANTITY: usize = 100;
 const VOCABULARY_SIZE: usize = 1_000;
 
@@ -101,6 +102,8 @@ pub(super) struct ScarceLot {
 
 /// Names and distributions that all streams of one workload share.
 pub(super) struct Catalog {
+    /// The share of all operations that are counts.
+    pub(super) count_percent: u8,
     pub(super) site_names: Vec<String>,
     pub(super) item_names: Vec<String>,
     /// One set of lots for all items, or one for each item.
@@ -117,10 +120,16 @@ pub(super) struct Catalog {
 }
 
 impl Catalog {
-    pub(super) fn new(seed: u64, item_count: usize, contested_count: usize) -> Catalog {
+    pub(super) fn new(
+        seed: u64,
+        item_count: usize,
+        contested_count: usize,
+        count_percent: u8,
+    ) -> Catalog {
         let generator = &mut Stream::Catalog.create_generator(seed);
         let (sites, items) = (Zipf::new(SITE_COUNT), Zipf::new(item_count));
         Catalog {
+            count_percent,
             site_names: (0..SITE_COUNT)
                 .map(|index| format!("site-{index:03}"))
                 .collect(),
@@ -175,6 +184,40 @@ impl Catalog {
             let task = self.contested_tasks[index];
             format!(r#""type":"task.claim","task":"{task}""#)
         }
+    }
+
+    /// Returns the operation that opens the stock row with the JSON members `row`.
+    pub(super) fn format_opening_stock(&self, row: &str, quantity: u64) -> String {
+        match self.count_percent {
+            0 => format!(r#"{{"type":"stock.receive",{row},"quantity":{quantity}}}"#),
+            _ => format!(r#"{{"type":"stock.count",{row},"counted":{quantity}}}"#),
+        }
+    }
+
+    /// May return the JSON members of a count of `row`, to replace a kind of operation that is `replaced_percent` of
+    /// all. The figure is independent of the balance, so it compresses worse than a real one.
+    pub(super) fn sample_count(
+        &self,
+        generator: &mut ChaCha8Rng,
+        row: &str,
+        replaced_percent: u32,
+    ) -> Option<String> {
+        (self.count_percent > 0
+            && generator.random_ratio(self.count_percent.into(), replaced_percent))
+        .then(|| {
+            let counted = generator.random_range(1_000..2_000);
+            format!(r#""type":"stock.count",{row},"counted":{counted}"#)
+        })
+    }
+
+    /// Returns the JSON object with the members `fields`, and sometimes a note.
+    pub(super) fn finish_operation(&self, generator: &mut ChaCha8Rng, fields: &str) -> String {
+        if !generator.random_bool(NOTE_PROBABILITY) {
+            return format!("{{{fields}}}");
+        }
+        let word_count = generator.random_range(3..=8);
+        let note = self.sample_text(generator, word_count);
+        format!(r#"{{{fields},"note":"{note}"}}"#)
     }
 
     pub(super) fn sample_quantity(&self, generator: &mut ChaCha8Rng) -> usize {

@@ -8,8 +8,6 @@ use rand_chacha::ChaCha8Rng;
 use super::catalog::{Catalog, Uuid};
 use crate::names::format_device_name;
 
-const NOTE_PROBABILITY: f64 = 0.1;
-
 /// An unbounded stream of operations. Apart from the contested ones, they are valid in almost any
 /// interleaving with other streams: tasks and handoffs are the device's own, and stock has no drift.
 pub(super) struct DeviceOperations {
@@ -71,9 +69,9 @@ impl DeviceOperations {
         let lot = catalog.sample_lot(generator);
         let quantity =
             (catalog.sample_quantity(generator) * fifths + generator.random_range(0..5)) / 5;
-        format!(
-            r#""type":"{kind}","site":"{site}","item":"{item}","lot":"{lot}","quantity":{quantity}"#
-        )
+        let row = format!(r#""site":"{site}","item":"{item}","lot":"{lot}""#);
+        (catalog.sample_count(generator, &row, 55))
+            .unwrap_or_else(|| format!(r#""type":"{kind}",{row},"quantity":{quantity}"#))
     }
 
     fn generate_transfer(&mut self) -> String {
@@ -145,12 +143,7 @@ impl Iterator for DeviceOperations {
 
     fn next(&mut self) -> Option<String> {
         let fields = self.generate_fields();
-        if !self.generator.random_bool(NOTE_PROBABILITY) {
-            return Some(format!("{{{fields}}}"));
-        }
-        let word_count = self.generator.random_range(3..=8);
-        let note = self.catalog.sample_text(&mut self.generator, word_count);
-        Some(format!(r#"{{{fields},"note":"{note}"}}"#))
+        Some(self.catalog.finish_operation(&mut self.generator, &fields))
     }
 }
 

@@ -6,6 +6,8 @@
 mod catalog;
 mod device;
 mod directory;
+mod field;
+mod reversal;
 mod rich;
 mod standard;
 
@@ -14,6 +16,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub use directory::{WorkloadDirectory, write_workload};
+pub use reversal::{is_relative_reversal, resolve_reversal};
 pub use standard::{DataKind, StandardWorkload, WorkloadArgs};
 
 /// A stream of operations as JSON lines, without line terminators.
@@ -35,6 +38,19 @@ pub trait Workload: Send + Sync {
 
     /// Opens the operations of the device `name`. The stream is empty if it has none.
     fn open_device(&self, name: &str) -> io::Result<OperationLines>;
+
+    /// Returns the lengths of [`Workload::open_earlier`] and [`Workload::open_device`] for `name`.
+    fn count_operations(&self, name: &str) -> io::Result<[usize; 2]> {
+        Ok([
+            count_lines(self.open_earlier(name)?)?,
+            count_lines(self.open_device(name)?)?,
+        ])
+    }
+}
+
+/// Returns the length of `lines`, or its first error.
+pub fn count_lines(mut lines: OperationLines) -> io::Result<usize> {
+    lines.try_fold(0, |count, line| line.map(|_| count + 1))
 }
 
 /// The content of `scenario.json`. Other keys are ignored.

@@ -8,8 +8,9 @@ use rand::RngExt;
 
 use super::catalog::{Catalog, LOT_COUNT, SITE_COUNT, Stream};
 use super::device::DeviceOperations;
+use super::field::{FieldOperations, count_products};
 use super::rich::{Languages, RichOperations, enrich_catalog};
-use super::{OperationLines, Scenario, Workload};
+use super::{OperationLines, Scenario, Workload, is_relative_reversal};
 use crate::names::{format_device_name, parse_device_index};
 
 const TRUCK_DEVICE_COUNT: usize = 30;
@@ -19,6 +20,7 @@ const ITEM_COUNT: usize = 2_000;
 const MAX_SYNC_GROUP_SIZE: usize = 12;
 /// How long the truck is away.
 const OFFLINE_DAYS: u16 = 4;
+const COUNT_PERCENT: u8 = 2;
 const MAX_SCALE: f64 = 100.0;
 
 /// The fraction of the truck's operations that compete for a scarce lot or a task.
@@ -37,6 +39,8 @@ pub enum DataKind {
     Standard,
     /// Long names, correlated fields, text in several scripts and JSON records.
     Rich,
+    /// 300 items per site, lots that turn over, shipments of many lines and reversals. It needs rules 5.
+    Field,
 }
 
 /// The size and content of a generated workload.
@@ -48,6 +52,9 @@ pub struct WorkloadArgs {
     /// The age of the database at the merge. The truck is away for the last four days.
     #[arg(long, default_value_t = OFFLINE_DAYS, value_parser = clap::value_parser!(u16).range(4..))]
     pub age_days: u16,
+    /// The share of operations that are counts. Unless it is 0, the opening stock is counted too.
+    #[arg(long, default_value_t = COUNT_PERCENT, value_parser = clap::value_parser!(u8).range(..=50))]
+    pub count_percent: u8,
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -79,6 +86,7 @@ impl Default for WorkloadArgs {
         WorkloadArgs {
             data: DataKind::Standard,
             age_days: OFFLINE_DAYS,
+            count_percent: COUNT_PERCENT,
             seed: 1,
             scale: 1.0,
             devices: None,
@@ -97,6 +105,7 @@ impl Default for WorkloadArgs {
 /// The truck's devices are those with the highest indexes. Equal arguments give equal streams.
 #[derive(Clone)]
 pub struct StandardWorkload {
+    data: DataKind,
     seed: u64,
     device_count: usize,
     devices_per_truck: usize,
@@ -142,9 +151,10 @@ impl StandardWorkload {
         ensure!(item_count > 0, "--items is 0; expected at least 1");
         let contested_operations = (offline_count * backlog_length) as f64 * CONTESTED_FRACTION;
         let contested_count = (contested_operations / CONTENDERS_PER_KEY / 2.0) as usize + 1;
-        let mut catalog = Catalog::new(seed, item_count, contested_count);
+        let mut catalog = Catalog::new(seed, item_count, contested_count, args.count_percent);
         let is_rich = args.data == DataKind::Rich;
         Ok(StandardWorkload {
+            data: args.data,
             languages: is_rich.then(|| Arc::new(enrich_catalog(&mut catalog, seed))),
             earlier_days: args.age_days.saturating_sub(OFFLINE_DAYS).into(),
             seed,
@@ -180,6 +190,7 @@ impl StandardWorkload {
     ) -> impl Iterator<Item = String> + Send + use<> {
         self.generate_device_stream(device_index)
             .skip(self.count_earlier_operations(device_index))
+            .skip_while(|line| is_relative_reversal(line))
             .take(self.count_device_operations(device_index))
     }
 
@@ -195,13 +206,23 @@ impl StandardWorkload {
         self.generate_stream(Stream::Device(device_index), contested_fraction)
     }
 
-    /// Returns a receipt for every stock key, then the scarce lots and the contested tasks.
+    /// Returns the opening stock, then the scarce lots and the contested tasks.
     pub fn generate_setup(&self) -> impl Iterator<Item = String> + Send + use<> {
         let workload = self.clone();
         let mut generator = Stream::Setup.create_generator(self.seed);
-        let stock_count = SITE_COUNT * self.catalog.item_names.len() * LOT_COUNT;
+        let (field_stock, stock_count) = match self.data {
+            DataKind::Field => (
+                self.create_field_stream(Stream::Setup, 0.0)
+                    .list_opening_stock(),
+                0,
+            ),
+            _ => (
+                Vec::new(),
+                SITE_COUNT * self.catalog.item_names.len() * LOT_COUNT,
+            ),
+        };
         let contested_count = self.catalog.scarce_lots.len();
-        (0..stock_count + 2 * contested_count).map(move |index| {
+        let lines = (0..stock_count + 2 * contested_count).map(move |index| {
             let catalog = &workload.catalog;
             let Some(index) = index.checked_sub(stock_count) else {
                 return workload.format_initial_stock(index, generator.random_range(200..1_000));
@@ -212,7 +233,8 @@ impl StandardWorkload {
             }
             let task = catalog.contested_tasks[index - contested_count];
             format!("{{{}}}", catalog.format_task_creation(&mut generator, task))
-        })
+        });
+        field_stock.into_iter().chain(lines)
     }
 
     /// A busy key gets enough stock for three standard deviations of its random walk.
@@ -235,13 +257,42 @@ impl StandardWorkload {
         let quantity = base_quantity + (3.0 * deviation) as u64;
         let lot = catalog.get_lot_name(item, lot);
         let (site, item) = (&catalog.site_names[site], &catalog.item_names[item]);
+        let row = format!(r#""site":"{site}","item":"{item}","lot":"{lot}""#);
+        catalog.format_opening_stock(&row, quantity)
+    }
 
-        format!(
-            r#"{{"type":"stock.receive","site":"{site}","item":"{item}","lot":"{lot}","quantity":{quantity}}}"#
+    /// A device's share of the products is its share of the operations. A live stream uses a fleet device's products.
+    fn create_field_stream(&self, stream: Stream, contested_fraction: f64) -> FieldOperations {
+        let devices = match stream {
+            Stream::Device(index) => index..index + 1,
+            Stream::Live(index) => {
+                index % self.fleet_device_count..index % self.fleet_device_count + 1
+            }
+            _ => 0..self.device_count,
+        };
+        let product_count = count_products(&self.catalog);
+        let sum_weights = |end| {
+            (0..end)
+                .map(|index| self.count_device_operations(index) as u64 + 1)
+                .sum::<u64>()
+        };
+        let [start, end] = [devices.start, devices.end].map(|index| {
+            (product_count as u64 * sum_weights(index) / sum_weights(self.device_count)) as usize
+        });
+        let start = start.min(product_count - 1);
+        FieldOperations::new(
+            self.catalog.clone(),
+            stream.create_generator(self.seed),
+            start..end.clamp(start + 1, product_count),
+            self.count_device_operations(devices.start) / usize::from(OFFLINE_DAYS),
+            contested_fraction,
         )
     }
 
     fn generate_stream(&self, stream: Stream, contested_fraction: f64) -> Lines {
+        if self.data == DataKind::Field {
+            return Box::new(self.create_field_stream(stream, contested_fraction));
+        }
         let (catalog, generator) = (self.catalog.clone(), stream.create_generator(self.seed));
         match self.languages.clone() {
             Some(languages) => Box::new(RichOperations::new(
@@ -321,6 +372,14 @@ impl Workload for StandardWorkload {
     fn open_device(&self, name: &str) -> io::Result<OperationLines> {
         let device_index = parse_device_index(name).unwrap_or(self.device_count);
         Ok(Box::new(self.generate_device(device_index).map(Ok)))
+    }
+
+    fn count_operations(&self, name: &str) -> io::Result<[usize; 2]> {
+        let device_index = parse_device_index(name).unwrap_or(self.device_count);
+        Ok([
+            self.count_earlier_operations(device_index),
+            self.count_device_operations(device_index),
+        ])
     }
 }
 

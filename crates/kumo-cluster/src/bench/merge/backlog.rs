@@ -16,11 +16,11 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Benchmark;
 use super::crew::Crew;
-use crate::client::NodeClient;
+use crate::client::{Digest, NodeClient};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, read_batch, verify_history};
-use crate::workload::OperationLines;
+use crate::workload::{OperationLines, is_relative_reversal, resolve_reversal};
 
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The entries that are written in turn between two imports.
@@ -64,18 +64,19 @@ struct SyncGroup {
 
 /// The confirmed view with which the truck leaves.
 pub(super) struct Departure {
-    view: kumo_view::reference::Replay<'static>,
+    digest: Digest,
+    /// The operations in it.
+    saved: SavedOperations,
     checkpoint_count: u64,
 }
 
 impl Benchmark {
-    /// Replays the history of a cluster in which nobody writes.
-    pub(super) async fn replay_departure(&self) -> anyhow::Result<Departure> {
-        let (cluster, device) = (&self.cluster, self.cluster.get_client(self.truck[0]));
-        let digest = device.get_digest().await?;
-        let verification = verify_history(cluster, cluster.list_hubs(), digest, &self.saved);
+    /// Describes the view of a cluster in which nobody writes.
+    pub(super) async fn record_departure(&self) -> anyhow::Result<Departure> {
+        let device = self.cluster.get_client(self.truck[0]);
         Ok(Departure {
-            view: verification.await?.replay,
+            digest: device.get_digest().await?,
+            saved: self.saved.copy_record(),
             checkpoint_count: device.get_status().await?.checkpoint_count,
         })
     }
@@ -106,6 +107,9 @@ impl Benchmark {
         groups: Vec<Vec<usize>>,
         departure: Departure,
     ) -> anyhow::Result<(u64, HashMap<LogId, u64>)> {
+        let hubs = self.cluster.list_hubs();
+        let verification =
+            verify_history(&self.cluster, hubs, departure.digest, &departure.saved).await?;
         let mut sync_groups = Vec::new();
         for (group_index, nodes) in groups.into_iter().enumerate() {
             let clients: Vec<NodeClient> = nodes
@@ -136,7 +140,7 @@ impl Benchmark {
         let (rate, unit_ms) = (self.args.backlog_rate, self.args.timestamp_unit_ms);
         let database = self.cluster.compute_database_id();
         let write = |(group, devices, nodes): (Arc<SyncGroup>, _, Vec<usize>)| {
-            let view = departure.view.clone();
+            let view = verification.replay.clone();
             let crew = Crew::new(&self.cluster, &nodes, view, departure.checkpoint_count);
             async move {
                 let ids = match rate {
@@ -185,10 +189,15 @@ impl SyncGroup {
                     devices.swap_remove(turn);
                     continue;
                 };
+                let line = match is_relative_reversal(&line) {
+                    true => resolve_reversal(&line, device.ids.last().copied())?,
+                    false => line,
+                };
                 let time_ms = ((now_seconds + clock.advance(1)) * 1e3) as i64;
                 let run = crew.write_operation(*index, time_ms - time_ms % unit_ms, &line)?;
                 let id = run.slice.get_id(0).to_string();
                 ids.push(self.saved.record(device.client.get_name(), &id, &line)?);
+                device.ids.push(run.slice.get_id(0));
                 runs.push(run);
             }
             runs.sort_by_key(|run| run.slice.log);

@@ -7,6 +7,7 @@ mod measure;
 mod observer;
 mod report;
 mod setup;
+mod tablet;
 mod timeline;
 mod timeline_csv;
 
@@ -18,6 +19,7 @@ use anyhow::{Context, ensure};
 
 use fault::FaultArgs;
 use report::MergeReport;
+use tablet::TabletArgs;
 
 use crate::emulator::{LinkArgs, LinkProfile};
 use crate::launcher::{
@@ -35,7 +37,7 @@ const DEVICES_PER_CAMP: usize = 8;
 #[derive(Debug, clap::Args)]
 pub struct MergeArgs {
     /// A workload directory, in place of the generated workload.
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["truck_devices", "backlog", "missed_operations", "items", "data", "age_days"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["truck_devices", "backlog", "missed_operations", "items", "data", "age_days", "count_percent"])]
     workload: Option<PathBuf>,
     /// Number of hubs, each a confirmer.
     #[arg(long, default_value_t = 15)]
@@ -68,6 +70,8 @@ pub struct MergeArgs {
     backlog_batch: u16,
     #[command(flatten)]
     fault: FaultArgs,
+    #[command(flatten)]
+    tablet: TabletArgs,
     /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
     #[arg(long)]
     directory: Option<PathBuf>,
@@ -232,10 +236,11 @@ impl Benchmark {
             .run_stage(timeout, "the setup", self.run_setup())
             .await?;
         self.wait_for_operator("start the merge").await?;
-        let measurement = self
-            .cluster
-            .run_stage(timeout, "the merge", self.measure_merge(&setup))
-            .await?;
+        let merge = self
+            .args
+            .tablet
+            .run_limited(&self.cluster, self.measure_merge(&setup));
+        let measurement = self.cluster.run_stage(timeout, "the merge", merge).await?;
         self.write_timeline_csv(&self.format_timeline_csv(&measurement))?;
         self.cluster.get_emulator().set_shaping(false);
         self.wait_for_operator("verify").await?;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use kumo_log::LogId;
@@ -10,7 +11,6 @@ use super::Benchmark;
 use crate::bench::wait_until_quiet;
 use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
-use crate::tasks::map_concurrently;
 use crate::workload::{OperationLines, Workload};
 
 /// In a larger local fleet, devices write the missed work in waves of this size and are stopped in
@@ -21,6 +21,7 @@ const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
 
 /// The result of the setup.
 pub(super) struct Setup {
+    pub(super) duration: Duration,
     /// The confirmed length of the hubs and the fleet.
     pub(super) confirmed_length: u64,
     pub(super) missed_operation_count: u64,
@@ -31,7 +32,7 @@ pub(super) struct Setup {
 
 impl Benchmark {
     pub(super) async fn run_setup(&self) -> anyhow::Result<Setup> {
-        let cluster = &self.cluster;
+        let (cluster, start_time) = (&self.cluster, Instant::now());
         print_step(format_args!(
             "starting {} hubs and enrolling {} devices",
             cluster.list_hubs().len(),
@@ -54,7 +55,7 @@ impl Benchmark {
         print_step(
             "the truck leaves and writes its backlog; the fleet writes what the truck misses",
         );
-        let departure = self.replay_departure().await?;
+        let departure = self.record_departure().await?;
         let groups = self.partition_truck()?;
         let missed_work = self.write_fleet_work(|workload, name| workload.open_device(name));
         let ((backlog_count, backlog_lengths), missed_operation_count) =
@@ -63,12 +64,14 @@ impl Benchmark {
             "waiting for the fleet's {} devices to catch up",
             self.fleet.len()
         ));
-        let confirmed_length = self.start_caught_up(&self.fleet).await?;
+        self.start_caught_up(&self.fleet).await?;
         print_step("waiting until every node is idle");
         cluster.wait_until_disconnected().await?;
         wait_until_quiet(cluster).await?;
+        let confirmed_length = self.start_caught_up(&self.fleet).await?;
         self.check_backlog_is_unknown(&backlog_lengths).await?;
         Ok(Setup {
+            duration: start_time.elapsed(),
             confirmed_length,
             missed_operation_count,
             backlog_count,
@@ -118,6 +121,9 @@ impl Benchmark {
     }
 
     /// Has each fleet device write what `open_lines` returns for it. Returns the number of operations.
+    ///
+    /// Connected devices see each other's writes within seconds. So they write in turn: days of work that were written
+    /// concurrently would flag most counted rows.
     async fn write_fleet_work(
         &self,
         open_lines: fn(&dyn Workload, &str) -> io::Result<OperationLines>,
@@ -132,28 +138,26 @@ impl Benchmark {
         });
         let mut operation_count = 0;
         for wave in writers.chunks(if has_waves { WAVE_SIZE } else { usize::MAX }) {
-            let length = self.start_caught_up(wave).await?;
-            let write = |&node: &usize| {
-                let (client, saved) = (nodes[node].client.clone(), self.saved.clone());
-                let workload = self.workload.clone();
-                async move {
-                    saved
-                        .write_confirmed(&client, open_lines(&*workload, client.get_name())?)
-                        .await
+            let mut length = self.start_caught_up(wave).await?;
+            for &node in wave {
+                let client = &nodes[node].client;
+                client.wait_for_confirmed_length(length).await?;
+                let lines = open_lines(&*self.workload, client.get_name())?;
+                operation_count += self.saved.write_confirmed(client, lines).await?;
+                length = client.wait_for_confirmed_length(0).await?.confirmed_length;
+                if self.fleet.len() <= WAVE_SIZE || Some(&node) == wave.last() {
+                    print_step(format_args!(
+                        "{operation_count} of the fleet's operations are confirmed"
+                    ));
                 }
-            };
-            let wave_count: u64 = map_concurrently(wave, WAVE_SIZE, write).await?.iter().sum();
+            }
             // A writer has seen its operations confirmed, but no hub's view need have them yet.
             self.cluster
-                .wait_for_confirmed_length(self.cluster.list_hubs(), length + wave_count)
+                .wait_for_confirmed_length(self.cluster.list_hubs(), length)
                 .await?;
-            operation_count += wave_count;
             if has_waves {
                 self.cluster.stop_nodes(wave.iter().copied());
             }
-            print_step(format_args!(
-                "{operation_count} missed operations are confirmed"
-            ));
         }
         Ok(operation_count)
     }

@@ -116,8 +116,8 @@ impl RichOperations {
         self.catalog.site_names[site].clone()
     }
 
-    /// Returns the members `item`, `lot` and `quantity`. A quantity is a multiple of its item's pack size.
-    fn generate_goods(&mut self) -> String {
+    /// Returns the members `item` and `lot`, and a quantity that is a multiple of its item's pack size.
+    fn generate_goods(&mut self) -> (String, usize) {
         let (catalog, generator) = (&self.catalog, &mut self.generator);
         let index = match generator.random_bool(OTHER_ITEM_PROBABILITY) {
             true => catalog.items.sample(generator),
@@ -126,23 +126,25 @@ impl RichOperations {
         let item = &catalog.item_names[index];
         let lot = catalog.get_lot_name(index, catalog.lots.sample(generator));
         let quantity = catalog.sample_quantity(generator).div_ceil(4) * [1, 1, 2, 5][index % 4];
-        format!(r#""item":"{item}","lot":"{lot}","quantity":{quantity}"#)
+        (format!(r#""item":"{item}","lot":"{lot}""#), quantity)
     }
 
     fn generate_single_site(&mut self, kind: &str) -> String {
-        let (site, goods) = (self.sample_site(), self.generate_goods());
-        format!(r#""type":"{kind}","site":"{site}",{goods}"#)
+        let (site, (goods, quantity)) = (self.sample_site(), self.generate_goods());
+        let row = format!(r#""site":"{site}",{goods}"#);
+        (self.catalog.sample_count(&mut self.generator, &row, 58))
+            .unwrap_or_else(|| format!(r#""type":"{kind}",{row},"quantity":{quantity}"#))
     }
 
     fn generate_transfer(&mut self) -> String {
-        let goods = self.generate_goods();
+        let (goods, quantity) = self.generate_goods();
         let mut sites = [
             self.sites[0],
             *select(&self.sites[1..], &mut self.generator),
         ];
         sites.rotate_left(self.generator.random_range(0..2));
         let [from, to] = sites.map(|site| &self.catalog.site_names[site]);
-        format!(r#""from":"{from}","to":"{to}",{goods}"#)
+        format!(r#""from":"{from}","to":"{to}",{goods},"quantity":{quantity}"#)
     }
 
     fn generate_name(&mut self, prefix: &str) -> String {

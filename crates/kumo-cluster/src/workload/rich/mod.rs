@@ -64,7 +64,7 @@ fn select<'a, T>(values: &'a [T], generator: &mut ChaCha8Rng) -> &'a T {
 }
 
 /// Returns `length` random base-32 digits.
-fn generate_code(generator: &mut ChaCha8Rng, length: usize) -> String {
+pub(super) fn generate_code(generator: &mut ChaCha8Rng, length: usize) -> String {
     const DIGITS: &[u8] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     (0..length)
         .map(|_| char::from(*select(DIGITS, generator)))

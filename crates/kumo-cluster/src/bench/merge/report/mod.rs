@@ -9,6 +9,7 @@ use super::Benchmark;
 use super::fault::FaultReport;
 use super::measure::{Measurement, NodeCounters};
 use super::setup::Setup;
+use super::tablet::TabletReport;
 use super::timeline::{Stage, build_timeline};
 use crate::bench::probe::ProbeKind;
 use crate::bench::statistics::Samples;
@@ -22,6 +23,8 @@ pub(super) struct MergeReport {
     pub(super) verification_error: Option<String>,
     links: ProfileName,
     packets: bool,
+    tablet: Option<TabletReport>,
+    setup_seconds: f64,
     /// The packet-level traffic of the first truck's uplink: up, then down.
     truck_packet_counts: [PacketCounts; 2],
     peer_count: usize,
@@ -53,6 +56,7 @@ pub(super) struct MergeReport {
 struct Costs {
     cpu_seconds_per_peer: f64,
     cpu_seconds_per_truck_device: f64,
+    truck_cpu_seconds_max: f64,
     cpu_seconds_per_hub: f64,
     threads_per_peer: ThreadUsages,
     threads_per_truck_device: ThreadUsages,
@@ -65,6 +69,7 @@ struct Costs {
     applies_per_entry: f64,
     peak_rss_bytes: u64,
     fleet_peak_rss_bytes: u64,
+    truck_peak_rss_bytes: u64,
     hub_peak_rss_bytes: u64,
     idle_rss_bytes: u64,
 }
@@ -212,6 +217,8 @@ impl Benchmark {
                 .map(|error| format!("{error:#}")),
             links: self.args.links.links,
             packets: self.args.links.packets,
+            tablet: self.args.tablet.build_report(&self.cluster),
+            setup_seconds: setup.duration.as_secs_f64(),
             truck_packet_counts: self
                 .cluster
                 .get_emulator()
@@ -282,6 +289,7 @@ impl Benchmark {
             disk_bytes_per_hub: compute_disk_bytes(hubs),
             cpu_seconds_per_peer: compute_cpu(&self.fleet),
             cpu_seconds_per_truck_device: compute_cpu(&self.truck),
+            truck_cpu_seconds_max: self.truck.chunks(1).map(compute_cpu).fold(0.0, f64::max),
             cpu_seconds_per_hub: compute_cpu(hubs),
             threads_per_peer: measurement.compute_thread_increases(&self.fleet),
             threads_per_truck_device: measurement.compute_thread_increases(&self.truck),
@@ -293,6 +301,7 @@ impl Benchmark {
                 / compute_fleet_increase(|counters| counters.confirmed_length).max(1.0),
             peak_rss_bytes: compute_peak(&self.fleet).max(compute_peak(&self.truck)),
             fleet_peak_rss_bytes: compute_peak(&self.fleet),
+            truck_peak_rss_bytes: compute_peak(&self.truck),
             hub_peak_rss_bytes: compute_peak(hubs),
             idle_rss_bytes: idle_rss.get_percentile(50) as u64,
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Content, Costs, FaultReport, Latencies, MergeReport, Stage, TruckLink};
+use super::{Content, Costs, FaultReport, Latencies, MergeReport, Stage, TabletReport, TruckLink};
 use crate::bench::threads::format_thread_usages;
 
 const MIB: f64 = (1 << 20) as f64;
@@ -29,6 +29,7 @@ impl fmt::Display for MergeReport {
             .chain(self.costs.format_rows())
             .chain(self.latencies.format_rows())
             .chain(self.content.as_ref().map(Content::format_row))
+            .chain(self.tablet.as_ref().map(format_tablet_row))
             .chain(self.fault.as_ref().map(format_fault_row));
         rows.filter(|(_, text)| !text.is_empty())
             .try_for_each(|(label, text)| write!(formatter, "\n{label:<20}{text}"))
@@ -49,12 +50,15 @@ impl MergeReport {
 
 impl TruckLink {
     fn format_row(&self) -> Row {
+        let messages = (self.upload_message_bytes_per_operation)
+            .map(|bytes| format!(" ({bytes:.2} in messages)"));
         let floor =
             (self.truck_link_floor_seconds).map(|seconds| format!(", floor {seconds:.1} s"));
         let text = format!(
-            "{} bytes up, {} down{}",
-            self.truck_upload_bytes,
-            self.truck_download_bytes,
+            "{:.2} bytes per operation up{}, {:.2} MB down{}",
+            self.upload_bytes_per_operation,
+            messages.unwrap_or_default(),
+            self.truck_download_bytes as f64 / 1e6,
             floor.unwrap_or_default()
         );
         ("Truck link", text)
@@ -62,7 +66,7 @@ impl TruckLink {
 }
 
 impl Costs {
-    fn format_rows(&self) -> [Row; 7] {
+    fn format_rows(&self) -> [Row; 8] {
         let cpu = format!(
             "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub; {:.2} s in the benchmark",
             self.cpu_seconds_per_peer,
@@ -90,8 +94,18 @@ impl Costs {
         let disk_writes = disk_bytes
             .into_iter()
             .filter_map(|(bytes, kind)| Some(format!("{:.1} MB per {kind}", bytes? / 1e6)));
+        let truck_disk = (self.disk_bytes_per_truck_device)
+            .map(|bytes| format!(", {:.1} MB of disk writes", bytes / 1e6));
+        let truck_device = format!(
+            "up to {:.0} MiB RSS{}, {:.2} s of CPU (up to {:.2} s)",
+            convert_to_mib(self.truck_peak_rss_bytes),
+            truck_disk.unwrap_or_default(),
+            self.cpu_seconds_per_truck_device,
+            self.truck_cpu_seconds_max
+        );
         let truck_threads = format_thread_usages(&self.threads_per_truck_device);
         [
+            ("Truck device", truck_device),
             ("CPU", cpu),
             ("  device", format_thread_usages(&self.threads_per_peer)),
             ("  truck device", truck_threads),
@@ -143,4 +157,15 @@ fn format_fault_row(fault: &FaultReport) -> Row {
         fault.restarted_node_seconds
     );
     ("Fault", text)
+}
+
+fn format_tablet_row(tablet: &TabletReport) -> Row {
+    let text = format!(
+        "{}% of a core and {} MiB, enforced on {} devices, not enforced on {}",
+        tablet.cpu_percent,
+        tablet.memory_mib,
+        tablet.enforced_device_count,
+        tablet.unenforced_device_count
+    );
+    ("Tablet limits", text)
 }
