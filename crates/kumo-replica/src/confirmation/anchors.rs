@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use kumo_log::{Payload, codec};
-use kumo_sync::replication::Peers;
 
 use crate::{
     confirmation::ConfirmerRole,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     local_log::{
         readiness::Readiness,
         writer::{LocalWriter, OwnLog},
@@ -46,14 +45,12 @@ impl Anchoring {
     pub fn advance(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         writer: &mut LocalWriter,
         readiness: &Readiness,
-        env: &mut Environment,
     ) {
-        let graph = storage.graph();
-        let (now, counts) = (env.now(), graph.counts());
+        let graph = context.storage.graph();
+        let (now, counts) = (context.env.now(), graph.counts());
         let member_count = graph.chain().membership().member_count() as u32;
         let anchored_count = counts.held - counts.unanchored;
         if std::mem::replace(&mut self.anchored_count, anchored_count) != anchored_count {
@@ -68,8 +65,9 @@ impl Anchoring {
             self.waiting_since = None;
             return;
         }
-        let is_earlier = |key| key < env.key() && storage.is_confirmer(&key);
-        let rank = peers
+        let is_earlier = |key| key < context.env.key() && context.storage.is_confirmer(&key);
+        let rank = context
+            .peers
             .iter()
             .filter(|(_, peer)| is_earlier(peer.key))
             .count() as u32;
@@ -79,10 +77,10 @@ impl Anchoring {
         };
         let waiting_since = *self.waiting_since.get_or_insert(now);
         let first_at = (waiting_since + interval).max(self.quorum_seen_at + OUTAGE_DELAY);
-        if env.is_due(first_at + RANK_DELAY * rank) {
+        if context.env.is_due(first_at + RANK_DELAY * rank) {
             self.waiting_since = Some(now);
-            write_anchor(storage, writer, env);
-            env.wake_at(now + interval);
+            write_anchor(&mut context.storage, writer, &mut context.env);
+            context.env.wake_at(now + interval);
         }
     }
 }

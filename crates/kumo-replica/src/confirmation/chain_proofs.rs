@@ -8,13 +8,13 @@ use kumo_chain::Role;
 use kumo_confirm::{Body, Confirmer};
 use kumo_log::codec;
 use kumo_sync::{
-    replication::{Access, Envelope, Message, Peers},
+    replication::{Access, Envelope, Message},
     topology::LinkId,
 };
 
 use crate::{
     confirmation::envelopes::OpenedEnvelope,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, storage::ChainStorage},
 };
 
 #[derive(Default)]
@@ -27,24 +27,18 @@ pub(crate) struct ChainProofs {
 
 impl ChainProofs {
     /// Sends each linked confirmer that is behind and has no quorum the last certificate of its epoch.
-    pub fn send_proofs(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
-        machine: &Confirmer,
-    ) {
-        let membership = storage.chain().membership();
+    pub fn send_proofs(&mut self, context: &mut Context, machine: &Confirmer) {
+        let membership = context.storage.chain().membership();
         let was_confirmer =
             |key, count| (membership.get_roles_at(&key, count)).contains(Role::Confirmer);
-        let counts = peers.iter().filter_map(|(link, peer)| {
+        let counts = context.peers.iter().filter_map(|(link, peer)| {
             let count = peer
                 .status
                 .filter(|status| status.quorum_distance.is_none())?
                 .checkpoint_count;
             (peer.access == Access::Member
-                && count < storage.checkpoint_count()
-                && !was_confirmer(env.key(), count)
+                && count < context.storage.checkpoint_count()
+                && !was_confirmer(context.env.key(), count)
                 && was_confirmer(peer.key, count))
             .then_some((link, count))
         });
@@ -54,19 +48,19 @@ impl ChainProofs {
                 continue;
             }
             let mut epoch_starts = membership.list_epoch_starts().into_iter();
-            let end =
-                (epoch_starts.find(|start| *start > count)).unwrap_or(storage.checkpoint_count());
-            if let Ok((_, Some(certificate))) = storage.history().read_header(end - 1) {
+            let end = (epoch_starts.find(|start| *start > count))
+                .unwrap_or(context.storage.checkpoint_count());
+            if let Ok((_, Some(certificate))) = context.storage.history().read_header(end - 1) {
                 let message = kumo_confirm::Message {
                     epoch: certificate.vote.epoch,
                     checkpoint_count: end,
                     nonce: machine.process_state().nonce,
                     disk_state: machine.disk_state(),
-                    sent_at: env.now(),
+                    sent_at: context.env.now(),
                     body: Body::Certified(certificate),
                 };
                 let envelope = Envelope::Direct(codec::encode(&message).into());
-                peers.send(link, &Message::Confirmer(envelope));
+                context.peers.send(link, &Message::Confirmer(envelope));
             }
         }
     }

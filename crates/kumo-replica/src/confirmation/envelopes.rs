@@ -14,7 +14,7 @@ use kumo_sync::{
 };
 
 use super::header_transfers::HeaderTransfers;
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::{Context, environment::Environment};
 
 /// A message for this node's state machine, whose sender is authenticated.
 pub(crate) struct OpenedEnvelope {
@@ -33,9 +33,7 @@ impl EnvelopeRouter {
     /// Returns the message if it is for this node. Otherwise passes it on, if `may_relay`.
     pub fn route_envelope(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
+        context: &mut Context,
         peer: PublicKey,
         envelope: Envelope,
         may_relay: bool,
@@ -43,24 +41,28 @@ impl EnvelopeRouter {
         if let Envelope::Relayed {
             sender, recipient, ..
         } = envelope
-            && recipient != env.key()
+            && recipient != context.env.key()
         {
-            let is_relayed = sender == peer && storage.is_confirmer(&sender) && may_relay;
+            let is_relayed = sender == peer && context.storage.is_confirmer(&sender) && may_relay;
             let message = Message::Confirmer(envelope);
-            if let Some(link) = peers.find_link(&recipient).filter(|_| is_relayed)
-                && (message.lane() == Lane::Control || peers.get(link)?.has_reply_capacity())
+            if let Some(link) = context.peers.find_link(&recipient).filter(|_| is_relayed)
+                && (message.lane() == Lane::Control
+                    || context.peers.get(link)?.has_reply_capacity())
             {
-                peers.send(link, &message);
+                context.peers.send(link, &message);
             }
             return None;
         }
-        let (sender, body) = envelope.open(&env.database(), peer)?;
-        let limit = match storage.is_confirmer(&sender) {
-            true => storage.chain().membership().get_memory_limit(),
+        let (sender, body) = envelope.open(&context.env.database(), peer)?;
+        let limit = match context.storage.is_confirmer(&sender) {
+            true => context.storage.chain().membership().get_memory_limit(),
             false => MemoryLimit::Default,
         };
         let message = codec::decode_within("confirmer message", &body, limit).ok()?;
-        if sender != peer && storage.is_confirmer(&sender) && storage.is_confirmer(&peer) {
+        if sender != peer
+            && context.storage.is_confirmer(&sender)
+            && context.storage.is_confirmer(&peer)
+        {
             self.relays.insert(sender, peer);
         }
         Some(OpenedEnvelope { sender, message })

@@ -8,22 +8,19 @@ use kumo_confirm::{BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Propos
 use kumo_log::{Hash, Signature, codec, pack};
 use kumo_order::Collection;
 use kumo_store::{HistoryRecord, StoreError};
-use kumo_sync::replication::Peers;
 
 use crate::{
     confirmation::{ConfirmationDriver, pack_jobs::ProposalPoll},
-    context::{environment::Environment, event::Event, records::RecordKind, storage::ChainStorage},
+    context::{Context, event::Event, records::RecordKind},
     local_log::{readiness::Readiness, startup::covers_known_checkpoints, writer::LocalWriter},
 };
 
 /// What the driver lends to the state machine for one call.
 pub(super) struct ConfirmerHost<'a> {
     pub driver: &'a mut ConfirmationDriver,
-    pub storage: &'a mut ChainStorage,
-    pub peers: &'a Peers,
+    pub context: &'a mut Context,
     pub writer: &'a LocalWriter,
     pub readiness: &'a Readiness,
-    pub env: &'a mut Environment,
 }
 
 impl ConfirmerHost<'_> {
@@ -46,12 +43,13 @@ impl ConfirmerHost<'_> {
 
     /// Whether a commit has failed, and no probe has found disk space since.
     fn is_waiting_for_space(&mut self) -> bool {
-        self.driver.has_commit_failed && self.storage.download_backoff_mut().is_paused()
+        self.driver.has_commit_failed && self.context.storage.download_backoff_mut().is_paused()
     }
 
     fn store_body(&mut self, checkpoint: &HashedCheckpoint, pack: Bytes) -> Result<(), StoreError> {
         let key = RecordKind::Body.build_key(&checkpoint.hash().0);
-        self.storage
+        self.context
+            .storage
             .put_record(&key, codec::encode(&(checkpoint, &pack)))?;
         self.driver
             .bodies
@@ -75,7 +73,7 @@ impl ConfirmerHost<'_> {
         if let Some(pack) = self.driver.pack_jobs.take_pack(checkpoint) {
             return check_hash(pack);
         }
-        match self.storage.graph().collect(base, checkpoint) {
+        match self.context.storage.graph().collect(base, checkpoint) {
             Ok(Collection::Ready(slices)) => return check_hash(pack::encode(&slices)),
             Ok(Collection::Invalid(_)) => return Err(BodyStatus::Invalid),
             Ok(Collection::Missing | Collection::Conflict(_)) => {}
@@ -94,16 +92,16 @@ impl ConfirmerHost<'_> {
 
 impl Host for ConfirmerHost<'_> {
     fn chain(&self) -> &ChainState {
-        self.storage.graph().chain()
+        self.context.storage.graph().chain()
     }
 
     fn get_last_certificate(&self) -> Option<Certificate> {
         let index = self.chain().checkpoint_count().checked_sub(1)?;
-        self.storage.history().read_header(index).ok()?.1
+        self.context.storage.history().read_header(index).ok()?.1
     }
 
     fn get_checkpoint_hash(&self, index: u64) -> Option<Hash> {
-        self.storage.find_checkpoint_hash(index)
+        self.context.storage.find_checkpoint_hash(index)
     }
 
     fn is_fresh_entry_confirmed(&self) -> bool {
@@ -113,10 +111,8 @@ impl Host for ConfirmerHost<'_> {
 
     fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
         covers_known_checkpoints(
-            self.storage,
-            self.peers,
+            self.context,
             self.readiness,
-            self.env,
             size,
             self.driver.chain_proofs.proven_count,
         )
@@ -130,14 +126,18 @@ impl Host for ConfirmerHost<'_> {
             || self
                 .driver
                 .partition_merge
-                .must_delay_proposal(self.storage, self.peers, self.env)
+                .must_delay_proposal(self.context)
         {
             return Proposal::Idle;
         }
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };
-        let poll = match self.driver.pending_requests.take_proposal(&base, self.env) {
+        let poll = match self
+            .driver
+            .pending_requests
+            .take_proposal(&base, &self.context.env)
+        {
             Some(proposal) => Ok(ProposalPoll::Ready {
                 checkpoint: proposal.checkpoint.into(),
                 pack: proposal.pack,
@@ -149,13 +149,7 @@ impl Host for ConfirmerHost<'_> {
                     1 => &BTreeMap::new(),
                     _ => self.writer.durable_lengths(),
                 };
-                (self.driver.pack_jobs).poll_proposal(
-                    self.storage,
-                    self.peers,
-                    self.env,
-                    &base,
-                    max_lengths,
-                )
+                (self.driver.pack_jobs).poll_proposal(self.context, &base, max_lengths)
             }
         };
         let (checkpoint, pack, is_full) = match poll {
@@ -185,13 +179,13 @@ impl Host for ConfirmerHost<'_> {
 
     fn prepare_bodies(&mut self, uncertified: &[HashedCheckpoint], proposed: &[HashedCheckpoint]) {
         let end = proposed.last().map_or(0, |last| last.confirmed_length);
-        if end >= self.chain().confirmed_length() + self.env.min_job_entries()
+        if end >= self.chain().confirmed_length() + self.context.env.min_job_entries()
             && let Some(base) = self.compute_base(uncertified)
         {
             let has_body = |hash: &Hash| self.driver.bodies.contains_key(hash);
             self.driver.pack_jobs.encode_proposed_packs(
-                self.storage,
-                self.env,
+                &self.context.storage,
+                &mut self.context.env,
                 base,
                 proposed,
                 has_body,
@@ -224,6 +218,7 @@ impl Host for ConfirmerHost<'_> {
         self.driver.bodies.remove(hash);
         // After a failure, the next process finds the record and releases it again.
         if let Err(error) = self
+            .context
             .storage
             .delete_record(&RecordKind::Body.build_key(&hash.0))
         {
@@ -247,9 +242,12 @@ impl Host for ConfirmerHost<'_> {
         let Some(records) = checkpoints.iter().map(build_record).collect() else {
             return false;
         };
-        let result = self.storage.commit_records(self.env, records);
+        let result = self
+            .context
+            .storage
+            .commit_records(&mut self.context.env, records);
         self.driver.has_commit_failed = result.is_err();
-        self.env.emit_event(Event::CommitAttempted);
+        self.context.env.emit_event(Event::CommitAttempted);
         result
             .inspect_err(|error| tracing::warn!("cannot commit checkpoints: {error}"))
             .is_ok()
@@ -263,6 +261,6 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn sign_vote(&self, vote: &Vote) -> Signature {
-        vote.sign(self.env.keypair(), &self.env.database())
+        vote.sign(self.context.env.keypair(), &self.context.env.database())
     }
 }

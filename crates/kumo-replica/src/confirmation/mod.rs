@@ -39,11 +39,8 @@ use crate::{
         partition_merge::PartitionMerge,
     },
     context::{
-        environment::Environment,
-        event::Event,
-        group_commit::Waiter,
-        records::RecordKind,
-        storage::{ChainStorage, ReplicaStorage},
+        Context, environment::Environment, event::Event, group_commit::Waiter, records::RecordKind,
+        storage::ChainStorage,
     },
     local_log::{
         marker::MarkerState,
@@ -211,18 +208,13 @@ impl ConfirmationDriver {
 
     /// A saved promotion may be confirmed days later, when its candidate has pruned or must fast-forward.
     /// A node that has lost data waits in the state machine instead, where it can still join an election of all.
-    fn update_history_wait(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        history_repair: &HistoryRepair,
-        env: &Environment,
-    ) {
-        let is_new = RecordKind::Candidacy.is_present(storage) && storage.is_confirmer(&env.key());
-        let is_incomplete = is_new && !history_repair.has_complete_history(storage, peers, env);
+    fn update_history_wait(&mut self, context: &mut Context, history_repair: &HistoryRepair) {
+        let is_new = RecordKind::Candidacy.is_present(&context.storage)
+            && context.storage.is_confirmer(&context.env.key());
+        let is_incomplete = is_new && !history_repair.has_complete_history(context);
         if is_new
             && !is_incomplete
-            && let Err(error) = RecordKind::Candidacy.set_present(storage, false)
+            && let Err(error) = RecordKind::Candidacy.set_present(&mut context.storage, false)
         {
             tracing::debug!("cannot delete the record of a candidacy: {error}");
         }
@@ -261,26 +253,24 @@ impl ConfirmationDriver {
 
     pub fn advance(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         writer: &LocalWriter,
         readiness: &Readiness,
         history_repair: &HistoryRepair,
-        env: &mut Environment,
     ) {
-        self.advance_own_approval(storage, peers, env);
-        self.update_history_wait(storage, peers, history_repair, env);
+        self.advance_own_approval(context);
+        self.update_history_wait(context, history_repair);
         self.has_startup_gap = self.has_startup_gap
-            && storage.is_confirmer(&env.key())
-            && !history_repair.has_complete_history(storage, peers, env);
+            && context.storage.is_confirmer(&context.env.key())
+            && !history_repair.has_complete_history(context);
         // A gap from before a reboot delays only the status, as after a restart, since it may be permanent.
         let is_lost = self.machine().map(Confirmer::disk_state) == Some(DiskState::Lost);
         let is_history_stored = self.machine().is_some_and(Confirmer::is_current)
             || (self.has_startup_gap && !is_lost)
-            || !storage.is_confirmer(&env.key())
-            || history_repair.has_complete_history(storage, peers, env);
-        let (now, has_new_entries) = (env.now(), std::mem::take(&mut self.has_new_entries));
-        self.run_confirmer(storage, peers, writer, readiness, env, |confirmer, host| {
+            || !context.storage.is_confirmer(&context.env.key())
+            || history_repair.has_complete_history(context);
+        let (now, has_new_entries) = (context.env.now(), std::mem::take(&mut self.has_new_entries));
+        self.run_confirmer(context, writer, readiness, |confirmer, host| {
             if has_new_entries {
                 confirmer.on_entries_held();
             }
@@ -288,41 +278,35 @@ impl ConfirmationDriver {
             confirmer.advance(now, host);
         });
         if let Some(machine) = &self.machine {
-            self.chain_proofs.send_proofs(storage, peers, env, machine);
+            self.chain_proofs.send_proofs(context, machine);
         }
         if let Some(deadline) = self.machine().and_then(Confirmer::next_deadline) {
-            env.wake_at(deadline);
+            context.env.wake_at(deadline);
         }
     }
 
     /// Stores what the state machine has asked for, and drops the work that the chain has passed.
-    pub fn save_state(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        writer: &mut LocalWriter,
-        env: &mut Environment,
-    ) {
-        let now = env.now();
+    pub fn save_state(&mut self, context: &mut Context, writer: &mut LocalWriter) {
+        let now = context.env.now();
         if self.needs_fresh_entry {
             self.needs_fresh_entry = writer
-                .write_control_entry(storage, env, &[], Payload::Empty)
+                .write_control_entry(&mut context.storage, &mut context.env, &[], Payload::Empty)
                 .is_err();
         }
-        self.save_vote(storage, peers, env);
-        self.update_loss_record(storage);
-        self.handle_sync(storage);
+        self.save_vote(context);
+        self.update_loss_record(&mut context.storage);
+        self.handle_sync(&context.storage);
         if self.needs_fresh_entry || self.unsaved_vote.is_some() {
-            env.wake_at(now + STORAGE_RETRY_DELAY);
+            context.env.wake_at(now + STORAGE_RETRY_DELAY);
         }
-        let is_idle = storage.graph().counts().held == 0;
+        let is_idle = context.storage.graph().counts().held == 0;
         if std::mem::replace(&mut self.was_idle, is_idle) || is_idle {
             self.progress_at = now;
         }
-        let checkpoint_count = storage.checkpoint_count();
+        let checkpoint_count = context.storage.checkpoint_count();
         self.fetched_packs
             .retain(|(index, _), _| *index >= checkpoint_count);
-        let is_leader = self.get_leader() == Some(env.key());
+        let is_leader = self.get_leader() == Some(context.env.key());
         self.pack_jobs.discard_obsolete(checkpoint_count, is_leader);
         self.majority_probes
             .retain(|_, (_, expires_at)| now < *expires_at);
@@ -331,36 +315,26 @@ impl ConfirmationDriver {
     /// Returns the message if it is for this node, and relays it otherwise.
     pub fn open_envelope(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
+        context: &mut Context,
         peer: PublicKey,
         envelope: Envelope,
     ) -> Option<OpenedEnvelope> {
         // Relaying votes but no entries would keep a cut-off leader in place with nothing to propose.
-        self.envelopes.route_envelope(
-            storage,
-            peers,
-            env,
-            peer,
-            envelope,
-            !self.has_refused_entries,
-        )
+        self.envelopes
+            .route_envelope(context, peer, envelope, !self.has_refused_entries)
     }
 
     pub fn handle_envelope(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         writer: &LocalWriter,
         readiness: &Readiness,
-        env: &mut Environment,
         envelope: OpenedEnvelope,
     ) {
-        self.chain_proofs.record_proof(storage, &envelope);
+        self.chain_proofs.record_proof(&context.storage, &envelope);
         let OpenedEnvelope { sender, message } = envelope;
-        let now = env.now();
-        self.run_confirmer(storage, peers, writer, readiness, env, |confirmer, host| {
+        let now = context.env.now();
+        self.run_confirmer(context, writer, readiness, |confirmer, host| {
             confirmer.handle_message(now, &sender, message, host)
         });
     }
@@ -395,26 +369,20 @@ impl ConfirmationDriver {
     }
 
     /// Keeps a certificate that contradicts the chain, and stops voting until an operator chooses a chain.
-    pub fn record_conflict(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        certificate: &Certificate,
-    ) {
-        if RecordKind::ChosenChain.is_present(storage) {
-            return self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+    pub fn record_conflict(&mut self, context: &mut Context, certificate: &Certificate) {
+        if RecordKind::ChosenChain.is_present(&context.storage) {
+            return self.with_confirmer(context, |confirmer| confirmer.resume());
         }
         tracing::error!(vote = ?certificate.vote, "a valid certificate contradicts the confirmed chain");
         // A device has no vote to stop, and its status reports the peers that have another chain.
-        if !storage.is_confirmer(&env.key()) {
+        if !context.storage.is_confirmer(&context.env.key()) {
             return;
         }
         let key = RecordKind::Conflict.build_key(&[]);
-        if let Err(error) = storage.put_record(&key, codec::encode(certificate)) {
+        if let Err(error) = context.storage.put_record(&key, codec::encode(certificate)) {
             tracing::error!("cannot store the conflicting certificate: {error}");
         }
-        self.with_confirmer(storage, peers, env, |confirmer| confirmer.halt());
+        self.with_confirmer(context, |confirmer| confirmer.halt());
     }
 
     fn start_confirmer(&mut self, storage: &ChainStorage, env: &mut Environment) -> Box<Confirmer> {
@@ -446,13 +414,7 @@ impl ConfirmationDriver {
         Box::new(machine)
     }
 
-    fn handle_confirmer_output(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        output: Output,
-    ) {
+    fn handle_confirmer_output(&mut self, context: &mut Context, output: Output) {
         match output {
             Output::Send {
                 recipients,
@@ -479,12 +441,14 @@ impl ConfirmationDriver {
                 }
                 if matches!(&message.body, Body::Acknowledge { signatures, .. } if !signatures.is_empty())
                 {
-                    env.counters_mut().acknowledgment_count += recipients.len() as u64;
+                    context.env.counters_mut().acknowledgment_count += recipients.len() as u64;
                 }
-                if self
-                    .envelopes
-                    .send_to_confirmers(peers, env, &recipients, &message)
-                    && let Some(machine) = &mut self.machine
+                if self.envelopes.send_to_confirmers(
+                    &mut context.peers,
+                    &mut context.env,
+                    &recipients,
+                    &message,
+                ) && let Some(machine) = &mut self.machine
                 {
                     machine.on_proposal_in_transit();
                 }
@@ -493,43 +457,44 @@ impl ConfirmationDriver {
             Output::AppendFreshEntry => self.needs_fresh_entry = true,
             Output::FetchBody { checkpoint, .. } if self.pack_jobs.is_encoding(&checkpoint) => {}
             Output::FetchBody { source, checkpoint } => {
-                self.request_pack(peers, env, &source, &checkpoint)
+                self.request_pack(&mut context.peers, &mut context.env, &source, &checkpoint)
             }
             Output::FetchCertified {
                 source,
                 checkpoint_count,
             } => {
-                if let Some(link) = peers.find_link(&source) {
-                    peers.raise_checkpoint_count(link, checkpoint_count);
+                if let Some(link) = context.peers.find_link(&source) {
+                    context.peers.raise_checkpoint_count(link, checkpoint_count);
                 }
             }
             Output::ProbeCompleted(id) => {
                 if let Some((probe, _)) = self.majority_probes.remove(&id) {
-                    env.emit_event(Event::ProbeSucceeded(probe));
+                    context.env.emit_event(Event::ProbeSucceeded(probe));
                 }
             }
-            Output::Conflict(certificate) => {
-                self.record_conflict(storage, peers, env, &certificate)
-            }
+            Output::Conflict(certificate) => self.record_conflict(context, &certificate),
         }
     }
 
-    fn save_vote(&mut self, storage: &mut ChainStorage, peers: &mut Peers, env: &mut Environment) {
+    fn save_vote(&mut self, context: &mut Context) {
         let Some(record) = &self.unsaved_vote else {
             return;
         };
-        match storage.put_record(&RecordKind::Vote.build_key(&[]), record.encode()) {
+        match context
+            .storage
+            .put_record(&RecordKind::Vote.build_key(&[]), record.encode())
+        {
             Ok(()) => {
                 self.unsaved_vote = None;
                 self.is_vote_refused = false;
-                env.defer_until_durable(storage, Waiter::Vote);
+                context
+                    .env
+                    .defer_until_durable(&context.storage, Waiter::Vote);
             }
             Err(error) => {
                 self.is_vote_refused = true;
                 tracing::debug!("cannot store the vote record: {error}");
-                self.with_confirmer(storage, peers, env, |confirmer| {
-                    confirmer.on_persist_failed()
-                });
+                self.with_confirmer(context, |confirmer| confirmer.on_persist_failed());
             }
         }
     }
@@ -577,28 +542,26 @@ impl ConfirmationDriver {
     /// Makes durable what the next process must know, before the first vote or change of the marker.
     pub fn sync_startup_state(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
+        context: &mut Context,
         origin: Origin,
     ) -> Result<(), StoreError> {
         // Earlier releases stored the record on devices too.
-        if !storage.is_confirmer(&env.key())
-            && let Err(error) = RecordKind::Conflict.set_present(storage, false)
+        if !context.storage.is_confirmer(&context.env.key())
+            && let Err(error) = RecordKind::Conflict.set_present(&mut context.storage, false)
         {
             tracing::warn!("cannot delete the conflicting certificate: {error}");
         }
         let mut disk_state = None;
-        self.with_confirmer(storage, peers, env, |confirmer| {
+        self.with_confirmer(context, |confirmer| {
             disk_state = Some(confirmer.disk_state())
         });
         if disk_state == Some(DiskState::Lost) {
-            sync_record(storage, RecordKind::DataLoss);
+            sync_record(&mut context.storage, RecordKind::DataLoss);
         }
         // Otherwise a new confirmer would wait for a peer after a power loss.
-        if origin == Origin::NewKey && storage.is_confirmer(&env.key()) {
-            RecordKind::HasView.set_present(storage, true)?;
-            storage.sync_now()?;
+        if origin == Origin::NewKey && context.storage.is_confirmer(&context.env.key()) {
+            RecordKind::HasView.set_present(&mut context.storage, true)?;
+            context.storage.sync_now()?;
         }
         Ok(())
     }
@@ -606,10 +569,8 @@ impl ConfirmationDriver {
     /// Lets this confirmer serve and vote with the data that it has, on the operator's word.
     pub fn trust_own_disk(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         readiness: &mut Readiness,
-        env: &mut Environment,
     ) -> Result<(), RequestError> {
         let is_current = self.machine().is_some_and(|machine| machine.is_current());
         if is_current && readiness.is_readable() {
@@ -618,17 +579,22 @@ impl ConfirmationDriver {
         if readiness.is_import_unfinished() {
             return Err(RequestError::ImportUnfinished);
         }
-        if !self.has_quorum(env.now()) {
-            self.check_longer_chains(storage, peers, readiness, env.now())?;
+        if !self.has_quorum(context.env.now()) {
+            self.check_longer_chains(
+                &context.storage,
+                &context.peers,
+                readiness,
+                context.env.now(),
+            )?;
         }
-        if storage.is_confirmer(&env.key()) && !readiness.is_readable() {
-            let size = get_chain_size(storage.chain());
+        if context.storage.is_confirmer(&context.env.key()) && !readiness.is_readable() {
+            let size = get_chain_size(context.storage.chain());
             if let Err(error) = self.marker.reset_confirmed_length(size.confirmed_length) {
                 tracing::warn!("cannot write the boot marker: {error}");
             }
             readiness.accept_stored_chain(size);
         }
-        self.with_confirmer(storage, peers, env, |confirmer| confirmer.trust_disk());
+        self.with_confirmer(context, |confirmer| confirmer.trust_disk());
         Ok(())
     }
 
@@ -659,12 +625,7 @@ impl ConfirmationDriver {
     }
 
     /// Has a leader that delays its proposal try again, and displaces one that lacks the heaviest anchors.
-    pub fn displace_leader(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
+    pub fn displace_leader(&mut self, context: &mut Context) {
         // A leader may lose its quorum for a moment and keep its ballot, so it must try again too.
         self.has_new_entries |= self.partition_merge.is_waiting();
         let Some(machine) = self.machine.as_deref() else {
@@ -672,31 +633,24 @@ impl ConfirmationDriver {
         };
         if self
             .partition_merge
-            .advance(self.get_role(env), storage, peers, env, machine)
+            .advance(self.get_role(&context.env), context, machine)
         {
-            let now = env.now();
+            let now = context.env.now();
             tracing::info!("standing for election, since the leader lacks the heaviest anchors");
-            self.with_confirmer(storage, peers, env, |confirmer| {
-                confirmer.start_election(now)
-            });
+            self.with_confirmer(context, |confirmer| confirmer.start_election(now));
         }
     }
 
-    pub fn handle_durable_vote(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
+    pub fn handle_durable_vote(&mut self, context: &mut Context) {
         assert!(
             self.unsaved_vote.is_none(),
             "an unsaved vote would count as durable"
         );
-        self.with_confirmer(storage, peers, env, Confirmer::on_persisted);
+        self.with_confirmer(context, Confirmer::on_persisted);
     }
 
     /// Syncs `storage`, and puts its outstanding vote in the marker. Otherwise a copy of it would count as restored.
-    pub fn close_storage(&mut self, storage: ReplicaStorage) -> Result<(), StoreError> {
+    pub fn close_storage(&mut self, storage: ChainStorage) -> Result<(), StoreError> {
         let stored_votes = read_stored_votes(&storage);
         storage.close()?;
         self.marker.raise_votes(stored_votes);
@@ -705,46 +659,37 @@ impl ConfirmationDriver {
 
     /// Emits [`Event::ProbeSucceeded`] after a round trip through a majority or, if this node is the
     /// probe's candidate, if it is ready to confirm.
-    pub fn run_probe(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        is_caught_up: bool,
-        env: &mut Environment,
-        probe: Probe,
-    ) {
-        let mut machine = self.take_machine(storage, env);
-        if probe.candidate == Some(env.key()) {
+    pub fn run_probe(&mut self, context: &mut Context, is_caught_up: bool, probe: Probe) {
+        let mut machine = self.take_machine(&context.storage, &mut context.env);
+        if probe.candidate == Some(context.env.key()) {
             machine.request_recovery();
             // A gap that is exempt now must not hold the new confirmer back.
-            let has_no_gap = storage.history().find_missing_range(0).is_none();
+            let has_no_gap = context.storage.history().find_missing_range(0).is_none();
             if machine.is_current()
                 && is_caught_up
-                && (storage.is_confirmer(&env.key())
+                && (context.storage.is_confirmer(&context.env.key())
                     || RecordKind::Candidacy
-                        .set_present(storage, has_no_gap)
+                        .set_present(&mut context.storage, has_no_gap)
                         .is_ok())
             {
-                env.emit_event(Event::ProbeSucceeded(probe));
+                context.env.emit_event(Event::ProbeSucceeded(probe));
             }
         } else if probe.candidate.is_none()
             && self.majority_probes.len() < MAX_MAJORITY_PROBES
-            && let Some(id) = machine.start_probe(env.now())
+            && let Some(id) = machine.start_probe(context.env.now())
         {
             self.majority_probes
-                .insert(id, (probe, env.now() + PROBE_LIFETIME));
+                .insert(id, (probe, context.env.now() + PROBE_LIFETIME));
         }
-        self.restore_machine(storage, peers, env, machine);
-        env.wake_now();
+        self.restore_machine(context, machine);
+        context.env.wake_now();
     }
 
     /// Trusts this disk if `admin` has named this process, and it is not known to have lost data.
     pub fn handle_trusted_disks(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         readiness: &mut Readiness,
-        env: &mut Environment,
         admin: PublicKey,
         process_nonces: &[u64],
     ) {
@@ -752,7 +697,7 @@ impl ConfirmationDriver {
             && process.disk_state == DiskState::Unverified
             && process_nonces.contains(&process.nonce)
         {
-            let result = self.trust_own_disk(storage, peers, readiness, env);
+            let result = self.trust_own_disk(context, readiness);
             tracing::warn!(%admin, ?result, "an admin vouches for this disk");
         }
     }
@@ -760,36 +705,26 @@ impl ConfirmationDriver {
     /// Runs `action`, which needs the chain and the entries, on the state machine.
     fn run_confirmer(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         writer: &LocalWriter,
         readiness: &Readiness,
-        env: &mut Environment,
         action: impl FnOnce(&mut Confirmer, &mut ConfirmerHost<'_>),
     ) {
-        let mut machine = self.take_machine(storage, env);
+        let mut machine = self.take_machine(&context.storage, &mut context.env);
         let mut host = ConfirmerHost {
             driver: self,
-            storage,
-            peers,
+            context,
             writer,
             readiness,
-            env,
         };
         action(&mut machine, &mut host);
-        self.restore_machine(storage, peers, env, machine);
+        self.restore_machine(context, machine);
     }
 
-    fn with_confirmer(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        action: impl FnOnce(&mut Confirmer),
-    ) {
-        let mut machine = self.take_machine(storage, env);
+    fn with_confirmer(&mut self, context: &mut Context, action: impl FnOnce(&mut Confirmer)) {
+        let mut machine = self.take_machine(&context.storage, &mut context.env);
         action(&mut machine);
-        self.restore_machine(storage, peers, env, machine);
+        self.restore_machine(context, machine);
     }
 
     fn take_machine(&mut self, storage: &ChainStorage, env: &mut Environment) -> Box<Confirmer> {
@@ -799,18 +734,12 @@ impl ConfirmationDriver {
     }
 
     /// Keeps `machine` for the next call, and carries out its outputs.
-    fn restore_machine(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        mut machine: Box<Confirmer>,
-    ) {
+    fn restore_machine(&mut self, context: &mut Context, mut machine: Box<Confirmer>) {
         self.is_confirmer = machine.is_confirmer();
         let outputs: Vec<_> = std::iter::from_fn(|| machine.poll_output()).collect();
         self.machine = Some(machine);
         for output in outputs {
-            self.handle_confirmer_output(storage, peers, env, output);
+            self.handle_confirmer_output(context, output);
         }
     }
 

@@ -24,8 +24,8 @@ use super::ConfirmationDriver;
 use crate::{
     Reply, RequestError,
     context::{
-        chosen_checkpoint::ChosenCheckpoint, environment::Environment, records::RecordKind,
-        storage::ChainStorage,
+        Context, chosen_checkpoint::ChosenCheckpoint, environment::Environment,
+        records::RecordKind, storage::ChainStorage,
     },
     replication::missing_logs::can_apply_waivers,
 };
@@ -199,39 +199,35 @@ impl ConfirmationDriver {
     }
 
     /// Restores this hub's approval of an admin, repeats it to hubs that connect, and deletes it once obsolete.
-    pub(super) fn advance_own_approval(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
-    ) {
-        self.update_choice_record(storage);
-        self.repeat_chain_choice(storage, peers);
+    pub(super) fn advance_own_approval(&mut self, context: &mut Context) {
+        self.update_choice_record(&mut context.storage);
+        self.repeat_chain_choice(&context.storage, &mut context.peers);
         let requests = &mut self.pending_requests;
         if !std::mem::replace(&mut requests.is_approval_restored, true)
-            && let Some((member, approved_at_ms)) = RecordKind::AdminApproval.read(storage, &[])
+            && let Some((member, approved_at_ms)) =
+                RecordKind::AdminApproval.read(&context.storage, &[])
         {
-            let age_ms = env.time().wall_clock_ms.abs_diff(approved_at_ms);
-            requests.insert_approval(env.now(), env.key(), member, age_ms);
+            let age_ms = context.env.time().wall_clock_ms.abs_diff(approved_at_ms);
+            requests.insert_approval(context.env.now(), context.env.key(), member, age_ms);
         }
-        requests.discard_obsolete(env.now(), storage.chain());
-        let Some(&(member, expires_at)) = requests.approvals.get(&env.key()) else {
-            if let Err(error) = RecordKind::AdminApproval.set_present(storage, false) {
+        requests.discard_obsolete(context.env.now(), context.storage.chain());
+        let Some(&(member, expires_at)) = requests.approvals.get(&context.env.key()) else {
+            if let Err(error) = RecordKind::AdminApproval.set_present(&mut context.storage, false) {
                 tracing::debug!("cannot delete the obsolete approval of an admin: {error}");
             }
             return requests.informed_links.clear();
         };
-        let hubs = peers.iter().filter(|(_, peer)| {
-            storage.is_confirmer(&peer.key)
+        let hubs = context.peers.iter().filter(|(_, peer)| {
+            context.storage.is_confirmer(&peer.key)
                 && peer.status.is_some()
                 && peer.protocol_version >= 2
                 && !peer.is_diverged()
         });
         let links = BTreeSet::from_iter(hubs.map(|(link, _)| link));
         for link in links.difference(&requests.informed_links) {
-            let age = APPROVAL_LIFETIME.saturating_sub(expires_at - env.now());
+            let age = APPROVAL_LIFETIME.saturating_sub(expires_at - context.env.now());
             let request = OperatorRequest::RepeatApproval(member, age.as_millis() as u64);
-            peers.send(
+            context.peers.send(
                 *link,
                 &Message::OperatorRequest(codec::encode(&request).into()),
             );
@@ -242,25 +238,23 @@ impl ConfirmationDriver {
     /// Handles a request of this node's operator, and passes it to the confirmers that it concerns.
     pub fn submit_operator_request(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
+        context: &mut Context,
         request: OperatorRequest,
     ) -> Result<Reply, RequestError> {
-        let (chain, key) = (storage.chain().clone(), env.key());
+        let (chain, key) = (context.storage.chain().clone(), context.env.key());
         let (mut recipients, mut admin) = (chain.confirmers().keys.clone(), None);
         match &request {
-            _ if !storage.is_confirmer(&key) => {
+            _ if !context.storage.is_confirmer(&key) => {
                 return Err(RequestError::NotConfirmer(
-                    storage.find_name(&key).unwrap_or_default(),
+                    context.storage.find_name(&key).unwrap_or_default(),
                 ));
             }
             OperatorRequest::ChooseChain
             | OperatorRequest::RepeatApproval(..)
             | OperatorRequest::RecordChosenIndex(_) => {}
-            _ if !self.has_quorum(env.now()) => return Err(RequestError::NoQuorum),
+            _ if !self.has_quorum(context.env.now()) => return Err(RequestError::NoQuorum),
             // Release 0.1.0 acknowledges neither a waiver's checkpoint nor a recovery checkpoint.
-            _ if !can_apply_waivers(storage, peers, env) => {
+            _ if !can_apply_waivers(context) => {
                 return Err(RequestError::RecoveryUnsupported);
             }
             OperatorRequest::ConfirmEntries(_)
@@ -274,8 +268,12 @@ impl ConfirmationDriver {
             }
         }
         let message = Message::OperatorRequest(codec::encode(&request).into());
-        for link in Vec::from_iter(recipients.iter().filter_map(|key| peers.find_link(key))) {
-            if peers.get(link).is_some_and(|peer| {
+        for link in Vec::from_iter(
+            recipients
+                .iter()
+                .filter_map(|key| context.peers.find_link(key)),
+        ) {
+            if context.peers.get(link).is_some_and(|peer| {
                 let is_small = !matches!(
                     request,
                     OperatorRequest::ConfirmEntries(_)
@@ -286,10 +284,10 @@ impl ConfirmationDriver {
                     && !peer.is_diverged()
                     && (is_small || peer.has_bulk_capacity())
             }) {
-                peers.send(link, &message);
+                context.peers.send(link, &message);
             }
         }
-        self.apply_operator_request(storage, peers, env, key, request)?;
+        self.apply_operator_request(context, key, request)?;
         Ok(admin.map_or(Reply::Done, |member| {
             Reply::MissingApprovals(
                 self.pending_requests
@@ -301,15 +299,13 @@ impl ConfirmationDriver {
     /// Handles a [`Message::OperatorRequest`] from the member `sender`, which has this node's chain.
     pub fn handle_operator_request(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
+        context: &mut Context,
         sender: PublicKey,
         bytes: &[u8],
     ) {
-        if storage.is_confirmer(&sender)
+        if context.storage.is_confirmer(&sender)
             && let Ok(request) = codec::decode("operator request", bytes)
-            && let Err(error) = self.apply_operator_request(storage, peers, env, sender, request)
+            && let Err(error) = self.apply_operator_request(context, sender, request)
         {
             tracing::error!("cannot store the choice of this chain: {error}");
         }
@@ -317,51 +313,54 @@ impl ConfirmationDriver {
 
     fn apply_operator_request(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
+        context: &mut Context,
         hub: PublicKey,
         request: OperatorRequest,
     ) -> Result<(), StoreError> {
         self.has_new_entries = true;
-        (self.pending_requests).discard_obsolete(env.now(), storage.chain());
+        (self.pending_requests).discard_obsolete(context.env.now(), context.storage.chain());
         match request {
             OperatorRequest::ChooseChain => {
-                record_chain_choice(storage)?;
-                self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+                record_chain_choice(&mut context.storage)?;
+                self.with_confirmer(context, |confirmer| confirmer.resume());
             }
             OperatorRequest::RecordChosenIndex(index) => {
                 self.pending_requests.chosen_index = Some(index);
-                self.update_choice_record(storage);
+                self.update_choice_record(&mut context.storage);
             }
             OperatorRequest::ConfirmDeferredChanges(mut entries, keys, effect_count) => {
                 entries.expected_effect_count = Some(effect_count);
                 let request = OperatorRequest::ConfirmReadmissions(entries, keys);
-                self.apply_operator_request(storage, peers, env, hub, request)?;
+                self.apply_operator_request(context, hub, request)?;
             }
             OperatorRequest::ConfirmReadmissions(mut entries, keys) => {
                 entries.readmitted_keys.extend(keys);
                 let request = OperatorRequest::ConfirmEntries(entries);
-                self.apply_operator_request(storage, peers, env, hub, request)?;
+                self.apply_operator_request(context, hub, request)?;
             }
             OperatorRequest::ConfirmEntries(entries) => {
                 self.pending_requests.entries =
-                    Some(entries).filter(|_| self.get_role(env).is_leader);
+                    Some(entries).filter(|_| self.get_role(&context.env).is_leader);
             }
             OperatorRequest::ApproveAdmin(name) => {
-                let member = storage.chain().membership().find_member(&name);
+                let member = context.storage.chain().membership().find_member(&name);
                 if let Some(key) = member.map(|member| member.key) {
-                    let member = (key, storage.chain().membership().count_changes(&key));
-                    if hub == env.key() {
-                        let value = codec::encode(&(member, env.time().wall_clock_ms));
-                        storage.put_record(&RecordKind::AdminApproval.build_key(&[]), value)?;
-                        storage.sync_now()?;
+                    let member = (
+                        key,
+                        context.storage.chain().membership().count_changes(&key),
+                    );
+                    if hub == context.env.key() {
+                        let value = codec::encode(&(member, context.env.time().wall_clock_ms));
+                        context
+                            .storage
+                            .put_record(&RecordKind::AdminApproval.build_key(&[]), value)?;
+                        context.storage.sync_now()?;
                     }
-                    (self.pending_requests).insert_approval(env.now(), hub, member, 0);
+                    (self.pending_requests).insert_approval(context.env.now(), hub, member, 0);
                 }
             }
             OperatorRequest::RepeatApproval(member, age_ms) => {
-                (self.pending_requests).insert_approval(env.now(), hub, member, age_ms);
+                (self.pending_requests).insert_approval(context.env.now(), hub, member, age_ms);
             }
         }
         Ok(())

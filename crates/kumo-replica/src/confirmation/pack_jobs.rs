@@ -12,11 +12,10 @@ use kumo_log::{
     pack::{self, Pack},
 };
 use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
-use kumo_sync::replication::Peers;
 
 use crate::{
     confirmation::backlog_pacing::BacklogPacer,
-    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
     replication::missing_logs::can_apply_waivers,
 };
 
@@ -113,18 +112,14 @@ impl PackJobs {
     /// Returns the checkpoint that follows `base` if its pack is encoded, and starts on later ones.
     pub fn poll_proposal(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
+        context: &mut Context,
         base: &ChainState,
         max_lengths: &BTreeMap<LogId, u64>,
     ) -> Result<ProposalPoll, LoadError> {
         if std::mem::replace(&mut self.parent, base.last_hash()) != base.last_hash() {
             self.drafts.clear();
         }
-        while self.drafts.len() < MAX_PACK_JOBS
-            && self.add_draft(storage, peers, env, base, max_lengths)?
-        {}
+        while self.drafts.len() < MAX_PACK_JOBS && self.add_draft(context, base, max_lengths)? {}
         let Some(pack) = self.drafts.front_mut().map(|draft| draft.pack.take()) else {
             return Ok(ProposalPoll::Idle);
         };
@@ -148,28 +143,26 @@ impl PackJobs {
     /// Drafts one more checkpoint after `base` and the earlier drafts. Returns whether there was one.
     fn add_draft(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
+        context: &mut Context,
         base: &ChainState,
         max_lengths: &BTreeMap<LogId, u64>,
     ) -> Result<bool, LoadError> {
-        if (self.pacer.get_next_draft_time()).is_some_and(|time| !env.is_due(time)) {
+        if (self.pacer.get_next_draft_time()).is_some_and(|time| !context.env.is_due(time)) {
             return Ok(false);
         }
         let mut limits = ProposalLimits {
-            applies_waivers: can_apply_waivers(storage, peers, env),
+            applies_waivers: can_apply_waivers(context),
             allows_second_rules: !self.skips_second_rules,
             ..PROPOSAL_LIMITS
         };
-        let graph = storage.graph_mut();
+        let graph = context.storage.graph_mut();
         let count_excluded = |(log, length): (_, &u64)| {
             let length = graph.chain().get_log_length(log).max(*length);
             graph.get_held_length(log).saturating_sub(length)
         };
         let excluded_count: u64 = max_lengths.iter().map(count_excluded).sum();
         let held_end = graph.chain().confirmed_length() + graph.counts().held - excluded_count;
-        let min_count = FOLLOWING_DRAFT_RATIO * env.min_job_entries();
+        let min_count = FOLLOWING_DRAFT_RATIO * context.env.min_job_entries();
         let base = match self.drafts.back().map(|last| &last.next_base) {
             None => base,
             Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
@@ -180,7 +173,10 @@ impl PackJobs {
             // The camps have anchored entries already.
             false => 0,
         };
-        if let Some(limit) = self.pacer.take_entry_limit(env.now(), backlog_count) {
+        if let Some(limit) = self
+            .pacer
+            .take_entry_limit(context.env.now(), backlog_count)
+        {
             limits.max_loose_entries = limit as usize;
         }
         let Some(Draft { checkpoint, slices }) =
@@ -188,7 +184,7 @@ impl PackJobs {
         else {
             return Ok(false);
         };
-        let is_large = is_large_checkpoint(env, base, &checkpoint);
+        let is_large = is_large_checkpoint(&context.env, base, &checkpoint);
         let next_base =
             (is_large && checkpoint.effects.is_empty()).then(|| base.apply(&checkpoint));
         self.draft_count += 1;
@@ -201,7 +197,7 @@ impl PackJobs {
             checkpoint,
         });
         if is_large {
-            env.start_urgent_job(move || {
+            context.env.start_urgent_job(move || {
                 JobOutput::Pack(PackSlot::Draft(id), pack::encode(&slices))
             });
         }

@@ -16,7 +16,7 @@ use kumo_sync::{
 
 use crate::{
     confirmation::ConfirmerRole,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, storage::ChainStorage},
 };
 
 /// The wait for confirmers that have no link yet, per unit of the greatest known weight: about what
@@ -72,47 +72,36 @@ impl PartitionMerge {
     }
 
     /// Records the end of this node's leadership. Returns whether it must displace a light leader.
-    pub fn advance(
-        &mut self,
-        role: ConfirmerRole,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-        machine: &Confirmer,
-    ) -> bool {
-        if !role.is_leader || !machine.has_quorum(env.now()) {
+    pub fn advance(&mut self, role: ConfirmerRole, context: &Context, machine: &Confirmer) -> bool {
+        if !role.is_leader || !machine.has_quorum(context.env.now()) {
             self.first_proposal = FirstProposal::Pending;
         }
-        let linked_at = self.majority_linked_at.unwrap_or(env.now());
-        self.majority_linked_at = is_linked_to_majority(storage, peers).then_some(linked_at);
-        let is_due = self.is_takeover_due(role, storage, peers, env, machine);
+        let linked_at = self.majority_linked_at.unwrap_or(context.env.now());
+        self.majority_linked_at =
+            is_linked_to_majority(&context.storage, &context.peers).then_some(linked_at);
+        let is_due = self.is_takeover_due(role, context, machine);
         if is_due {
-            self.next_takeover_at = env.now() + TAKEOVER_INTERVAL;
+            self.next_takeover_at = context.env.now() + TAKEOVER_INTERVAL;
         }
         is_due
     }
 
     /// Whether this node is the heaviest of a linked majority, and follows a much lighter leader.
-    fn is_takeover_due(
-        &self,
-        role: ConfirmerRole,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-        machine: &Confirmer,
-    ) -> bool {
-        let own_weight = compute_reported_weight(role, storage);
-        let chain = storage.chain();
+    fn is_takeover_due(&self, role: ConfirmerRole, context: &Context, machine: &Confirmer) -> bool {
+        let own_weight = compute_reported_weight(role, &context.storage);
+        let chain = context.storage.chain();
         if own_weight < MIN_TAKEOVER_WEIGHT
-            || env.now() < self.next_takeover_at
+            || context.env.now() < self.next_takeover_at
             || self.majority_linked_at.is_none()
             || !machine.is_current()
         {
             return false;
         }
         // A leader with other checkpoints may have confirmed these anchors, or will report again.
-        let leader_link = machine.leader().and_then(|key| peers.find_link(&key));
-        let leader_status = leader_link.and_then(|link| peers.get(link)?.status);
+        let leader_link = machine
+            .leader()
+            .and_then(|key| context.peers.find_link(&key));
+        let leader_status = leader_link.and_then(|link| context.peers.get(link)?.status);
         let is_leader_light = leader_status.is_some_and(|status| {
             status.checkpoint_count == chain.checkpoint_count()
                 && status.anchor_weight <= own_weight - MIN_TAKEOVER_WEIGHT
@@ -120,19 +109,16 @@ impl PartitionMerge {
                 && status.anchor_weight <= own_weight - own_weight / 32
         });
         is_leader_light && {
-            let mut weights = list_confirmer_weights(storage, peers).into_iter();
-            weights.all(|(key, weight)| (weight, Reverse(key)) < (own_weight, Reverse(env.key())))
+            let mut weights = list_confirmer_weights(&context.storage, &context.peers).into_iter();
+            weights.all(|(key, weight)| {
+                (weight, Reverse(key)) < (own_weight, Reverse(context.env.key()))
+            })
         }
     }
 
     /// Whether the leader must delay its proposal for now.
-    pub fn must_delay_proposal(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
-    ) -> bool {
-        let (now, graph) = (env.now(), storage.graph());
+    pub fn must_delay_proposal(&mut self, context: &mut Context) -> bool {
+        let (now, graph) = (context.env.now(), context.storage.graph());
         let anchored_count = graph.counts().held - graph.counts().unanchored;
         let (started_at, progress_at) = match self.first_proposal {
             FirstProposal::Finished => return false,
@@ -151,7 +137,7 @@ impl PartitionMerge {
             ),
         };
         let confirmers = graph.chain().confirmers();
-        let weights = list_confirmer_weights(storage, peers);
+        let weights = list_confirmer_weights(&context.storage, &context.peers);
         let own_weight = graph.get_max_anchor_weight();
         let max_weight = (weights.iter().map(|(_, weight)| *weight)).fold(own_weight, u64::max);
 
@@ -166,12 +152,12 @@ impl PartitionMerge {
             deadline = deadline.max(fetch_deadline);
         }
         // A restored hub may have been trusted just before a peer with its lost checkpoints connected.
-        if (peers.iter()).any(|(_, peer)| {
-            peer.checkpoint_count() > storage.checkpoint_count() && !peer.is_diverged()
+        if (context.peers.iter()).any(|(_, peer)| {
+            peer.checkpoint_count() > context.storage.checkpoint_count() && !peer.is_diverged()
         }) {
             deadline = deadline.max(started_at + FETCH_PROGRESS_TIMEOUT);
         }
-        if env.is_due(deadline) {
+        if context.env.is_due(deadline) {
             self.first_proposal = FirstProposal::Finished;
             return false;
         }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     RequestError,
     confirmation::{ConfirmationDriver, quorum_report::QuorumReport},
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::readiness::Readiness,
 };
 
@@ -153,82 +153,70 @@ impl RecoveryRelay {
         })
     }
 
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        confirmation: &ConfirmationDriver,
-        env: &mut Environment,
-    ) {
+    pub fn advance(&mut self, context: &mut Context, confirmation: &ConfirmationDriver) {
         for (link, (signer, bytes)) in std::mem::take(&mut self.deferred_reports) {
-            self.handle_report(storage, peers, env, link, signer, bytes);
+            self.handle_report(context, link, signer, bytes);
         }
-        let has_source = storage.is_confirmer(&env.key()) || !self.received_reports.is_empty();
-        let has_report = has_source && peers.local_status().quorum_distance.is_none();
-        let waiting_since = self.waiting_since.unwrap_or(env.now());
+        let has_source =
+            context.storage.is_confirmer(&context.env.key()) || !self.received_reports.is_empty();
+        let has_report = has_source && context.peers.local_status().quorum_distance.is_none();
+        let waiting_since = self.waiting_since.unwrap_or(context.env.now());
         self.waiting_since = has_report.then_some(waiting_since);
         if (!has_report && self.sent_reports.is_empty())
-            || !env.is_due(self.updated_at + REPORT_INTERVAL)
+            || !context.env.is_due(self.updated_at + REPORT_INTERVAL)
         {
             return;
         }
         let (source, report) = match (
-            build_report(storage, confirmation, env),
+            build_report(&context.storage, confirmation, &context.env),
             self.find_nearest_report(),
         ) {
             _ if !has_report => (None, None),
             (Some(report), _)
                 if report.reason == WaitReason::Electing
                     && self.sent_reports.is_empty()
-                    && env.now() < waiting_since + ELECTION_REPORT_DELAY =>
+                    && context.env.now() < waiting_since + ELECTION_REPORT_DELAY =>
             {
                 (None, None)
             }
-            (Some(report), _) => (None, sign_body(env, Body::Report(report)).encode_next_hop()),
+            (Some(report), _) => (
+                None,
+                sign_body(&context.env, Body::Report(report)).encode_next_hop(),
+            ),
             (None, Some((link, report))) => (Some(link), report.encode_next_hop()),
             (None, None) => (None, None),
         };
-        let links = list_recovery_links(peers, source, |key| !storage.is_confirmer(key));
-        for (link, bytes) in self.update_links(env.now(), report, &links) {
-            peers.send(link, &Message::Recovery(bytes));
+        let links = list_recovery_links(&context.peers, source, |key| {
+            !context.storage.is_confirmer(key)
+        });
+        for (link, bytes) in self.update_links(context.env.now(), report, &links) {
+            context.peers.send(link, &Message::Recovery(bytes));
         }
     }
 
-    pub fn handle_recovery(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        link: LinkId,
-        bytes: Bytes,
-    ) {
+    pub fn handle_recovery(&mut self, context: &mut Context, link: LinkId, bytes: Bytes) {
         match codec::decode::<SignedMessage>("recovery message", &bytes) {
             Ok(message) if matches!(message.body, Body::Trust { .. }) => {
-                if is_member_link(peers, link) && verify_message(storage, env, &bytes).is_some() {
-                    self.handle_trust(peers, env, Some(link), &message);
+                if is_member_link(&context.peers, link)
+                    && verify_message(&context.storage, &context.env, &bytes).is_some()
+                {
+                    self.handle_trust(&mut context.peers, &mut context.env, Some(link), &message);
                 }
             }
             report => {
                 self.received_reports.remove(&link);
                 self.deferred_reports.remove(&link);
                 if let Ok(report) = report {
-                    self.handle_report(storage, peers, env, link, report.signer, bytes);
+                    self.handle_report(context, link, report.signer, bytes);
                 }
             }
         }
     }
 
-    fn handle_report(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-        link: LinkId,
-        signer: PublicKey,
-        bytes: Bytes,
-    ) {
-        if is_member_link(peers, link) && storage.is_confirmer(&signer) {
-            let report = verify_message(storage, env, &bytes).map(|report| (link, report));
+    fn handle_report(&mut self, context: &Context, link: LinkId, signer: PublicKey, bytes: Bytes) {
+        if is_member_link(&context.peers, link) && context.storage.is_confirmer(&signer) {
+            let report =
+                verify_message(&context.storage, &context.env, &bytes).map(|report| (link, report));
             self.received_reports.extend(report);
         } else {
             self.defer_report(link, signer, bytes);
@@ -238,20 +226,22 @@ impl RecoveryRelay {
     /// Sends this admin's word to the rebooted ones among the hubs with `names`.
     pub fn trust_hubs(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         confirmation: &ConfirmationDriver,
-        env: &mut Environment,
         names: &[String],
     ) -> Result<(), RequestError> {
-        if !storage.get_roles(&env.key()).contains(Role::Admin) {
+        if !context
+            .storage
+            .get_roles(&context.env.key())
+            .contains(Role::Admin)
+        {
             return Err(RequestError::NotAdmin);
         }
         if !(1..=MAX_CONFIRMERS).contains(&names.len()) {
             return Err(RequestError::ItemCount(names.len()));
         }
-        let membership = storage.chain().membership();
-        let hubs = match self.find_report(storage, confirmation, env) {
+        let membership = context.storage.chain().membership();
+        let hubs = match self.find_report(&context.storage, confirmation, &context.env) {
             Some((_, report))
                 if matches!(report.reason, WaitReason::Halted | WaitReason::Reverted) =>
             {
@@ -269,7 +259,7 @@ impl RecoveryRelay {
             }
             let process = hubs.iter().find(|hub| hub.0 == *name).and_then(|hub| hub.1);
             match process.map(|process| process.disk_state) {
-                _ if peers.local_status().quorum_distance.is_some() => {}
+                _ if context.peers.local_status().quorum_distance.is_some() => {}
                 Some(DiskState::Current) => {}
                 Some(DiskState::Lost) => return Err(RequestError::HubLostData(name.clone())),
                 Some(DiskState::Unverified) | None => {
@@ -279,13 +269,9 @@ impl RecoveryRelay {
             }
         }
         if !process_nonces.is_empty() {
-            let id = env.random().random();
-            self.handle_trust(
-                peers,
-                env,
-                None,
-                &sign_body(env, Body::Trust { id, process_nonces }),
-            );
+            let id = context.env.random().random();
+            let body = sign_body(&context.env, Body::Trust { id, process_nonces });
+            self.handle_trust(&mut context.peers, &mut context.env, None, &body);
         }
         result
     }

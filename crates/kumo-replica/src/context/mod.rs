@@ -8,3 +8,14 @@ pub(crate) mod group_commit;
 pub(crate) mod jobs;
 pub(crate) mod records;
 pub(crate) mod storage;
+
+use kumo_sync::replication::Peers;
+
+use self::{environment::Environment, storage::ChainStorage};
+
+/// The state that all components share. A function that needs only one or two parts takes those.
+pub(crate) struct Context {
+    pub storage: ChainStorage,
+    pub peers: Peers,
+    pub env: Environment,
+}

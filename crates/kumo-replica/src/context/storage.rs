@@ -13,18 +13,7 @@ use crate::context::{
     environment::Environment, event::Event,
 };
 
-/// Whether the replica has a chain.
-pub(crate) enum Phase<S> {
-    /// It waits for a peer or a bundle to supply the genesis record. No peer is a member yet.
-    AwaitingGenesis,
-    /// It has a chain. `S` is a reference to its [`ChainStorage`].
-    Running(S),
-}
-
-/// Storage in either [`Phase`].
-pub(crate) struct ReplicaStorage(ChainStorage);
-
-/// Storage that has a chain. Only [`Phase::Running`] gives access to it, and that phase never ends.
+/// Storage with the chain. Until [`Self::has_chain`], the replica calls no component that reads the chain.
 pub(crate) struct ChainStorage {
     storage: Storage,
     download_backoff: DownloadBackoff,
@@ -32,27 +21,18 @@ pub(crate) struct ChainStorage {
     pub chosen_checkpoint: Option<ChosenCheckpoint>,
 }
 
-impl ReplicaStorage {
+impl ChainStorage {
     pub fn new(storage: Storage) -> Self {
-        Self(ChainStorage {
+        Self {
             storage,
             download_backoff: DownloadBackoff::default(),
             chosen_checkpoint: None,
-        })
-    }
-
-    pub fn phase(&self) -> Phase<&ChainStorage> {
-        match self.0.storage.graph() {
-            None => Phase::AwaitingGenesis,
-            Some(_) => Phase::Running(&self.0),
         }
     }
 
-    pub fn phase_mut(&mut self) -> Phase<&mut ChainStorage> {
-        match self.0.storage.graph() {
-            None => Phase::AwaitingGenesis,
-            Some(_) => Phase::Running(&mut self.0),
-        }
+    /// Whether a peer or a bundle has supplied the genesis record. That never becomes false again.
+    pub fn has_chain(&self) -> bool {
+        self.storage.graph().is_some()
     }
 
     /// Starts the chain at `genesis`, whose id the caller has checked, unless there is a chain.
@@ -61,13 +41,13 @@ impl ReplicaStorage {
         env: &mut Environment,
         genesis: Genesis,
     ) -> Result<(), StoreError> {
-        self.0.storage.install_genesis(genesis)?;
+        self.storage.install_genesis(genesis)?;
         env.emit_event(Event::ChainChanged);
         Ok(())
     }
 
     pub fn download_backoff(&self) -> &DownloadBackoff {
-        &self.0.download_backoff
+        &self.download_backoff
     }
 
     /// Probes a disk that has refused a write. Returns whether downloads are paused.
@@ -76,7 +56,7 @@ impl ReplicaStorage {
             storage,
             download_backoff,
             ..
-        } = &mut self.0;
+        } = self;
         let was_persistent = download_backoff.is_persistent();
         let deadline = download_backoff.advance(env.now(), |byte_count| {
             storage.stop_cause().is_none() && storage.probe_free_space(byte_count).is_ok()
@@ -89,21 +69,21 @@ impl ReplicaStorage {
     }
 
     pub fn close(self) -> Result<(), StoreError> {
-        self.0.storage.close()
+        self.storage.close()
     }
-}
 
-impl ChainStorage {
     pub fn graph(&self) -> &Graph {
-        self.storage.graph().expect("the phase is `Running`")
+        self.storage.graph().expect("the genesis record is known")
     }
 
     pub fn graph_mut(&mut self) -> &mut Graph {
-        self.storage.graph_mut().expect("the phase is `Running`")
+        self.storage
+            .graph_mut()
+            .expect("the genesis record is known")
     }
 
     pub fn chain(&self) -> &ChainState {
-        self.storage.chain().expect("the phase is `Running`")
+        self.storage.chain().expect("the genesis record is known")
     }
 
     pub fn checkpoint_count(&self) -> u64 {
@@ -220,20 +200,6 @@ fn report_chain_change(env: &mut Environment, branches: Vec<LosingBranch>) {
         env.emit_event(Event::BranchesDiscarded(ends));
     }
     env.emit_event(Event::ChainChanged);
-}
-
-impl Deref for ReplicaStorage {
-    type Target = Storage;
-
-    fn deref(&self) -> &Storage {
-        &self.0.storage
-    }
-}
-
-impl DerefMut for ReplicaStorage {
-    fn deref_mut(&mut self) -> &mut Storage {
-        &mut self.0.storage
-    }
 }
 
 impl Deref for ChainStorage {

@@ -12,10 +12,7 @@ use kumo_sync::{
 use crate::{
     confirmation::{ConfirmerRole, partition_merge::compute_reported_weight},
     context::{
-        environment::Environment,
-        event::Event,
-        records::RecordKind,
-        storage::{ChainStorage, ReplicaStorage},
+        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
     },
     fleet::upstream_watchdog::UpstreamWatchdog,
     local_log::readiness::Readiness,
@@ -54,37 +51,37 @@ impl LinkMonitor {
     pub fn advance(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &Subscriptions,
         readiness: &Readiness,
-        env: &mut Environment,
     ) {
         let has_majority = role.is_confirming
-            && !lacks_compatible_majority(storage, peers)
-            && has_quorum_evidence(role, peers, env);
-        let first_checkpoint_index = storage.history().get_first_index();
-        let complete_history_epoch = get_durable_epoch(storage, env)
-            .filter(|_| storage.history().find_missing_range(0).is_none());
+            && !lacks_compatible_majority(&context.storage, &context.peers)
+            && has_quorum_evidence(role, &context.peers, &mut context.env);
+        let first_checkpoint_index = context.storage.history().get_first_index();
+        let complete_history_epoch = get_durable_epoch(&context.storage, &context.env)
+            .filter(|_| context.storage.history().find_missing_range(0).is_none());
         let local = Status {
             needs_genesis: false,
             is_catching_up: !readiness.is_readable(),
-            checkpoint_count: storage.checkpoint_count(),
+            checkpoint_count: context.storage.checkpoint_count(),
             first_checkpoint_index,
-            anchor_weight: compute_reported_weight(role, storage),
+            anchor_weight: compute_reported_weight(role, &context.storage),
             quorum_distance: has_majority.then_some(0),
             leader: role.leader.filter(|_| has_majority),
             is_receiver_removed: false,
             complete_history_epoch,
             is_history_replicated: complete_history_epoch.is_some()
-                && is_history_replicated(storage, peers),
+                && is_history_replicated(&context.storage, &context.peers),
         };
-        let deadline = peers.advance(env.now(), local);
-        env.wake_at(deadline);
-        peers.supply_genesis(storage.chain().genesis());
-        self.record_hub_contact(storage, peers, env);
-        self.watchdog.check_upstream(storage, peers, readiness, env);
-        close_idle_unknown_links(storage, peers, subscriptions, env);
+        let deadline = context.peers.advance(context.env.now(), local);
+        context.env.wake_at(deadline);
+        context
+            .peers
+            .supply_genesis(context.storage.chain().genesis());
+        self.record_hub_contact(context);
+        self.watchdog.check_upstream(context, readiness);
+        close_idle_unknown_links(context, subscriptions);
     }
 
     /// Whether this node has a route to a confirmer.
@@ -122,8 +119,11 @@ impl LinkMonitor {
     }
 
     /// Stores the time when contact begins and ends, and now and then while it lasts.
-    fn record_hub_contact(&mut self, storage: &mut ChainStorage, peers: &Peers, env: &Environment) {
-        let (now, is_in_contact) = (env.now(), self.is_in_hub_contact(storage, peers));
+    fn record_hub_contact(&mut self, context: &mut Context) {
+        let (now, is_in_contact) = (
+            context.env.now(),
+            self.is_in_hub_contact(&context.storage, &context.peers),
+        );
         self.hub_contact_lost_at =
             (!is_in_contact).then(|| self.hub_contact_lost_at.unwrap_or(now));
         let is_due = match self.hub_contact_recorded_at {
@@ -133,7 +133,10 @@ impl LinkMonitor {
         if is_due {
             self.hub_contact_recorded_at = is_in_contact.then_some(now);
             let key = RecordKind::HubContact.build_key(&[]);
-            if let Err(error) = storage.put_record(&key, codec::encode(&env.time().wall_clock_ms)) {
+            if let Err(error) = context
+                .storage
+                .put_record(&key, codec::encode(&context.env.time().wall_clock_ms))
+            {
                 tracing::debug!("cannot store the time of the last hub contact: {error}");
             }
         }
@@ -183,16 +186,12 @@ pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool 
 }
 
 /// A node that is no member itself keeps its links, since it waits to be enrolled.
-fn close_idle_unknown_links(
-    storage: &ChainStorage,
-    peers: &Peers,
-    subscriptions: &Subscriptions,
-    env: &mut Environment,
-) {
-    if storage.get_roles(&env.key()).is_empty() {
+fn close_idle_unknown_links(context: &mut Context, subscriptions: &Subscriptions) {
+    if context.storage.get_roles(&context.env.key()).is_empty() {
         return;
     }
-    let unknown = peers
+    let unknown = context
+        .peers
         .iter()
         .filter(|(_, peer)| peer.access == Access::Unknown);
     for (link, idle_since) in unknown
@@ -201,8 +200,8 @@ fn close_idle_unknown_links(
     {
         let is_supplying = subscriptions.is_source(link);
         let timeout = UNKNOWN_PEER_TIMEOUT * if is_supplying { 30 } else { 1 };
-        if env.is_due(idle_since + timeout) {
-            env.close_link(link, &"the peer is not a member");
+        if context.env.is_due(idle_since + timeout) {
+            context.env.close_link(link, &"the peer is not a member");
         }
     }
 }
@@ -218,7 +217,7 @@ pub(crate) fn request_genesis(peers: &mut Peers, env: &mut Environment) {
 }
 
 pub(crate) fn handle_genesis(
-    storage: &mut ReplicaStorage,
+    storage: &mut ChainStorage,
     env: &mut Environment,
     link: LinkId,
     genesis: Genesis,

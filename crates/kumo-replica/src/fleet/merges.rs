@@ -14,50 +14,48 @@ use super::{
 };
 use crate::{
     SnapshotProgress,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, storage::ChainStorage},
 };
 
 impl FleetMonitor {
     pub(super) fn update_merges(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         exchange: &EntryExchange,
         snapshot: Option<SnapshotProgress>,
-        env: &Environment,
     ) {
         let sources = (self.links.values())
             .filter(|state| matches!(state.live_kind, Some(LinkKind::Upstream | LinkKind::Mesh)));
         let target_length = (sources.map(|state| state.received_progress.confirmed_length))
-            .fold(storage.chain().confirmed_length(), u64::max);
-        let download = self.measure_download(storage, peers, snapshot, target_length, env);
-        self.own_merge = self.measure_uplink(storage, peers, exchange, env);
+            .fold(context.storage.chain().confirmed_length(), u64::max);
+        let download = self.measure_download(context, snapshot, target_length);
+        self.own_merge = self.measure_uplink(context, exchange);
         self.own_merge.download = self.own_merge.download.or(download);
 
         for link in Vec::from_iter(self.links.keys().copied()) {
             let merge = match self.links[&link].live_kind {
                 None => continue,
-                Some(LinkKind::Downstream) if storage.is_confirmer(&env.key()) => MergeProgress {
-                    upload: self.measure_incoming_upload(storage, peers, exchange, link, env),
-                    download: None,
-                },
+                Some(LinkKind::Downstream) if context.storage.is_confirmer(&context.env.key()) => {
+                    MergeProgress {
+                        upload: self.measure_incoming_upload(context, exchange, link),
+                        download: None,
+                    }
+                }
                 Some(LinkKind::Downstream) => self.own_merge,
                 Some(_) => MergeProgress::default(),
             };
-            self.send_progress(peers, link, target_length, merge);
+            self.send_progress(&mut context.peers, link, target_length, merge);
         }
-        self.previous_checkpoint_count = storage.checkpoint_count();
+        self.previous_checkpoint_count = context.storage.checkpoint_count();
     }
 
     fn measure_download(
         &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
+        context: &Context,
         snapshot: Option<SnapshotProgress>,
         target_length: u64,
-        env: &Environment,
     ) -> Option<Transfer> {
-        let old_source = (peers.iter())
+        let old_source = (context.peers.iter())
             .find(|(_, peer)| peer.kind == LinkKind::Upstream && peer.protocol_version == 1);
         let (unit, position, end) = match (snapshot, old_source) {
             (Some(snapshot), _) => (
@@ -67,26 +65,25 @@ impl FleetMonitor {
             ),
             (None, Some((_, peer))) => (
                 TransferUnit::Checkpoints,
-                storage.checkpoint_count(),
+                context.storage.checkpoint_count(),
                 peer.checkpoint_count(),
             ),
             (None, None) => (
                 TransferUnit::Entries,
-                storage.chain().confirmed_length(),
+                context.storage.chain().confirmed_length(),
                 target_length,
             ),
         };
-        (self.download_meter).record_sample(env.now(), unit, position, end.saturating_sub(position))
+        (self.download_meter).record_sample(
+            context.env.now(),
+            unit,
+            position,
+            end.saturating_sub(position),
+        )
     }
 
     /// The merge that the upstream peer reports. A hub of link protocol version 1 reports none, so its relay counts what it has sent.
-    fn measure_uplink(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        exchange: &EntryExchange,
-        env: &Environment,
-    ) -> MergeProgress {
+    fn measure_uplink(&mut self, context: &Context, exchange: &EntryExchange) -> MergeProgress {
         let mut links = self.links.iter_mut();
         let Some((&link, state)) =
             links.find(|(_, state)| state.live_kind == Some(LinkKind::Upstream))
@@ -94,17 +91,16 @@ impl FleetMonitor {
             return MergeProgress::default();
         };
         let mut merge = state.received_progress.merge;
-        if peers
-            .get(link)
-            .is_some_and(|peer| storage.is_confirmer(&peer.key) && peer.protocol_version == 1)
-        {
+        if context.peers.get(link).is_some_and(|peer| {
+            context.storage.is_confirmer(&peer.key) && peer.protocol_version == 1
+        }) {
             let get_sent_length = |log: &LogId| {
                 exchange
                     .get_known_length(link, log)
-                    .max(storage.chain().get_log_length(log))
+                    .max(context.storage.chain().get_log_length(log))
             };
             merge.upload = (state.upload_meter).record_sample(
-                env.now(),
+                context.env.now(),
                 exchange.iter_unsent(link),
                 get_sent_length,
             );
@@ -115,25 +111,23 @@ impl FleetMonitor {
     /// Compares what the site on `link` offers or reports with what this confirmer stores.
     fn measure_incoming_upload(
         &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
+        context: &Context,
         exchange: &EntryExchange,
         link: LinkId,
-        env: &Environment,
     ) -> Option<Transfer> {
-        let (key, state) = (peers.get(link)?.key, self.links.get_mut(&link)?);
+        let (key, state) = (context.peers.get(link)?.key, self.links.get_mut(&link)?);
         let connected = state
             .members
             .iter()
             .filter(|(_, is_connected)| **is_connected);
         let reported = connected.flat_map(|(key, _)| self.table.get_backlog(key));
-        let is_open = |head: &Head| !is_log_closed(storage, &head.log);
+        let is_open = |head: &Head| !is_log_closed(&context.storage, &head.log);
         let targets = reported
             .copied()
             .chain(exchange.iter_offers(link))
             .filter(is_open);
-        let upload = (state.upload_meter).record_sample(env.now(), targets, |log| {
-            storage.graph().get_stored_length(log)
+        let upload = (state.upload_meter).record_sample(context.env.now(), targets, |log| {
+            context.storage.graph().get_stored_length(log)
         });
         let download = self
             .table

@@ -40,7 +40,7 @@ use self::{
     table::MemberTable,
 };
 use crate::{
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     snapshots::SnapshotManager,
 };
 
@@ -119,36 +119,34 @@ impl FleetMonitor {
         (self.links.get(&link)).is_some_and(|state| state.members.get(key) == Some(&true))
     }
 
-    pub fn handle_message(
-        &mut self,
-        storage: &Storage,
-        peers: &Peers,
-        env: &mut Environment,
-        link: LinkId,
-        bytes: &[u8],
-    ) {
-        let Some(peer) = peers.get(link) else { return };
-        if storage.chain().is_none() {
+    pub fn handle_message(&mut self, context: &mut Context, link: LinkId, bytes: &[u8]) {
+        let Some(peer) = context.peers.get(link) else {
+            return;
+        };
+        if !context.storage.has_chain() {
             // No update runs before the genesis record.
-            self.links.retain(|link, _| peers.get(*link).is_some());
+            self.links
+                .retain(|link, _| context.peers.get(*link).is_some());
         }
         let state = self.links.entry(link).or_default();
-        let Some(chain) = storage.chain().filter(|_| peer.access == Access::Member) else {
+        let Some(chain) =
+            Storage::chain(&context.storage).filter(|_| peer.access == Access::Member)
+        else {
             state.resend_from_count = Some(0);
             return;
         };
         match codec::decode("fleet message", bytes) {
-            Err(error) => env.close_link(link, &error),
+            Err(error) => context.env.close_link(link, &error),
             Ok(FleetMessage::Members(reports))
                 if !reports.iter().all(MemberReport::is_within_limits) =>
             {
-                env.close_link(
+                context.env.close_link(
                     link,
                     &"a member report exceeds the limit of its site, version or backlog",
                 )
             }
             Ok(FleetMessage::Members(reports)) => {
-                self.apply_reports(chain, env, (link, peer.key), reports)
+                self.apply_reports(chain, &context.env, (link, peer.key), reports)
             }
             Ok(FleetMessage::ResendRequest) => {
                 state.sender.repeat_reports();
@@ -160,7 +158,10 @@ impl FleetMonitor {
                     .get_or_insert(chain.checkpoint_count() + 1);
             }
             Ok(FleetMessage::Clock(reading)) => {
-                if self.table.record_peer_clock(env.time(), peer.key, reading) {
+                if self
+                    .table
+                    .record_peer_clock(context.env.time(), peer.key, reading)
+                {
                     (self.links.values_mut()).for_each(|state| state.sender.change_count = None);
                 }
             }
@@ -212,31 +213,32 @@ impl FleetMonitor {
 
     pub fn advance(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         exchange: &EntryExchange,
         snapshots: &SnapshotManager,
-        env: &mut Environment,
     ) {
         // A new leader must know the releases of its voters for `can_skip_second_rules`.
-        let is_urgent = storage.chain().rules_version() == 1 && self.has_new_mesh_link(peers);
-        if !is_urgent && (self.updated_at).is_some_and(|time| !env.is_due(time + UPDATE_INTERVAL)) {
+        let is_urgent =
+            context.storage.chain().rules_version() == 1 && self.has_new_mesh_link(&context.peers);
+        if !is_urgent
+            && (self.updated_at).is_some_and(|time| !context.env.is_due(time + UPDATE_INTERVAL))
+        {
             return;
         }
-        let now = env.now();
+        let now = context.env.now();
         if (self.updated_at.replace(now)).is_some_and(|time| now > time + PAUSE_THRESHOLD) {
             self.unverified_until = now + PAUSE_THRESHOLD;
         }
-        self.update_contacts(storage, peers, env);
-        self.update_merges(storage, peers, exchange, snapshots.get_progress(), env);
-        self.send_reports(storage, peers, exchange, env);
-        if storage.is_confirmer(&env.key()) {
-            self.save_table(storage, env);
+        self.update_contacts(context);
+        self.update_merges(context, exchange, snapshots.get_progress());
+        self.send_reports(context, exchange);
+        if context.storage.is_confirmer(&context.env.key()) {
+            self.save_table(&mut context.storage, &context.env);
         }
         if self.own_merge.is_active() || !self.table.merges().is_empty() {
-            env.wake_at(now + UPDATE_INTERVAL);
+            context.env.wake_at(now + UPDATE_INTERVAL);
         } else if !self.links.is_empty() {
-            env.wake_at(now + IDLE_UPDATE_INTERVAL);
+            context.env.wake_at(now + IDLE_UPDATE_INTERVAL);
         }
     }
 
@@ -251,13 +253,13 @@ impl FleetMonitor {
     }
 
     /// Compares the links with those of the last update.
-    fn update_contacts(&mut self, storage: &ChainStorage, peers: &Peers, env: &Environment) {
-        let now_ms = self.table.get_time_ms(env.time());
-        for (link, _) in peers.iter() {
+    fn update_contacts(&mut self, context: &Context) {
+        let now_ms = self.table.get_time_ms(context.env.time());
+        for (link, _) in context.peers.iter() {
             self.links.entry(link).or_default();
         }
         self.links.retain(|link, state| {
-            let peer = peers.get(*link);
+            let peer = context.peers.get(*link);
             let live_peer = peer.filter(|peer| peer.access == Access::Member && !peer.is_silent);
             let live_kind = live_peer.map(|peer| peer.kind);
             if std::mem::replace(&mut state.live_kind, live_kind) == live_kind {
@@ -282,7 +284,7 @@ impl FleetMonitor {
             }
             peer.is_some()
         });
-        if env.now() >= self.unverified_until {
+        if context.env.now() >= self.unverified_until {
             self.verified_ms = now_ms;
         }
         if std::mem::take(&mut self.has_contact_changed) {
@@ -291,7 +293,7 @@ impl FleetMonitor {
                 .values()
                 .filter(|state| state.live_kind.is_some());
             let keys = BTreeSet::from_iter(live_links.flat_map(LinkState::iter_connected));
-            let membership = Some(storage.chain().membership());
+            let membership = Some(context.storage.chain().membership());
             (self.table).set_connected(&keys, |key| Access::of(membership, key) == Access::Removed);
         }
     }

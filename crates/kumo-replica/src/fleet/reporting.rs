@@ -15,20 +15,14 @@ use super::{
     report_sender::{MemberState, MemberStates, list_lost_members},
     table::merge_head,
 };
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::{Context, environment::Environment};
 
 /// During a merge, the time before the first report on an uplink and between two, so that entries go first.
 const MERGE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REPORTS_PER_MESSAGE: usize = 256;
 
 impl FleetMonitor {
-    pub(super) fn send_reports(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        exchange: &EntryExchange,
-        env: &mut Environment,
-    ) {
+    pub(super) fn send_reports(&mut self, context: &mut Context, exchange: &EntryExchange) {
         let mesh_states = OnceCell::new();
         for link in Vec::from_iter(self.links.keys().copied()) {
             let Some(state) = self
@@ -40,44 +34,44 @@ impl FleetMonitor {
             };
             if (state
                 .resend_from_count
-                .take_if(|count| *count <= storage.checkpoint_count()))
+                .take_if(|count| *count <= context.storage.checkpoint_count()))
             .is_some()
             {
-                FleetMessage::ResendRequest.send_to(peers, link);
+                FleetMessage::ResendRequest.send_to(&mut context.peers, link);
             }
             let has_changed = state.sender.change_count != Some(self.table.change_count());
             match state.live_kind {
-                Some(LinkKind::Upstream) => {
-                    self.report_upstream(storage, peers, exchange, env, link)
-                }
+                Some(LinkKind::Upstream) => self.report_upstream(context, exchange, link),
                 _ if !has_changed => {}
                 Some(LinkKind::Mesh) => {
                     let states = mesh_states.get_or_init(|| {
-                        self.collect_states(env, |log| storage.graph().get_stored_length(log))
+                        self.collect_states(&context.env, |log| {
+                            context.storage.graph().get_stored_length(log)
+                        })
                     });
-                    self.send_changes(peers, env, link, states);
+                    self.send_changes(&mut context.peers, &context.env, link, states);
                 }
-                Some(LinkKind::Lateral) => {
-                    self.send_changes(peers, env, link, &self.collect_own_state(env))
+                Some(LinkKind::Lateral) => self.send_changes(
+                    &mut context.peers,
+                    &context.env,
+                    link,
+                    &self.collect_own_state(&context.env),
+                ),
+                _ => {
+                    self.send_changes(&mut context.peers, &context.env, link, &MemberStates::new())
                 }
-                _ => self.send_changes(peers, env, link, &MemberStates::new()),
             }
         }
     }
 
-    fn report_upstream(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        exchange: &EntryExchange,
-        env: &mut Environment,
-        link: LinkId,
-    ) {
-        let Some(peer) = peers.get(link) else { return };
-        let get_confirmed_length = |log: &LogId| storage.chain().get_log_length(log);
-        let mut states = self.collect_states(env, get_confirmed_length);
+    fn report_upstream(&mut self, context: &mut Context, exchange: &EntryExchange, link: LinkId) {
+        let Some(peer) = context.peers.get(link) else {
+            return;
+        };
+        let get_confirmed_length = |log: &LogId| context.storage.chain().get_log_length(log);
+        let mut states = self.collect_states(&context.env, get_confirmed_length);
         let iter_stored = || {
-            let logs = storage.graph().iter_logs();
+            let logs = context.storage.graph().iter_logs();
             logs.map(|(log, header, lengths)| {
                 (
                     header.writer,
@@ -99,8 +93,8 @@ impl FleetMonitor {
             .map(count_unsent);
         let counts = reported.chain(iter_stored().map(|(_, head)| count_unsent(&head)));
         let has_backlog = counts.fold(0, u64::saturating_add) >= MIN_MERGE_ENTRIES;
-        let is_uploading =
-            has_backlog || (self.own_merge.upload.is_some() && storage.is_confirmer(&peer.key));
+        let is_uploading = has_backlog
+            || (self.own_merge.upload.is_some() && context.storage.is_confirmer(&peer.key));
         for (writer, head) in iter_stored().take_while(|_| is_uploading) {
             merge_head(&mut states.entry(writer).or_default().backlog, head);
         }
@@ -112,17 +106,20 @@ impl FleetMonitor {
                 .retain(|head| is_uploading && (is_connected || count_unsent(head) > 0));
             is_connected || !state.backlog.is_empty()
         });
-        if storage.is_confirmer(&peer.key) {
-            states.entry(env.key()).or_default().merge.download = self.own_merge.download;
+        if context.storage.is_confirmer(&peer.key) {
+            states.entry(context.env.key()).or_default().merge.download = self.own_merge.download;
             if is_uploading || self.own_merge.is_active() || !peer.is_drained() {
                 let report_at = &mut self.links.entry(link).or_default().sender.next_report_at;
-                if !env.is_due((peer.opened_at + MERGE_REPORT_INTERVAL).max(*report_at)) {
+                if !context
+                    .env
+                    .is_due((peer.opened_at + MERGE_REPORT_INTERVAL).max(*report_at))
+                {
                     return;
                 }
-                *report_at = env.now() + MERGE_REPORT_INTERVAL;
+                *report_at = context.env.now() + MERGE_REPORT_INTERVAL;
             }
         }
-        self.send_changes(peers, env, link, &states);
+        self.send_changes(&mut context.peers, &context.env, link, &states);
     }
 
     fn collect_own_state(&self, env: &Environment) -> MemberStates {

@@ -4,15 +4,11 @@ use std::time::Duration;
 
 use kumo_sync::{
     fetch::Backoff,
-    replication::{Peer, Peers},
+    replication::Peer,
     topology::{LinkId, LinkKind},
 };
 
-use crate::{
-    Output,
-    context::{environment::Environment, storage::ChainStorage},
-    local_log::readiness::Readiness,
-};
+use crate::{Output, context::Context, local_log::readiness::Readiness};
 
 /// How long an upstream peer may be unusable. It doubles with each stall, since all hubs may be in the same state.
 const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(240));
@@ -57,14 +53,9 @@ pub(crate) struct UpstreamWatchdog {
 }
 
 impl UpstreamWatchdog {
-    pub fn check_upstream(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        readiness: &Readiness,
-        env: &mut Environment,
-    ) {
-        let upstream = peers
+    pub fn check_upstream(&mut self, context: &mut Context, readiness: &Readiness) {
+        let upstream = context
+            .peers
             .iter()
             .find(|(_, peer)| peer.kind == LinkKind::Upstream);
         let Some((link, peer)) = upstream else { return };
@@ -72,10 +63,10 @@ impl UpstreamWatchdog {
         // A first view needs a peer that has one. A relay that is still downloading will get one.
         let blocks_first_view = !readiness.has_view()
             && status.is_catching_up
-            && !storage.get_roles(&env.key()).is_empty()
+            && !context.storage.get_roles(&context.env.key()).is_empty()
             && peer.get_known_checkpoint_count() == status.checkpoint_count;
-        let is_hub_without_quorum =
-            storage.is_confirmer(&peer.key) && peers.local_status().quorum_distance.is_none();
+        let is_hub_without_quorum = context.storage.is_confirmer(&peer.key)
+            && context.peers.local_status().quorum_distance.is_none();
         let is_stalled = peer.is_diverged() || blocks_first_view || is_hub_without_quorum;
         if self.observation.replace((link, is_stalled)) != Some((link, is_stalled)) {
             self.transfers = None;
@@ -84,28 +75,34 @@ impl UpstreamWatchdog {
                 false if self.stalled_link == Some(link) => Duration::ZERO,
                 false => RECOVERY_DELAY,
             };
-            self.report_at = (is_stalled || self.has_reported).then(|| env.now() + delay);
+            self.report_at = (is_stalled || self.has_reported).then(|| context.env.now() + delay);
         }
-        if self.report_at.take_if(|time| env.is_due(*time)).is_none() {
+        if self
+            .report_at
+            .take_if(|time| context.env.is_due(*time))
+            .is_none()
+        {
             return;
         }
         if is_hub_without_quorum && !peer.is_diverged() {
             let (transfers, was_in_progress) =
                 (self.transfers).get_or_insert_with(|| (PendingTransfers::new(peer), false));
-            let is_in_progress = transfers.is_in_progress(peer, env.now());
+            let is_in_progress = transfers.is_in_progress(peer, context.env.now());
             if std::mem::replace(was_in_progress, is_in_progress) || is_in_progress {
-                let report_at = env.now() + TRANSFER_GRACE_PERIOD;
-                return env.wake_at(*self.report_at.insert(report_at));
+                let report_at = context.env.now() + TRANSFER_GRACE_PERIOD;
+                return context.env.wake_at(*self.report_at.insert(report_at));
             }
         }
         self.transfers = None;
         self.has_reported = true;
-        env.push_output(Output::LinkStallChanged { link, is_stalled });
+        context
+            .env
+            .push_output(Output::LinkStallChanged { link, is_stalled });
         if is_stalled {
             self.stall_count += u32::from(self.stalled_link.replace(link) != Some(link));
             // The topology ignores the report while the peer announces no majority.
-            let report_at = env.now() + STALL_TIMEOUT.compute_delay(0);
-            env.wake_at(*self.report_at.insert(report_at));
+            let report_at = context.env.now() + STALL_TIMEOUT.compute_delay(0);
+            context.env.wake_at(*self.report_at.insert(report_at));
         } else {
             (self.stalled_link, self.stall_count) = (None, 0);
         }

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use kumo_log::{EntryId, Head};
-use kumo_sync::replication::{Access, EntryExchange, Peers};
+use kumo_sync::replication::{Access, EntryExchange};
 use kumo_view::{ViewHandle, ViewKind};
 
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::Context;
 
 /// How long a peer may take to announce its entries, besides two round trips.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,29 +34,28 @@ impl EntryRestoration {
     /// Returns whether the wait has ended. Call it once the view has the peers' checkpoints.
     pub fn poll_completion(
         &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         exchange: &EntryExchange,
         view: &ViewHandle,
-        env: &mut Environment,
     ) -> bool {
-        let iter_members = || (peers.iter()).filter(|(_, peer)| peer.access == Access::Member);
+        let iter_members =
+            || (context.peers.iter()).filter(|(_, peer)| peer.access == Access::Member);
         if let Self::Required = self {
             let is_sharing = (iter_members().filter_map(|(_, peer)| peer.status))
-                .chain([*peers.local_status()])
+                .chain([*context.peers.local_status()])
                 .all(|status| status.quorum_distance.is_none());
             let round_trips =
                 iter_members().map(|(_, peer)| peer.estimate.round_trip().unwrap_or_default());
             *self = match round_trips.max().filter(|_| is_sharing) {
                 Some(round_trip) => Self::AwaitingOffers {
-                    deadline: env.now()
+                    deadline: context.env.now()
                         + (ANNOUNCEMENT_TIMEOUT + 2 * round_trip).min(RESTORATION_TIMEOUT),
                 },
                 None => Self::Complete,
             };
         }
         if let Self::AwaitingOffers { deadline } = *self
-            && env.is_due(deadline)
+            && context.env.is_due(deadline)
         {
             let ends = iter_members().flat_map(|(link, _)| exchange.iter_offers(link));
             *self = Self::AwaitingEntries {
@@ -65,7 +64,7 @@ impl EntryRestoration {
             };
         }
         if let Self::AwaitingEntries { ends, deadline } = self {
-            let (graph, reader) = (storage.graph(), view.read(ViewKind::Latest));
+            let (graph, reader) = (context.storage.graph(), view.read(ViewKind::Latest));
             let is_regained = |&Head { log, length }: &Head| {
                 let index = graph.get_stored_length(&log);
                 let is_closed = (graph.chain().logs().get(&log)).is_some_and(|log| log.is_closed);
@@ -73,7 +72,7 @@ impl EntryRestoration {
                 (index >= length || is_closed || !exchange.is_offered(EntryId { log, index }))
                     && shown_length >= Some(graph.get_held_length(&log).min(length))
             };
-            if ends.iter().all(is_regained) || env.is_due(*deadline) {
+            if ends.iter().all(is_regained) || context.env.is_due(*deadline) {
                 *self = Self::Complete;
             }
         }

@@ -5,16 +5,13 @@ use std::io;
 use kumo_chain::{ChainState, Genesis, Role};
 use kumo_confirm::ChainSize;
 use kumo_store::{Storage, blob::create_flag_file};
-use kumo_sync::replication::{Access, EntryExchange, Peers};
+use kumo_sync::replication::{Access, EntryExchange};
 use kumo_view::{LegacyState, ViewHandle, ViewKind};
 
 use crate::{
     OpenError, Replica, ReplicaConfig,
     confirmation::ConfirmerRole,
-    context::{
-        environment::Environment, event::Event, group_commit::Waiter, records::RecordKind,
-        storage::ChainStorage,
-    },
+    context::{Context, event::Event, group_commit::Waiter, records::RecordKind},
     local_log::{
         marker::MarkerState,
         readiness::{Observation, Origin, PeerReports, Readiness, Transition},
@@ -189,12 +186,10 @@ pub(crate) fn get_chain_size(chain: &ChainState) -> ChainSize {
 
 pub(crate) fn advance_readiness(
     role: ConfirmerRole,
-    storage: &mut ChainStorage,
-    peers: &Peers,
+    context: &mut Context,
     exchange: &EntryExchange,
     view: &ViewHandle,
     readiness: &mut Readiness,
-    env: &mut Environment,
 ) {
     if readiness.is_readable() {
         return;
@@ -205,76 +200,84 @@ pub(crate) fn advance_readiness(
     else {
         return;
     };
-    let iter_peers = || peers.iter().map(|(_, peer)| peer);
-    for peer in iter_peers().filter(|peer| peer.checkpoint_count() > storage.checkpoint_count()) {
+    let iter_peers = || context.peers.iter().map(|(_, peer)| peer);
+    for peer in
+        iter_peers().filter(|peer| peer.checkpoint_count() > context.storage.checkpoint_count())
+    {
         readiness.record_download_progress(peer.bulk_progress_at);
     }
-    env.is_due(readiness.search_deadline());
+    context.env.is_due(readiness.search_deadline());
     if let Some(deadline) = readiness.get_restoration_deadline() {
-        env.is_due(deadline);
+        context.env.is_due(deadline);
     }
     let iter_ready_members = || {
         iter_peers().filter(|peer| {
             peer.access == Access::Member
-                && !(peer.is_diverged() && storage.chosen_checkpoint.is_some())
+                && !(peer.is_diverged() && context.storage.chosen_checkpoint.is_some())
                 && peer.status.is_some_and(|status| !status.is_catching_up)
         })
     };
 
     let observation = Observation {
         view_size: get_chain_size(reader.chain()),
-        is_member: reader.chain().membership().get_member(&env.key()).is_some(),
-        is_confirmer: storage.is_confirmer(&env.key()),
+        is_member: reader
+            .chain()
+            .membership()
+            .get_member(&context.env.key())
+            .is_some(),
+        is_confirmer: context.storage.is_confirmer(&context.env.key()),
         known_checkpoint_count: iter_peers()
             .map(|peer| peer.checkpoint_count())
-            .fold(storage.checkpoint_count(), u64::max),
+            .fold(context.storage.checkpoint_count(), u64::max),
         has_ready_confirmer: role.is_leader
-            || iter_ready_members().any(|peer| storage.is_confirmer(&peer.key)),
+            || iter_ready_members().any(|peer| context.storage.is_confirmer(&peer.key)),
         ready_peer_checkpoint_count: iter_ready_members()
             .map(|peer| peer.checkpoint_count())
             .max()
-            .or(role.is_leader.then(|| storage.checkpoint_count())),
+            .or(role.is_leader.then(|| context.storage.checkpoint_count())),
     };
-    while let Some(transition) = readiness.poll_transition(env.now(), &observation, |entries| {
-        entries.poll_completion(storage, peers, exchange, view, env)
-    }) {
-        if let Err(error) = RecordKind::HasView.set_present(storage, true) {
+    while let Some(transition) =
+        readiness.poll_transition(context.env.now(), &observation, |entries| {
+            entries.poll_completion(context, exchange, view)
+        })
+    {
+        if let Err(error) = RecordKind::HasView.set_present(&mut context.storage, true) {
             tracing::warn!("cannot record that the node has a view: {error}");
         }
-        create_view_flag(storage);
+        create_view_flag(&context.storage);
         match transition {
-            Transition::BecameWritable => env.emit_event(Event::MembersChanged),
-            Transition::BecameReady => env.defer_until_durable(storage, Waiter::Readable),
+            Transition::BecameWritable => context.env.emit_event(Event::MembersChanged),
+            Transition::BecameReady => context
+                .env
+                .defer_until_durable(&context.storage, Waiter::Readable),
         }
-        env.wake_now();
+        context.env.wake_now();
     }
 }
 
 pub(crate) fn covers_known_checkpoints(
-    storage: &ChainStorage,
-    peers: &Peers,
+    context: &Context,
     readiness: &Readiness,
-    env: &Environment,
     size: ChainSize,
     proven_count: u64,
 ) -> bool {
     let find_max_count = |is_member: bool| {
-        let peers = peers.iter().map(|(_, peer)| peer);
+        let peers = context.peers.iter().map(|(_, peer)| peer);
         peers
             .filter(|peer| peer.status.is_some() && (peer.access == Access::Member) == is_member)
             .map(|peer| peer.checkpoint_count())
             .max()
     };
-    let is_only_member = storage.chain().membership().member_count() == 1;
+    let is_only_member = context.storage.chain().membership().member_count() == 1;
     let reports = PeerReports {
         member_checkpoint_count: find_max_count(true).or(is_only_member.then_some(0)),
         non_member_checkpoint_count: find_max_count(false).unwrap_or(0),
-        proven_checkpoint_count: (peers.iter())
-            .filter(|(_, peer)| storage.is_confirmer(&peer.key))
+        proven_checkpoint_count: (context.peers.iter())
+            .filter(|(_, peer)| context.storage.is_confirmer(&peer.key))
             .map(|(_, peer)| peer.checkpoint_count())
             .fold(proven_count, u64::max),
     };
-    readiness.covers_known_checkpoints(env.now(), size, reports)
+    readiness.covers_known_checkpoints(context.env.now(), size, reports)
 }
 
 /// Checks that the stored data, or else the given genesis record, is of the configured database.

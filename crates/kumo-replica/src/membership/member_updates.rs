@@ -18,14 +18,14 @@ use std::{
 use kumo_chain::{ChainState, ConfirmerSet, verify_epoch_proofs};
 use kumo_log::PublicKey;
 use kumo_sync::{
-    replication::{Access, Peers},
+    replication::Access,
     snapshot::{MemberUpdate, SharedSnapshot, SnapshotMessage, send_message},
     topology::{LinkId, MemberSet},
 };
 
 use crate::{
     Output,
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::readiness::Readiness,
     membership::proofs::MembershipProofs,
     replication::divergence::refuse_epoch_proofs,
@@ -183,14 +183,8 @@ impl MemberUpdates {
     }
 
     /// Applies the members of the chain, or those of a newer update, to the links and the transport.
-    pub fn report_members(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        readiness: &Readiness,
-        env: &mut Environment,
-    ) {
-        let chain = storage.chain();
+    pub fn report_members(&mut self, context: &mut Context, readiness: &Readiness) {
+        let chain = context.storage.chain();
 
         self.received.take_if(|(update, confirmers)| {
             update.checkpoint_count <= chain.checkpoint_count()
@@ -201,7 +195,7 @@ impl MemberUpdates {
         set.members
             .extend(proven_keys.filter(|key| self.get_access(Some(chain), key) == Access::Member));
         if let Some((update, confirmers)) = &self.received {
-            set.is_bootstrapping = !set.members.contains(&env.key());
+            set.is_bootstrapping = !set.members.contains(&context.env.key());
             set.members.extend(&update.added);
             set.members.retain(|key| !update.removed.contains(key));
             set.confirmers = confirmers.keys.iter().copied().collect();
@@ -209,30 +203,27 @@ impl MemberUpdates {
         set.members.retain(|key| !self.is_removed_by_snapshot(key));
         set.confirmers
             .retain(|key| !self.is_removed_by_snapshot(key));
-        set.is_disk_full = storage.is_disk_full();
+        set.is_disk_full = context.storage.is_disk_full();
         set.is_recovering_alone = self.is_recovering_alone;
         set.is_bootstrapping |= !readiness.has_view()
-            && set.members.contains(&env.key())
-            && !set.confirmers.contains(&env.key());
-        peers.update_access(|key| self.get_access(Some(chain), key));
-        env.push_output(Output::MembershipChanged(set));
+            && set.members.contains(&context.env.key())
+            && !set.confirmers.contains(&context.env.key());
+        context
+            .peers
+            .update_access(|key| self.get_access(Some(chain), key));
+        context.env.push_output(Output::MembershipChanged(set));
     }
 
-    pub fn send_member_updates(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        snapshots: &SnapshotManager,
-        env: &mut Environment,
-    ) {
-        self.record_next_chain(snapshots.next_chain(), env);
-        self.proofs.request_proofs(storage, peers);
-        self.proofs.send_proofs(storage, peers, env);
-        if !storage.is_confirmer(&env.key()) {
+    pub fn send_member_updates(&mut self, context: &mut Context, snapshots: &SnapshotManager) {
+        self.record_next_chain(snapshots.next_chain(), &mut context.env);
+        self.proofs
+            .request_proofs(&context.storage, &mut context.peers);
+        self.proofs.send_proofs(context);
+        if !context.storage.is_confirmer(&context.env.key()) {
             return;
         }
-        let (now, mut pending) = (env.now(), Vec::new());
-        for (link, peer) in peers.iter() {
+        let (now, mut pending) = (context.env.now(), Vec::new());
+        for (link, peer) in context.peers.iter() {
             if peer.access == Access::Member
                 && peer.status.is_some_and(|status| !status.needs_genesis)
             {
@@ -241,7 +232,8 @@ impl MemberUpdates {
                     update_at: now,
                     full_update_at: now + FULL_UPDATE_DELAY,
                 };
-                let is_required = self.is_update_required(storage, snapshots, link, &peer.key);
+                let is_required =
+                    self.is_update_required(&context.storage, snapshots, link, &peer.key);
                 let recipient = self.recipients.entry(link);
                 let recipient = recipient.or_insert_with(|| Some(create_recipient())).take();
                 let recipient = recipient.or_else(|| is_required.then(create_recipient));
@@ -249,8 +241,8 @@ impl MemberUpdates {
             }
         }
         for (link, recipient) in pending {
-            let recipient = match env.is_due(recipient.update_at) {
-                true => self.send_member_update(storage, peers, snapshots, env, link, recipient),
+            let recipient = match context.env.is_due(recipient.update_at) {
+                true => self.send_member_update(context, snapshots, link, recipient),
                 false => Some(recipient),
             };
             self.recipients.insert(link, recipient);
@@ -272,23 +264,24 @@ impl MemberUpdates {
     /// Sends what is due on `link`. Returns `recipient` if more may follow.
     fn send_member_update(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         snapshots: &SnapshotManager,
-        env: &mut Environment,
         link: LinkId,
         mut recipient: Recipient,
     ) -> Option<Recipient> {
-        let (chain, peer) = (storage.chain(), peers.get(link)?);
-        let is_required = self.is_update_required(storage, snapshots, link, &peer.key);
+        let (chain, peer) = (context.storage.chain(), context.peers.get(link)?);
+        let is_required = self.is_update_required(&context.storage, snapshots, link, &peer.key);
         let has_members = peer.checkpoint_count() >= chain.last_effect_count();
-        if (has_members && !is_required) || storage.is_confirmer(&peer.key) {
+        if (has_members && !is_required) || context.storage.is_confirmer(&peer.key) {
             return None;
         }
-        let (membership, is_full) = (chain.membership(), env.now() >= recipient.full_update_at);
+        let (membership, is_full) = (
+            chain.membership(),
+            context.env.now() >= recipient.full_update_at,
+        );
         let mut keys: BTreeSet<_> = match is_full {
             true => membership.all_members().map(|member| member.key).collect(),
-            false => peers.iter().map(|(_, peer)| peer.key).collect(),
+            false => context.peers.iter().map(|(_, peer)| peer.key).collect(),
         };
         keys.extend(&chain.confirmers().keys);
         keys.extend(
@@ -323,14 +316,16 @@ impl MemberUpdates {
             self.sent_counts.insert(link, checkpoint_count);
             let update = MemberUpdate {
                 checkpoint_count,
-                epoch_proofs: snapshots.catalog().collect_epoch_proofs(storage, chain)?,
+                epoch_proofs: snapshots
+                    .catalog()
+                    .collect_epoch_proofs(&context.storage, chain)?,
                 added,
                 removed,
             };
-            send_message(peers, link, SnapshotMessage::Members(update));
+            send_message(&mut context.peers, link, SnapshotMessage::Members(update));
         }
-        recipient.update_at = env.now() + UPDATE_INTERVAL;
-        env.wake_at(recipient.update_at);
+        recipient.update_at = context.env.now() + UPDATE_INTERVAL;
+        context.env.wake_at(recipient.update_at);
         (!is_full).then_some(recipient)
     }
 

@@ -30,7 +30,8 @@ use kumo_view::ViewHandle;
 use crate::{
     ChangeOptions, Reply, RequestError, RequestId,
     context::{
-        environment::Environment, event::Event, group_commit::Waiter, storage::ChainStorage,
+        Context, environment::Environment, event::Event, group_commit::Waiter,
+        storage::ChainStorage,
     },
     local_log::{
         readiness::Readiness,
@@ -283,15 +284,8 @@ impl MembershipChanges {
         Ok(())
     }
 
-    pub fn advance(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        view: &ViewHandle,
-        writer: &mut LocalWriter,
-        env: &mut Environment,
-    ) {
-        if let Err(error) = self.restore_promotions(storage, env) {
+    pub fn advance(&mut self, context: &mut Context, view: &ViewHandle, writer: &mut LocalWriter) {
+        if let Err(error) = self.restore_promotions(&context.storage, &context.env) {
             tracing::debug!("cannot restore the pending promotions: {error}");
         }
         for id in self.requests.keys().copied().collect::<Vec<_>>() {
@@ -299,9 +293,9 @@ impl MembershipChanges {
                 continue;
             };
             if let Some(enrolment) = &mut request.enrolment {
-                if !enrolment.scan_withdrawals(storage) {
+                if !enrolment.scan_withdrawals(&context.storage) {
                     self.requests.insert(id, request);
-                    env.wake_now();
+                    context.env.wake_now();
                     continue;
                 }
                 // A stored request has any age, so it continues only if it cannot have been withdrawn.
@@ -311,17 +305,17 @@ impl MembershipChanges {
             let probed_count = request.probes.len();
             let result = check_rules_version(view, &request.changes).and_then(|()| {
                 advance_request(
-                    storage,
+                    &mut context.storage,
                     writer,
-                    env,
+                    &mut context.env,
                     &mut self.own_changes,
                     self.planned_count,
                     &mut request,
                 )
             });
             if let Ok(Some(entry)) = result {
-                (self.own_changes).record_entry(storage, entry, &request.changes);
-                self.cancel_promotions(env, &request.changes);
+                (self.own_changes).record_entry(&context.storage, entry, &request.changes);
+                self.cancel_promotions(&mut context.env, &request.changes);
             }
             match result {
                 Ok(None) => {
@@ -331,9 +325,9 @@ impl MembershipChanges {
                         .unwrap_or_default()
                         .to_vec();
                     self.requests.insert(id, request);
-                    new_probes
-                        .into_iter()
-                        .for_each(|probe| self.handle_probe(peers, env, None, probe));
+                    new_probes.into_iter().for_each(|probe| {
+                        self.handle_probe(&mut context.peers, &mut context.env, None, probe)
+                    });
                 }
                 Ok(Some(entry)) => {
                     let (RequestKey::Client(id), false) = (id, request.is_answered) else {
@@ -342,16 +336,22 @@ impl MembershipChanges {
                     let appended = AppendedChange {
                         request: id,
                         entry,
-                        sequence: storage.sequence(),
-                        checkpoint_count: storage.checkpoint_count(),
+                        sequence: context.storage.sequence(),
+                        checkpoint_count: context.storage.checkpoint_count(),
                     };
                     self.appended_changes.push(appended);
                 }
-                Err(error) => self.handle_failed_attempt(storage, env, id, request, error),
+                Err(error) => self.handle_failed_attempt(
+                    &mut context.storage,
+                    &mut context.env,
+                    id,
+                    request,
+                    error,
+                ),
             }
         }
-        self.store_promotions(storage);
-        self.answer_appended_changes(storage, view, env);
+        self.store_promotions(&mut context.storage);
+        self.answer_appended_changes(&context.storage, view, &mut context.env);
     }
 
     /// Ends the pending promotions that name a member of the appended `changes`.
@@ -459,26 +459,21 @@ impl MembershipChanges {
         }
     }
 
-    pub fn handle_probe_reply(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        reply: ProbeReply,
-    ) {
-        if !self.probes.return_reply(peers, reply) {
+    pub fn handle_probe_reply(&mut self, context: &mut Context, reply: ProbeReply) {
+        if !self.probes.return_reply(&mut context.peers, reply) {
             return;
         }
-        let Some(answer) = ProbeAnswer::verify_reply(&reply, &env.database()) else {
+        let Some(answer) = ProbeAnswer::verify_reply(&reply, &context.env.database()) else {
             return;
         };
-        let is_from_confirmer = storage.is_confirmer(&reply.signer);
-        let sources = (peers.iter())
-            .filter(|(link, peer)| peers.is_upward(*link) || storage.is_confirmer(&peer.key));
+        let is_from_confirmer = context.storage.is_confirmer(&reply.signer);
+        let sources = (context.peers.iter()).filter(|(link, peer)| {
+            context.peers.is_upward(*link) || context.storage.is_confirmer(&peer.key)
+        });
         let reported_count = sources
             .map(|(_, peer)| peer.get_known_checkpoint_count())
             .max();
-        let checkpoint_count = storage.checkpoint_count();
+        let checkpoint_count = context.storage.checkpoint_count();
         let mut requests = self.requests.values_mut();
         let Some(request) = requests.find(|request| request.probes.contains(&reply.probe)) else {
             return;
@@ -491,7 +486,7 @@ impl MembershipChanges {
                 }
                 // The request continues once a new confirmer has also shown its history.
                 if is_supported
-                    && !storage.is_confirmer(&key)
+                    && !context.storage.is_confirmer(&key)
                     && !request.history_holders.contains_key(&key)
                 {
                     return;
@@ -512,7 +507,7 @@ impl MembershipChanges {
                 if key == reply.signer
                     && request
                         .history_holders
-                        .record_reply(storage, &reply, answer) =>
+                        .record_reply(&context.storage, &reply, answer) =>
             {
                 request.discard_majority();
             }
@@ -521,50 +516,39 @@ impl MembershipChanges {
             }
             _ => return,
         }
-        request.probe_at = env.now();
-        env.wake_now();
+        request.probe_at = context.env.now();
+        context.env.wake_now();
     }
 
     /// Tells whether this node implements the rules version in `probe`, if it is the candidate.
-    pub fn answer_rules_probe(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        view: &ViewHandle,
-        env: &mut Environment,
-        probe: Probe,
-    ) {
-        if probe.candidate == Some(env.key()) {
+    pub fn answer_rules_probe(&mut self, context: &mut Context, view: &ViewHandle, probe: Probe) {
+        if probe.candidate == Some(context.env.key()) {
             let answer =
                 match read_probed_version(&probe) <= Some(view.application().rules_version()) {
                     true => ProbeAnswer::RulesSupported,
                     false => ProbeAnswer::Plain,
                 };
-            self.handle_probe_reply(storage, peers, env, answer.sign_reply(env, probe));
+            self.handle_probe_reply(context, answer.sign_reply(&context.env, probe));
         }
     }
 
-    pub fn answer_probe(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        probe: Probe,
-    ) {
-        let is_excessive = |count| exceeds_plan(storage, self.planned_count, count);
-        let grown_count = storage.chain().confirmers().keys.len() as u64 + 1;
+    pub fn answer_probe(&mut self, context: &mut Context, probe: Probe) {
+        let is_excessive = |count| exceeds_plan(&context.storage, self.planned_count, count);
+        let grown_count = context.storage.chain().confirmers().keys.len() as u64 + 1;
         let answer = match (probe.candidate, read_condition(&probe)) {
-            (Some(key), Some(_)) if key == env.key() => ProbeAnswer::HistoryStored,
+            (Some(key), Some(_)) if key == context.env.key() => ProbeAnswer::HistoryStored,
             (None, Some(count)) if is_excessive(count) => ProbeAnswer::PlanExceeded,
             // An admin on an earlier release checks no plan and knows no refusal, but needs this answer.
-            (Some(key), None) if !storage.is_confirmer(&key) && is_excessive(grown_count) => {
+            (Some(key), None)
+                if !context.storage.is_confirmer(&key) && is_excessive(grown_count) =>
+            {
                 return tracing::warn!(
                     "refusing a promotion: {grown_count} hubs would exceed `planned_hubs`"
                 );
             }
             _ => ProbeAnswer::Plain,
         };
-        self.handle_probe_reply(storage, peers, env, answer.sign_reply(env, probe));
+        self.handle_probe_reply(context, answer.sign_reply(&context.env, probe));
     }
 }
 

@@ -15,7 +15,7 @@ use kumo_sync::{
 };
 
 use crate::{
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     membership::hub_changes::{ProbeAnswer, build_probe},
 };
 
@@ -115,39 +115,36 @@ impl MembershipProofs {
     }
 
     /// Answers the requests of removed members.
-    pub fn send_proofs(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
-        if peers.local_status().quorum_distance.is_none() {
+    pub fn send_proofs(&mut self, context: &mut Context) {
+        if context.peers.local_status().quorum_distance.is_none() {
             return;
         }
         for (&link, request) in &mut self.requests {
-            let is_removed = peers
+            let is_removed = context
+                .peers
                 .get(link)
                 .is_some_and(|peer| peer.access == Access::Removed);
             let Some(pending) = request.as_mut().filter(|_| is_removed) else {
                 continue;
             };
             if !pending.has_quorum {
-                if env.is_due(pending.probe_at) {
-                    let probe = build_probe(env, None, 0);
+                if context.env.is_due(pending.probe_at) {
+                    let probe = build_probe(&mut context.env, None, 0);
                     pending.quorum_probes.push_front(probe);
                     pending.quorum_probes.truncate(MAX_PROBE_COUNT);
-                    pending.probe_at = env.now() + PROBE_INTERVAL;
-                    env.wake_at(pending.probe_at);
-                    env.emit_event(Event::ProbeRequested(probe));
+                    pending.probe_at = context.env.now() + PROBE_INTERVAL;
+                    context.env.wake_at(pending.probe_at);
+                    context.env.emit_event(Event::ProbeRequested(probe));
                 }
             } else if let Some(ProofRequest { probe, .. }) = request.take()
                 && let Ok(index) = u64::try_from(u128::from_le_bytes(probe.nonce))
-                && index < storage.checkpoint_count()
-                && let Ok((checkpoint, _)) = storage.history().read_header(index)
+                && index < context.storage.checkpoint_count()
+                && let Ok((checkpoint, _)) = context.storage.history().read_header(index)
             {
                 let tag = build_tag(checkpoint.compute_hash());
-                let reply = ProbeReply::sign(env.keypair(), &env.database(), probe, &tag);
-                peers.send(link, &Message::ProbeReply(reply));
+                let reply =
+                    ProbeReply::sign(context.env.keypair(), &context.env.database(), probe, &tag);
+                context.peers.send(link, &Message::ProbeReply(reply));
             }
         }
     }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     context::{
-        environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
+        Context, environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
         storage::ChainStorage,
     },
     fleet::FleetMonitor,
@@ -124,65 +124,73 @@ impl Revocations {
     }
 
     /// Discards an obsolete revocation of this node, and queries the peers that report its removal.
-    pub fn advance(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        view: &ViewHandle,
-        writer: &mut LocalWriter,
-        env: &mut Environment,
-    ) {
+    pub fn advance(&mut self, context: &mut Context, view: &ViewHandle, writer: &mut LocalWriter) {
         let reports_removal = |peer: &Peer| {
             !peer.is_diverged() && peer.status.is_some_and(|status| status.is_receiver_removed)
         };
-        if self.own.is_some() && peers.iter().any(|(_, peer)| reports_removal(peer)) {
-            self.count_at_receipt = storage.checkpoint_count();
+        if self.own.is_some() && context.peers.iter().any(|(_, peer)| reports_removal(peer)) {
+            self.count_at_receipt = context.storage.checkpoint_count();
         }
-        if (self.own.as_ref()).is_some_and(|own| !own.is_applicable(storage, env)) {
+        if (self.own.as_ref()).is_some_and(|own| !own.is_applicable(&context.storage, &context.env))
+        {
             self.query_times.clear();
-            self.set_own_revocation(storage, view, None);
+            self.set_own_revocation(&mut context.storage, view, None);
         }
         // A quorum is reported to members only. Either the peer lags, or the hubs have left the chain that removed
         // this node. Only in the second case does a checkpoint that confirms a revoked entry arrive.
         if let Some(own) = &self.own
-            && storage.checkpoint_count() > self.count_at_receipt
-            && peers.local_status().quorum_distance.is_some()
+            && context.storage.checkpoint_count() > self.count_at_receipt
+            && context.peers.local_status().quorum_distance.is_some()
         {
-            self.count_at_receipt = storage.checkpoint_count();
-            let has_revoked_entry = (storage.graph().tail().iter_writer_ends(env.key()))
-                .any(|end| own.is_exceeded_by(&end.log, end.length));
+            self.count_at_receipt = context.storage.checkpoint_count();
+            let has_revoked_entry = (context
+                .storage
+                .graph()
+                .tail()
+                .iter_writer_ends(context.env.key()))
+            .any(|end| own.is_exceeded_by(&end.log, end.length));
             if !has_revoked_entry
-                && let Err(error) = writer.write_control_entry(storage, env, &[], Payload::Empty)
+                && let Err(error) = writer.write_control_entry(
+                    &mut context.storage,
+                    &mut context.env,
+                    &[],
+                    Payload::Empty,
+                )
             {
                 tracing::debug!("cannot append an entry to check this node's revocation: {error}");
             }
         }
-        if self.is_record_stale && env.is_due(self.store_at) {
-            self.store_at = env.now() + QUERY_INTERVAL;
-            env.wake_at(self.store_at);
-            self.store_own_revocation(storage);
+        if self.is_record_stale && context.env.is_due(self.store_at) {
+            self.store_at = context.env.now() + QUERY_INTERVAL;
+            context.env.wake_at(self.store_at);
+            self.store_own_revocation(&mut context.storage);
         }
-        let is_durable = |sequence: &mut u64| *sequence <= storage.durable_sequence();
+        let is_durable = |sequence: &mut u64| *sequence <= context.storage.durable_sequence();
         if self.pending_sequence.take_if(is_durable).is_some() {
             view.set_revocation(self.own.as_ref().map(|signed| signed.revocation.clone()));
         }
-        let reporters =
-            (peers.iter()).filter(|(_, peer)| peer.protocol_version >= 2 && reports_removal(peer));
+        let reporters = (context.peers.iter())
+            .filter(|(_, peer)| peer.protocol_version >= 2 && reports_removal(peer));
         for (link, key) in Vec::from_iter(reporters.map(|(link, peer)| (link, peer.key))) {
             let query_at = self.query_times.entry(link).or_default();
-            if env.is_due(*query_at) {
+            if context.env.is_due(*query_at) {
                 let is_first_query = query_at.is_zero();
-                *query_at = env.now() + QUERY_INTERVAL;
-                env.wake_at(*query_at);
-                let keys = &storage.chain().confirmers().keys;
-                let index = (env.now().as_secs() / QUERY_INTERVAL.as_secs()) as usize % keys.len();
+                *query_at = context.env.now() + QUERY_INTERVAL;
+                context.env.wake_at(*query_at);
+                let keys = &context.storage.chain().confirmers().keys;
+                let index =
+                    (context.env.now().as_secs() / QUERY_INTERVAL.as_secs()) as usize % keys.len();
                 // The peer may have lost the confirmer role since, so later queries name each confirmer in turn.
-                let confirmer = if is_first_query && storage.is_confirmer(&key) {
+                let confirmer = if is_first_query && context.storage.is_confirmer(&key) {
                     key
                 } else {
                     keys[index]
                 };
-                send_comparison(peers, link, Comparison::RevocationQuery { confirmer });
+                send_comparison(
+                    &mut context.peers,
+                    link,
+                    Comparison::RevocationQuery { confirmer },
+                );
             }
         }
     }
@@ -190,14 +198,12 @@ impl Revocations {
     /// Handles the comparison `bytes`, if they are a removed peer's query or the answer to this node's.
     pub fn handle_comparison(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         fleet: &FleetMonitor,
         view: &ViewHandle,
-        env: &mut Environment,
         (link, bytes): (LinkId, &[u8]),
     ) {
-        let Some(peer) = peers.get(link).filter(|peer| !peer.is_diverged()) else {
+        let Some(peer) = context.peers.get(link).filter(|peer| !peer.is_diverged()) else {
             return;
         };
         let (key, is_removed) = (peer.key, peer.access == Access::Removed);
@@ -207,28 +213,30 @@ impl Revocations {
         }
         match codec::decode_within("chain comparison", bytes, codec::MemoryLimit::NonMember) {
             Ok(Comparison::RevocationQuery { confirmer }) if is_removed => {
-                if confirmer == env.key() {
-                    self.answer_query(storage, peers, fleet, view, env, (key, key));
-                } else if storage.is_confirmer(&confirmer) && self.admit_query(env, key) {
+                if confirmer == context.env.key() {
+                    self.answer_query(context, fleet, view, (key, key));
+                } else if context.storage.is_confirmer(&confirmer)
+                    && self.admit_query(&context.env, key)
+                {
                     let body = MessageBody::RevocationQuery(key);
-                    send_message(storage, peers, fleet, env, confirmer, body);
+                    send_message(context, fleet, confirmer, body);
                 }
             }
             Ok(Comparison::Revocation(signed))
                 if is_queried
-                    && signed.is_applicable(storage, env)
-                    && signed.verify_signature(env) =>
+                    && signed.is_applicable(&context.storage, &context.env)
+                    && signed.verify_signature(&context.env) =>
             {
                 self.query_times.insert(link, Duration::MAX);
                 // A clone has extended such a log, so a new entry in it would count as confirmed earlier.
                 for (&log, &length) in &signed.revocation.confirmed_lengths {
-                    if length > storage.graph().get_stored_length(&log) {
-                        env.emit_event(Event::ForkRecorded(log));
+                    if length > context.storage.graph().get_stored_length(&log) {
+                        context.env.emit_event(Event::ForkRecorded(log));
                     }
                 }
                 let count = signed.revocation.checkpoint_count;
                 if (self.own.as_ref()).is_none_or(|own| own.revocation.checkpoint_count < count) {
-                    self.set_own_revocation(storage, view, Some(signed));
+                    self.set_own_revocation(&mut context.storage, view, Some(signed));
                 }
             }
             _ => {}
@@ -238,31 +246,32 @@ impl Revocations {
     /// Sends the revocation of the removed `writer` to `requester`, which is that member or a peer of it.
     pub fn answer_query(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         fleet: &FleetMonitor,
         view: &ViewHandle,
-        env: &mut Environment,
         (requester, writer): (PublicKey, PublicKey),
     ) {
-        if !storage.is_confirmer(&env.key()) || !self.admit_query(env, requester) {
+        if !context.storage.is_confirmer(&context.env.key())
+            || !self.admit_query(&context.env, requester)
+        {
             return;
         }
-        let Some(checkpoint_count) = find_revocation_count(storage.chain().membership(), &writer)
+        let Some(checkpoint_count) =
+            find_revocation_count(context.storage.chain().membership(), &writer)
         else {
             return;
         };
         let cached = (self.signed.get(&writer))
             .filter(|signed| signed.revocation.checkpoint_count == checkpoint_count);
         if let Some(signed) = cached {
-            send_answer(storage, peers, fleet, env, requester, signed.clone());
+            send_answer(context, fleet, requester, signed.clone());
         } else if let Some(reader) = view.read(ViewKind::Confirmed)
             && reader.chain().checkpoint_count() >= checkpoint_count
             && view.get_legacy_state(reader.chain()) == LegacyState::Usable
             && !std::mem::replace(&mut self.is_job_running, true)
         {
-            let history = storage.history().clone();
-            env.start_job(move || {
+            let history = context.storage.history().clone();
+            context.env.start_job(move || {
                 let revocation = history.load_chain(checkpoint_count).ok().and_then(|chain| {
                     let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
                     let confirmed_lengths = logs.map(|(id, log)| (*id, log.length)).collect();
@@ -283,18 +292,16 @@ impl Revocations {
 
     pub fn finish_job(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         fleet: &FleetMonitor,
-        env: &Environment,
         requester: PublicKey,
         revocation: Option<Revocation>,
     ) {
         self.is_job_running = false;
         if let Some(revocation) = revocation {
-            let signed = SignedRevocation::sign(env, revocation);
+            let signed = SignedRevocation::sign(&context.env, revocation);
             self.signed.insert(signed.revocation.writer, signed.clone());
-            send_answer(storage, peers, fleet, env, requester, signed);
+            send_answer(context, fleet, requester, signed);
         }
     }
 
@@ -398,18 +405,16 @@ fn find_revocation_count(membership: &Membership, key: &PublicKey) -> Option<u64
 }
 
 fn send_answer(
-    storage: &ChainStorage,
-    peers: &mut Peers,
+    context: &mut Context,
     fleet: &FleetMonitor,
-    env: &Environment,
     requester: PublicKey,
     signed: SignedRevocation,
 ) {
     if requester == signed.revocation.writer {
-        deliver_revocation(peers, signed);
+        deliver_revocation(&mut context.peers, signed);
     } else {
         let body = MessageBody::Revocation(signed);
-        send_message(storage, peers, fleet, env, requester, body);
+        send_message(context, fleet, requester, body);
     }
 }
 

@@ -2,10 +2,7 @@
 
 use kumo_chain::Roles;
 use kumo_log::PublicKey;
-use kumo_sync::{
-    replication::{Access, Peers},
-    topology::LinkKind,
-};
+use kumo_sync::{replication::Access, topology::LinkKind};
 use kumo_view::ViewHandle;
 
 use crate::{
@@ -13,11 +10,7 @@ use crate::{
     confirmation::{
         ConfirmationDriver, quorum_report::CONFLICT_PROBLEM, quorum_report_relay::RecoveryRelay,
     },
-    context::{
-        environment::Environment,
-        records::RecordKind,
-        storage::{ChainStorage, Phase, ReplicaStorage},
-    },
+    context::{Context, records::RecordKind, storage::ChainStorage},
     fleet::{
         FleetMonitor,
         links::{LinkMonitor, has_confirmer_link},
@@ -123,9 +116,7 @@ pub(crate) struct Counters {
 
 /// The components that a status describes.
 pub(crate) struct StatusSources<'a> {
-    pub env: &'a Environment,
-    pub storage: &'a ReplicaStorage,
-    pub peers: &'a Peers,
+    pub context: &'a Context,
     pub view: &'a ViewHandle,
     pub confirmation: &'a ConfirmationDriver,
     pub divergence: &'a DivergenceMonitor,
@@ -146,21 +137,19 @@ pub(crate) struct StatusSources<'a> {
 impl StatusSources<'_> {
     pub fn build_status(&self) -> Status {
         let mut status = self.build_base_status();
-        match self.storage.phase() {
-            Phase::AwaitingGenesis => {
-                status.confirmation_wait = Some(self.explain_isolation().to_owned())
-            }
-            Phase::Running(storage) => self.add_chain_status(storage, &mut status),
+        match self.context.storage.has_chain() {
+            false => status.confirmation_wait = Some(self.explain_isolation().to_owned()),
+            true => self.add_chain_status(&self.context.storage, &mut status),
         }
         status
     }
 
     fn add_chain_status(&self, storage: &ChainStorage, status: &mut Status) {
-        let (local, counts) = (self.peers.local_status(), storage.graph().counts());
+        let (local, counts) = (self.context.peers.local_status(), storage.graph().counts());
         let confirmer = self
             .confirmation
             .machine()
-            .filter(|_| storage.is_confirmer(&self.env.key()));
+            .filter(|_| storage.is_confirmer(&self.context.env.key()));
         let (expected, actual) = (
             &storage.chain().genesis().application,
             self.view.application().name(),
@@ -171,9 +160,9 @@ impl StatusSources<'_> {
             ));
             status.expected_application = Some(expected.clone());
         }
-        status.name = storage.find_name(&self.env.key());
-        status.roles = storage.get_roles(&self.env.key());
-        status.is_candidate = self.snapshots.catalog().is_candidate(self.env)
+        status.name = storage.find_name(&self.context.env.key());
+        status.roles = storage.get_roles(&self.context.env.key());
+        status.is_candidate = self.snapshots.catalog().is_candidate(&self.context.env)
             && storage.history().find_missing_range(0).is_some();
         status.has_quorum = local.quorum_distance.is_some();
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
@@ -187,22 +176,26 @@ impl StatusSources<'_> {
             }
         });
         status.blocked_writers = self.missing_logs.list_blocked_writers(
-            storage,
-            self.peers,
+            self.context,
             &EntrySources {
                 fleet: self.fleet,
                 exchange: self.replicator.exchange(),
                 forks: self.forks,
             },
-            self.env,
         );
-        status.known_checkpoint_count = get_known_checkpoint_count(storage, self.peers);
+        status.known_checkpoint_count = get_known_checkpoint_count(storage, &self.context.peers);
         let missing_count = status.known_checkpoint_count - storage.checkpoint_count();
         status.confirmation_wait = (!status.has_quorum)
             .then(|| self.explain_wait(storage))
             .or_else(|| explain_blocked_entries(&status.blocked_writers))
-            .or_else(|| self.lag.describe_wait(self.env.now(), missing_count))
-            .or_else(|| self.stalls.describe_write_stall(storage, self.env.now()));
+            .or_else(|| {
+                self.lag
+                    .describe_wait(self.context.env.now(), missing_count)
+            })
+            .or_else(|| {
+                self.stalls
+                    .describe_write_stall(storage, self.context.env.now())
+            });
         let (chain_fault, problem) = self.divergence.describe_fault(storage).unzip();
         status.chain_fault = chain_fault;
         status.problems.extend(problem);
@@ -218,16 +211,17 @@ impl StatusSources<'_> {
             && self.view.get_status().unsupported_rules_version.is_none()
             && status.snapshot_download.is_none()
         {
-            status
-                .problems
-                .extend(self.stalls.describe_view_stall(self.view, self.env.now()));
+            status.problems.extend(
+                self.stalls
+                    .describe_view_stall(self.view, self.context.env.now()),
+            );
         }
         status.unconfirmed_entry_count = counts.held;
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
-        status.merges = self.fleet.list_merges(storage, self.env);
-        if self.links.is_in_hub_contact(storage, self.peers) {
-            status.last_hub_contact_ms = Some(self.env.time().wall_clock_ms);
+        status.merges = self.fleet.list_merges(storage, &self.context.env);
+        if self.links.is_in_hub_contact(storage, &self.context.peers) {
+            status.last_hub_contact_ms = Some(self.context.env.time().wall_clock_ms);
         }
         for peer in &mut status.peers {
             peer.name = storage.find_name(&peer.key);
@@ -236,8 +230,8 @@ impl StatusSources<'_> {
 
     /// The status without what derives from the chain.
     fn build_base_status(&self) -> Status {
-        let counters = self.env.counters();
-        let peers = self.peers.iter().map(|(_, peer)| PeerStatus {
+        let counters = self.context.env.counters();
+        let peers = self.context.peers.iter().map(|(_, peer)| PeerStatus {
             name: None,
             key: peer.key,
             kind: peer.kind,
@@ -245,14 +239,17 @@ impl StatusSources<'_> {
             is_ready: peer.status.is_some_and(|status| !status.is_catching_up),
         });
         Status {
-            problems: self.list_storage_problems(self.storage),
+            problems: self.list_storage_problems(&self.context.storage),
             download_failure: self.describe_download_failure(),
-            checkpoint_count: self.storage.history().durable_checkpoint_count(),
+            checkpoint_count: self.context.storage.history().durable_checkpoint_count(),
             snapshot_length: self.snapshots.catalog().get_committed_length(),
             snapshot_download: self.snapshots.get_progress(),
-            last_hub_contact_ms: RecordKind::HubContact
-                .read(self.storage, &[])
-                .map(|stored_ms| self.links.limit_hub_contact_ms(stored_ms, self.env)),
+            last_hub_contact_ms: RecordKind::HubContact.read(&self.context.storage, &[]).map(
+                |stored_ms| {
+                    self.links
+                        .limit_hub_contact_ms(stored_ms, &self.context.env)
+                },
+            ),
             peers: peers.collect(),
             counters: vec![
                 ("acknowledgments_sent", counters.acknowledgment_count),
@@ -269,23 +266,27 @@ impl StatusSources<'_> {
     }
 
     fn describe_download_failure(&self) -> Option<String> {
-        let backoff = self.storage.download_backoff();
-        (self.storage.stop_cause().map(|cause| cause.to_string()))
-            .or_else(|| {
-                backoff
-                    .describe_problem()
-                    .filter(|_| backoff.is_persistent())
-            })
-            .or_else(|| {
-                self.snapshots
-                    .describe_problems()
-                    .find(|problem| problem.contains("the disk is full"))
-            })
+        let backoff = self.context.storage.download_backoff();
+        (self
+            .context
+            .storage
+            .stop_cause()
+            .map(|cause| cause.to_string()))
+        .or_else(|| {
+            backoff
+                .describe_problem()
+                .filter(|_| backoff.is_persistent())
+        })
+        .or_else(|| {
+            self.snapshots
+                .describe_problems()
+                .find(|problem| problem.contains("the disk is full"))
+        })
     }
 
     fn count_own_unconfirmed(&self, storage: &ChainStorage) -> u64 {
         let logs = storage.graph().iter_logs();
-        let own_logs = logs.filter(|(_, header, _)| header.writer == self.env.key());
+        let own_logs = logs.filter(|(_, header, _)| header.writer == self.context.env.key());
         own_logs
             .map(|(.., lengths)| lengths.stored - lengths.confirmed)
             .sum()
@@ -294,7 +295,7 @@ impl StatusSources<'_> {
     /// Describes a linked member's report that this node was removed. The report has no certificate,
     /// so the node only shows it, and keeps accepting writes.
     fn describe_removal(&self, storage: &ChainStorage) -> Option<String> {
-        let (_, peer) = self.peers.iter().find(|(_, peer)| {
+        let (_, peer) = self.context.peers.iter().find(|(_, peer)| {
             peer.access == Access::Member
                 && peer.status.is_some_and(|status| status.is_receiver_removed)
         })?;
@@ -311,22 +312,25 @@ impl StatusSources<'_> {
         if let Some(removal) = self.describe_removal(storage) {
             return removal;
         }
-        if let Some(explanation) =
-            self.recovery
-                .describe_quorum(storage, self.readiness, self.confirmation, self.env)
-        {
+        if let Some(explanation) = self.recovery.describe_quorum(
+            storage,
+            self.readiness,
+            self.confirmation,
+            &self.context.env,
+        ) {
             return explanation;
         }
         if let Some((_, explanation)) = self.divergence.describe_fault(storage) {
             return explanation;
         }
-        let explanation = if self.confirmation.has_quorum(self.env.now()) {
+        let explanation = if self.confirmation.has_quorum(self.context.env.now()) {
             "a majority of confirmers is reachable but confirms nothing; one may still download entries on a slow link, or have a slow or full disk, so run `kumo status` on each"
-        } else if self.peers.iter().next().is_none()
-            || storage.get_roles(&self.env.key()).is_empty()
+        } else if self.context.peers.iter().next().is_none()
+            || storage.get_roles(&self.context.env.key()).is_empty()
         {
             self.explain_isolation()
-        } else if has_confirmer_link(storage, self.peers) || self.links.reaches_minority() {
+        } else if has_confirmer_link(storage, &self.context.peers) || self.links.reaches_minority()
+        {
             "the hub of this node has no confirmer majority; run `kumo status` there"
         } else {
             "no linked peer has a route to a confirmer majority; check the site's uplink"
@@ -336,14 +340,14 @@ impl StatusSources<'_> {
 
     /// Why a node that has no peer, or is no member, reaches no majority.
     fn explain_isolation(&self) -> &'static str {
-        if self.peers.iter().next().is_none() {
+        if self.context.peers.iter().next().is_none() {
             "no peer is reachable; check the network and the peer addresses"
         } else {
             "this node is not a member yet, or was removed; an admin adds it with `kumo member add`"
         }
     }
 
-    fn list_storage_problems(&self, storage: &ReplicaStorage) -> Vec<String> {
+    fn list_storage_problems(&self, storage: &ChainStorage) -> Vec<String> {
         let first_step = match storage.has_detached_entries() {
             true => "first connect every node that may have the damaged entry; only then ",
             false => "",
@@ -394,7 +398,7 @@ impl StatusSources<'_> {
         let mut problems = Vec::from_iter(
             self.snapshots
                 .catalog()
-                .find_missing_history(storage, self.view, self.env)
+                .find_missing_history(storage, self.view, &self.context.env)
                 .map(|indexes| {
                     format!(
                         "checkpoints {} to {} are missing or damaged, and are fetched from peers",
@@ -403,12 +407,10 @@ impl StatusSources<'_> {
                     )
                 }),
         );
-        problems.extend(self.history_repair.describe_problem(
-            storage,
-            self.peers,
-            self.snapshots.catalog(),
-            self.env,
-        ));
+        problems.extend(
+            self.history_repair
+                .describe_problem(self.context, self.snapshots.catalog()),
+        );
         problems.extend(self.writer.local_heads().describe_staged_writes(storage));
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));

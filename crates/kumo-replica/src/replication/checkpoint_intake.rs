@@ -14,7 +14,7 @@ use kumo_sync::{
 };
 
 use crate::{
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
         decoder_load::DecoderLoad,
@@ -107,17 +107,15 @@ impl CheckpointIntake {
 
     pub fn handle_checkpoints(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &mut Subscriptions,
-        env: &mut Environment,
         link: LinkId,
         items: Vec<CheckpointItem>,
     ) {
         if subscriptions.is_source(link)
             && let Some(items) = self.early.defer_message(link, items)
         {
-            self.commit_message(storage, peers, subscriptions, env, link, items);
+            self.commit_message(context, subscriptions, link, items);
         }
     }
 
@@ -125,87 +123,90 @@ impl CheckpointIntake {
     /// count of the fast-forward in progress.
     pub fn commit_early_message(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &mut Subscriptions,
-        env: &mut Environment,
         target_count: Option<u64>,
     ) {
         if self.early.set_target_count(target_count) {
             // An interrupted stream ignores gaps, so it may have dropped early checkpoints.
             let streams = self.streams.values_mut();
             (streams.filter(|stream| stream.is_interrupted))
-                .for_each(|stream| stream.restart_at = Some(env.now()));
-            env.wake_now();
+                .for_each(|stream| stream.restart_at = Some(context.env.now()));
+            context.env.wake_now();
         }
         let Some((link, items)) = self.early.pop_message() else {
             return;
         };
-        let is_known = (peers.get(link)).is_some_and(|peer| peer.access != Access::Unknown);
-        match prepare_pack_completion(storage, self, env, link, &items).filter(|_| is_known) {
-            Some(complete_packs) => env.start_urgent_job(move || {
+        let is_known = (context.peers.get(link)).is_some_and(|peer| peer.access != Access::Unknown);
+        match prepare_pack_completion(&context.storage, self, &context.env, link, &items)
+            .filter(|_| is_known)
+        {
+            Some(complete_packs) => context.env.start_urgent_job(move || {
                 let items = complete_packs(items);
                 ReplicationJobOutput::CompletedEarlyPacks { link, items }.into()
             }),
-            None => self.finish_early_message(storage, peers, subscriptions, env, link, items),
+            None => self.finish_early_message(context, subscriptions, link, items),
         }
     }
 
     pub fn finish_early_message(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &mut Subscriptions,
-        env: &mut Environment,
         link: LinkId,
         items: Vec<CheckpointItem>,
     ) {
         self.early.finish_message();
-        self.commit_message(storage, peers, subscriptions, env, link, items);
-        env.wake_now();
+        self.commit_message(context, subscriptions, link, items);
+        context.env.wake_now();
     }
 
     fn commit_message(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &mut Subscriptions,
-        env: &mut Environment,
         link: LinkId,
         items: Vec<CheckpointItem>,
     ) {
-        if !record_received(peers, subscriptions, link, &items) {
+        if !record_received(&mut context.peers, subscriptions, link, &items) {
             return;
         }
-        if contradicts_choice(storage, peers, link, &items) {
-            env.wake_now();
-            return peers.set_chain_relation(link, ChainRelation::Refused);
+        if contradicts_choice(&context.storage, &context.peers, link, &items) {
+            context.env.wake_now();
+            return context
+                .peers
+                .set_chain_relation(link, ChainRelation::Refused);
         }
-        let chain = storage.chain();
+        let chain = context.storage.chain();
         let is_other_chain = items.iter().any(|CheckpointItem { checkpoint, .. }| {
             (checkpoint.index == chain.checkpoint_count() && checkpoint.parent != chain.last_hash())
-                || contradicts_lost_position(storage, env, checkpoint)
+                || contradicts_lost_position(&context.storage, &context.env, checkpoint)
         });
         // The link stays open if its peer can be told the cause.
         let keeps_link = is_other_chain
-            && peers
+            && context
+                .peers
                 .get(link)
                 .is_some_and(|peer| peer.protocol_version >= 2);
         if keeps_link {
-            peers.set_chain_relation(link, ChainRelation::Diverged);
+            context
+                .peers
+                .set_chain_relation(link, ChainRelation::Diverged);
         }
         let uncertified_count = self.count_uncertified(link);
-        let previous_count = storage.checkpoint_count();
-        let result = self.receive_checkpoints(storage, peers, env, Some(link), items);
-        if storage.checkpoint_count() > previous_count {
-            peers.set_shared_checkpoint_count(link, storage.checkpoint_count());
+        let previous_count = context.storage.checkpoint_count();
+        let result = self.receive_checkpoints(context, Some(link), items);
+        if context.storage.checkpoint_count() > previous_count {
+            context
+                .peers
+                .set_shared_checkpoint_count(link, context.storage.checkpoint_count());
         }
-        let is_member = (peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
+        let is_member = (context.peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
         if is_member && self.count_uncertified(link) > uncertified_count {
-            subscriptions.record_uncertified_progress(env.now(), link);
+            subscriptions.record_uncertified_progress(context.env.now(), link);
         }
         if let Err(IntakeError::Certificate(CertificateError::Takeover(_))) = result {
-            env.emit_event(Event::TakeoverRefused(link));
+            context.env.emit_event(Event::TakeoverRefused(link));
         }
         let is_incomplete = matches!(result, Err(IntakeError::Incomplete(_)));
         let delay = match result {
@@ -215,12 +216,19 @@ impl CheckpointIntake {
                 tracing::warn!("cannot store checkpoints: {error}");
                 STORAGE_RETRY_DELAY
             }
-            Err(_) if peers.get(link).is_some_and(|peer| peer.is_diverged()) => {
-                return peers.set_chain_relation(link, ChainRelation::Refused);
+            Err(_)
+                if context
+                    .peers
+                    .get(link)
+                    .is_some_and(|peer| peer.is_diverged()) =>
+            {
+                return context
+                    .peers
+                    .set_chain_relation(link, ChainRelation::Refused);
             }
-            Err(error) => return env.close_link(link, &error),
+            Err(error) => return context.env.close_link(link, &error),
         };
-        self.interrupt_stream(link, env.now() + delay, is_incomplete);
+        self.interrupt_stream(link, context.env.now() + delay, is_incomplete);
     }
 
     /// Has checkpoints that arrived before the genesis record requested again.
@@ -248,10 +256,8 @@ impl CheckpointIntake {
     /// Handles a coded checkpoint that got no job. Unless its entries are stored, it is requested as a pack.
     pub fn discard_coded_checkpoint(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &mut Subscriptions,
-        env: &mut Environment,
         link: LinkId,
         item: Option<Box<CheckpointItem>>,
     ) {
@@ -259,15 +265,13 @@ impl CheckpointIntake {
             return self.coded_stream.remove_link(link);
         };
         (item.pack, item.is_partial) = (pack::encode(&[]).bytes, true);
-        self.handle_checkpoints(storage, peers, subscriptions, env, link, vec![*item]);
+        self.handle_checkpoints(context, subscriptions, link, vec![*item]);
     }
 
     /// Verifies `items`, and commits them up to the last one with a certificate.
     pub fn receive_checkpoints(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
+        context: &mut Context,
         source: Option<LinkId>,
         items: Vec<CheckpointItem>,
     ) -> Result<(), IntakeError> {
@@ -280,13 +284,20 @@ impl CheckpointIntake {
         stream.uncertified = resumed.unwrap_or(stream.uncertified);
         // A non-member may relay certified checkpoints, but not make this node encode packs.
         let is_unknown = |link| {
-            peers
+            context
+                .peers
                 .get(link)
                 .is_some_and(|peer| peer.access == Access::Unknown)
         };
         let allows_partial_packs = !source.is_some_and(is_unknown);
         let result = items.into_iter().try_for_each(|item| {
-            receive_item(storage, env, &mut stream, item, allows_partial_packs)
+            receive_item(
+                &mut context.storage,
+                &mut context.env,
+                &mut stream,
+                item,
+                allows_partial_packs,
+            )
         });
         let result = if stream.uncertified.memory_bytes > MAX_UNCERTIFIED_BYTES {
             Err(IntakeError::Uncertified)

@@ -17,7 +17,7 @@ use kumo_sync::{
 
 use crate::{
     confirmation::ConfirmerRole,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     replication::{
         checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},
@@ -157,42 +157,43 @@ impl CheckpointSupply {
     pub fn advance(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &mut Subscriptions,
         exchange: &mut EntryExchange,
-        env: &mut Environment,
     ) {
-        subscriptions.cancel_skips(peers, |link| self.paused_links.contains(link));
-        self.select_coded_checkpoints(role, storage, peers, subscriptions, env);
-        self.advance_coded_fanout(peers, env);
+        subscriptions.cancel_skips(&context.peers, |link| self.paused_links.contains(link));
+        self.select_coded_checkpoints(role, context, subscriptions);
+        self.advance_coded_fanout(&mut context.peers, &mut context.env);
         // Most subscribers need the same message, which is read and encoded once.
         let mut messages = BTreeMap::new();
-        for (link, subscriber) in subscriptions.get_lagging_subscribers(peers) {
-            let chain = storage.chain();
+        for (link, subscriber) in subscriptions.get_lagging_subscribers(&context.peers) {
+            let chain = context.storage.chain();
             let awaited_count =
                 exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
             let send_time = subscriber.sent_at.saturating_add(match awaited_count {
-                0 => compute_pacing(peers, chain, link, &subscriber),
+                0 => compute_pacing(&context.peers, chain, link, &subscriber),
                 _ => Duration::ZERO,
             });
             let is_paused = self.paused_links.contains(&link)
-                && !(peers.get(link)).is_some_and(|peer| subscriber.is_ahead_of_fast_forward(peer));
-            if is_paused || !env.is_due(send_time) {
+                && !(context.peers.get(link))
+                    .is_some_and(|peer| subscriber.is_ahead_of_fast_forward(peer));
+            if is_paused || !context.env.is_due(send_time) {
                 continue;
             }
             // Both ends encode a partial pack again, which pays on an uplink but not on a site's LAN.
             let is_partial = subscriber.allows_partial_packs
                 && awaited_count >= MIN_OMITTED_ENTRIES
-                && storage.is_confirmer(&env.key());
+                && context.storage.is_confirmer(&context.env.key());
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
             // A partial pack is smaller only for the subscriber that has uploaded the backlog.
             let accepts_coded = (!is_partial || awaited_count < MIN_UPLOADER_ENTRIES)
-                && peers
-                    .get(link)
-                    .is_some_and(|peer| self.accepts_coded_checkpoints(env.now(), link, peer));
-            let next =
-                accepts_coded.then(|| self.fanout.take_message(env.now(), link, first_index));
+                && context.peers.get(link).is_some_and(|peer| {
+                    self.accepts_coded_checkpoints(context.env.now(), link, peer)
+                });
+            let next = accepts_coded.then(|| {
+                self.fanout
+                    .take_message(context.env.now(), link, first_index)
+            });
             let end_index = match next {
                 None => u64::MAX,
                 Some(NextMessage::PacksUntil(index)) => index,
@@ -204,23 +205,21 @@ impl CheckpointSupply {
                         confirmed_length,
                     };
                     send_checkpoints(
-                        storage,
-                        peers,
+                        context,
                         subscriptions,
                         exchange,
-                        env,
                         (link, subscriber),
                         Some(message),
                     );
                     continue;
                 }
             };
-            let max_bytes = peers.get(link).map_or(0, compute_message_bytes);
+            let max_bytes = context.peers.get(link).map_or(0, compute_message_bytes);
             let message = messages
                 .entry((first_index, end_index, receiver, max_bytes))
                 .or_insert_with(|| {
                     encode_checkpoints(
-                        storage,
+                        &context.storage,
                         exchange,
                         first_index..end_index,
                         receiver,
@@ -228,11 +227,9 @@ impl CheckpointSupply {
                     )
                 });
             send_checkpoints(
-                storage,
-                peers,
+                context,
                 subscriptions,
                 exchange,
-                env,
                 (link, subscriber),
                 message.clone(),
             );
@@ -268,32 +265,31 @@ impl CheckpointSupply {
     fn select_coded_checkpoints(
         &mut self,
         role: ConfirmerRole,
-        storage: &ChainStorage,
-        peers: &Peers,
+        context: &Context,
         subscriptions: &Subscriptions,
-        env: &Environment,
     ) {
-        let (now, count) = (env.now(), storage.checkpoint_count());
+        let (now, count) = (context.env.now(), context.storage.checkpoint_count());
         let first_index = std::mem::replace(&mut self.next_index, count);
         let is_new = first_index > 0 && first_index < count && role.is_confirming;
         if !is_new {
             return;
         }
-        let graph = storage.graph();
-        let min_lag = CONGESTED_LAG_RATIO * env.min_job_entries();
-        let confirmed_length = storage.chain().confirmed_length();
+        let graph = context.storage.graph();
+        let min_lag = CONGESTED_LAG_RATIO * context.env.min_job_entries();
+        let confirmed_length = context.storage.chain().confirmed_length();
         let excess_count = (self.rate_excess).record_length(now, confirmed_length, 2 * min_lag);
-        if (self.compute_slow_subscriber_lag(confirmed_length, peers, subscriptions))
+        if (self.compute_slow_subscriber_lag(confirmed_length, &context.peers, subscriptions))
             .is_some_and(|lag| lag + excess_count + graph.counts().held >= min_lag)
         {
             let ended_at = std::mem::replace(&mut self.congested_until, now + CONGESTION_DURATION);
             // A small first pack uses the idle links while the model is built.
-            if ended_at <= now && excess_count < env.min_job_entries() {
+            if ended_at <= now && excess_count < context.env.min_job_entries() {
                 return;
             }
         }
         if now >= self.congested_until
-            || !peers
+            || !context
+                .peers
                 .iter()
                 .any(|(link, peer)| self.accepts_coded_checkpoints(now, link, peer))
         {
@@ -301,13 +297,13 @@ impl CheckpointSupply {
         }
         let mut previous_length = u64::MAX;
         for index in first_index - 1..count {
-            let Ok(record) = storage.history().read_record(index) else {
+            let Ok(record) = context.storage.history().read_record(index) else {
                 return;
             };
             let length = record.checkpoint.confirmed_length;
             let entry_count =
                 length.saturating_sub(std::mem::replace(&mut previous_length, length));
-            if entry_count > env.min_job_entries() / CODED_CHECKPOINT_DIVISOR {
+            if entry_count > context.env.min_job_entries() / CODED_CHECKPOINT_DIVISOR {
                 let item = CheckpointItem {
                     checkpoint: record.checkpoint,
                     pack: record.pack,
@@ -382,32 +378,30 @@ fn send_stream_ends(peers: &mut Peers, links: Vec<LinkId>) {
 
 /// Sends `message` to `subscriber`, or schedules another attempt if it could not be read.
 fn send_checkpoints(
-    storage: &mut ChainStorage,
-    peers: &mut Peers,
+    context: &mut Context,
     subscriptions: &mut Subscriptions,
     exchange: &mut EntryExchange,
-    env: &mut Environment,
     (link, mut subscriber): (LinkId, Subscriber),
     message: Option<EncodedCheckpoints>,
 ) {
-    subscriber.sent_at = env.now();
+    subscriber.sent_at = context.env.now();
     match message {
         Some(message) => {
             subscriber.next_index += message.checkpoint_count;
             subscriber.sent_length = message.confirmed_length;
-            peers.send_encoded(link, Lane::Bulk, message.bytes);
+            context.peers.send_encoded(link, Lane::Bulk, message.bytes);
         }
         None => subscriber.sent_at += READ_RETRY_DELAY,
     }
-    subscriptions.record_sent(peers, link, subscriber);
-    let is_complete = subscriber.next_index == storage.checkpoint_count();
+    subscriptions.record_sent(&mut context.peers, link, subscriber);
+    let is_complete = subscriber.next_index == context.storage.checkpoint_count();
     if is_complete {
         let no_limits = BTreeMap::new();
         // Only the confirmed lengths are read.
-        let logs = StoredLogs::new(storage, &no_limits);
+        let logs = StoredLogs::new(&mut context.storage, &no_limits);
         exchange.forget_confirmed(link, &logs);
     } else {
-        env.wake_at(subscriber.sent_at);
+        context.env.wake_at(subscriber.sent_at);
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::view_comparison::ViewComparison;
 use crate::{
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     replication::{
         bundle::history::{can_precede, list_log_ends},
         history_repair::gap_query::HistoryAnswer,
@@ -199,30 +199,28 @@ impl DivergenceMonitor {
     }
 
     /// This node's chain may have reached a peer's position through other checkpoints than that peer's.
-    fn compare_pending_positions(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
-        let count = storage.checkpoint_count();
+    fn compare_pending_positions(&mut self, context: &mut Context) {
+        let count = context.storage.checkpoint_count();
         for (&link, state) in &mut self.links {
             if let Some((index, hash)) =
                 (state.pending_position).take_if(|(index, _)| *index < count)
-                && match storage.find_checkpoint_hash(index) {
+                && match context.storage.find_checkpoint_hash(index) {
                     Some(own_hash) => own_hash != hash,
-                    None => (state.pending_log_ends.take())
-                        .is_some_and(|(index, updates)| contradicts_logs(storage, index, &updates)),
+                    None => (state.pending_log_ends.take()).is_some_and(|(index, updates)| {
+                        contradicts_logs(&context.storage, index, &updates)
+                    }),
                 }
             {
-                peers.set_chain_relation(link, ChainRelation::Diverged);
+                context
+                    .peers
+                    .set_chain_relation(link, ChainRelation::Diverged);
             }
-            let Some(peer) = peers.get(link) else {
+            let Some(peer) = context.peers.get(link) else {
                 continue;
             };
             // A damaged device sends a position past its chain, but no entry that follows the lost checkpoints.
             let is_unreached = state.pending_position.is_some()
-                && !storage.is_confirmer(&peer.key)
+                && !context.storage.is_confirmer(&peer.key)
                 && peer
                     .status
                     .is_none_or(|status| status.checkpoint_count > count);
@@ -231,15 +229,20 @@ impl DivergenceMonitor {
                 .stable_count
                 .take_if(|(stable_count, _)| *stable_count != count);
             if is_unreached && peer.is_compatible() && peer.shared_checkpoint_count < count {
-                let (_, since) = *state.stable_count.get_or_insert((count, env.now()));
-                if env.is_due(since.max(peer.bulk_progress_at) + UNCOMPARED_CHAIN_TIMEOUT) {
+                let (_, since) = *state.stable_count.get_or_insert((count, context.env.now()));
+                if context
+                    .env
+                    .is_due(since.max(peer.bulk_progress_at) + UNCOMPARED_CHAIN_TIMEOUT)
+                {
                     state.stable_count = None;
-                    env.close_link(link, &"the chains must be compared again");
+                    context
+                        .env
+                        .close_link(link, &"the chains must be compared again");
                 }
             }
             if is_unreached != peer.is_position_unreached {
-                peers.set_position_unreached(link, is_unreached);
-                env.wake_now();
+                context.peers.set_position_unreached(link, is_unreached);
+                context.env.wake_now();
             }
         }
     }
@@ -337,31 +340,33 @@ impl DivergenceMonitor {
     }
 
     /// Updates the faults, and tells each member this node's position and fault.
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        view: &ViewHandle,
-        env: &mut Environment,
-    ) {
-        self.request_last_checkpoints(peers, env);
-        self.compare_pending_positions(storage, peers, env);
-        self.is_bootstrapping = peers.local_status().is_catching_up;
-        self.lacks_chosen_checkpoint = storage.find_missing_choice().is_some();
+    pub fn advance(&mut self, context: &mut Context, view: &ViewHandle) {
+        self.request_last_checkpoints(&mut context.peers, &mut context.env);
+        self.compare_pending_positions(context);
+        self.is_bootstrapping = context.peers.local_status().is_catching_up;
+        self.lacks_chosen_checkpoint = context.storage.find_missing_choice().is_some();
         self.faults
-            .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
+            .retain(|_, seen_at| context.env.now() < *seen_at + FAULT_LIFETIME);
         let report = (self.faults.keys().next().map(|(fault, _)| *fault)).filter(|_| {
-            peers.local_status().quorum_distance.is_none() && !storage.is_confirmer(&env.key())
+            context.peers.local_status().quorum_distance.is_none()
+                && !context.storage.is_confirmer(&context.env.key())
         });
-        let (count, hash) = match find_lost_position(storage, &env.key()) {
+        let (count, hash) = match find_lost_position(&context.storage, &context.env.key()) {
             Some(position) => (position.checkpoint_count, position.last_hash),
-            None => (storage.checkpoint_count(), storage.chain().last_hash()),
+            None => (
+                context.storage.checkpoint_count(),
+                context.storage.chain().last_hash(),
+            ),
         };
-        for (_, peer) in peers.iter().filter(|(_, peer)| peer.is_diverged()) {
-            self.record_fault(env.now(), peer, ChainFault::Diverged);
+        for (_, peer) in context.peers.iter().filter(|(_, peer)| peer.is_diverged()) {
+            self.record_fault(context.env.now(), peer, ChainFault::Diverged);
         }
         let mut messages = Vec::new();
-        for (link, peer) in peers.iter().filter(|(_, peer)| peer.protocol_version >= 2) {
+        for (link, peer) in context
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.protocol_version >= 2)
+        {
             let state = self.links.entry(link).or_default();
             if peer.is_diverged() {
                 if !std::mem::replace(&mut state.is_divergence_sent, true) {
@@ -371,8 +376,12 @@ impl DivergenceMonitor {
                 if let Some(index) = count.checked_sub(1)
                     && !std::mem::replace(&mut state.is_position_sent, true)
                 {
-                    if storage.graph().counts().held > 0 && !storage.is_confirmer(&env.key()) {
-                        messages.extend(build_log_ends(storage.chain()).map(|ends| (link, ends)));
+                    if context.storage.graph().counts().held > 0
+                        && !context.storage.is_confirmer(&context.env.key())
+                    {
+                        messages.extend(
+                            build_log_ends(context.storage.chain()).map(|ends| (link, ends)),
+                        );
                     }
                     messages.push((link, Comparison::Position { index, hash }));
                 }
@@ -381,13 +390,15 @@ impl DivergenceMonitor {
                 }
             }
         }
-        let digests = self.views.advance(storage, peers, view, env).into_iter();
+        let digests = self.views.advance(context, view).into_iter();
         messages.extend(digests.map(|(link, digest)| (link, Comparison::View(digest))));
         for (link, message) in messages {
             if let Comparison::Position { .. } = message {
-                peers.set_shared_checkpoint_count(link, storage.checkpoint_count());
+                context
+                    .peers
+                    .set_shared_checkpoint_count(link, context.storage.checkpoint_count());
             }
-            send_comparison(peers, link, message);
+            send_comparison(&mut context.peers, link, message);
         }
     }
 

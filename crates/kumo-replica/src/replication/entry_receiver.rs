@@ -16,7 +16,7 @@ use kumo_sync::{
 
 use crate::{
     confirmation::ConfirmerRole,
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::writer::LocalWriter,
     replication::{
         admission::{AdmissionQueue, Deferred},
@@ -135,24 +135,15 @@ impl EntryReceiver {
     /// The batch is stored also if its sender has left meanwhile, which may be for days.
     pub fn admit_deferred_batch(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         exchange: &mut EntryExchange,
-        env: &mut Environment,
         link: LinkId,
         batch: ReceivedBatch,
     ) {
-        if peers.get(link).is_some() {
-            self.admit_batch(storage, peers, exchange, env, link, batch);
+        if context.peers.get(link).is_some() {
+            self.admit_batch(context, exchange, link, batch);
         } else if let Ok(directory) = read_directory(&batch.bytes)
-            && let Err(error) = self.store_batch(
-                storage,
-                peers,
-                exchange,
-                env,
-                (batch, &directory),
-                Some(link),
-            )
+            && let Err(error) = self.store_batch(context, exchange, (batch, &directory), Some(link))
         {
             tracing::warn!("cannot store a batch: {error}");
         }
@@ -160,49 +151,42 @@ impl EntryReceiver {
 
     pub fn admit_batch(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         exchange: &mut EntryExchange,
-        env: &mut Environment,
         link: LinkId,
         batch: ReceivedBatch,
     ) {
-        let Some(peer) = peers.get(link) else {
+        let Some(peer) = context.peers.get(link) else {
             return;
         };
         let quotas = &mut self.quotas;
         if peer.access == Access::Removed
             && !quotas.admit_removed_upload(peer.key, batch.bytes.len())
         {
-            return env.close_link(link, &"the removed member has exhausted its upload quota");
+            return context
+                .env
+                .close_link(link, &"the removed member has exhausted its upload quota");
         }
         // Entries of another chain must follow its checkpoints, which only an operator can merge.
         // A device's first batch precedes the comparison, and is requested again if the chains match.
-        let may_diverge = peer.is_comparison_pending(storage.checkpoint_count())
-            && !storage.is_confirmer(&peer.key);
+        let may_diverge = peer.is_comparison_pending(context.storage.checkpoint_count())
+            && !context.storage.is_confirmer(&peer.key);
         let is_known = peer.access != Access::Unknown && !peer.is_diverged() && !may_diverge;
         let result = read_directory(&batch.bytes)
             .map_err(BatchError::from)
             .and_then(|directory| {
                 let result = if is_known {
-                    self.store_batch(
-                        storage,
-                        peers,
-                        exchange,
-                        env,
-                        (batch, &directory),
-                        Some(link),
-                    )
+                    self.store_batch(context, exchange, (batch, &directory), Some(link))
                 } else {
                     Ok(())
                 };
                 for run in directory {
-                    let is_stored = is_stored(storage, &run);
+                    let is_stored = is_stored(&context.storage, &run);
                     let head = Head {
                         log: run.log,
                         length: run.end,
                     };
-                    exchange.record_received(env.now(), link, head, is_stored);
+                    exchange.record_received(context.env.now(), link, head, is_stored);
                 }
                 result
             });
@@ -210,9 +194,9 @@ impl EntryReceiver {
             Ok(()) => {}
             Err(BatchError::Store(error)) => {
                 tracing::warn!("cannot store a batch: {error}");
-                env.emit_event(Event::BatchRefused);
+                context.env.emit_event(Event::BatchRefused);
             }
-            Err(error) => env.close_link(link, &error),
+            Err(error) => context.env.close_link(link, &error),
         }
     }
 
@@ -236,15 +220,13 @@ impl EntryReceiver {
     /// Verifies and stores the runs of an encoded batch that continue a log and are within quota.
     pub fn store_batch(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         exchange: &mut EntryExchange,
-        env: &mut Environment,
         (batch, directory): (ReceivedBatch, &[RunInfo]),
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
-        let graph = storage.graph();
-        let (now, quotas) = (env.now(), &self.quotas);
+        let graph = context.storage.graph();
+        let (now, quotas) = (context.env.now(), &self.quotas);
         let mut selection = quotas.select_runs(now, graph, directory, &BTreeSet::new());
         let has_many_logs =
             (selection.refusals.values()).any(|(_, error)| *error == QuotaError::UnconfirmedLogs);
@@ -258,7 +240,7 @@ impl EntryReceiver {
             }
             // Another chain of the same length would release an entry that follows uncompared checkpoints.
             if let Some(link) = source
-                && let Some(peer) = peers.get(link)
+                && let Some(peer) = context.peers.get(link)
                 && peer.is_position_unreached
             {
                 for (is_selected, run) in selection.flags.iter_mut().zip(batch.runs()) {
@@ -274,9 +256,9 @@ impl EntryReceiver {
             if selection.flags.contains(&true) {
                 let batch = retain_runs(batch, &selection.flags);
                 if !is_verified {
-                    verify_runs(&batch, &env.database())?;
+                    verify_runs(&batch, &context.env.database())?;
                 }
-                self.store_runs(storage, peers, exchange, env, batch, source)?;
+                self.store_runs(context, exchange, batch, source)?;
             }
         }
         self.quotas.record_refusals(&selection);
@@ -289,20 +271,20 @@ impl EntryReceiver {
 
     fn store_runs(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         exchange: &mut EntryExchange,
-        env: &mut Environment,
         batch: Batch,
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
-        let graph = storage.graph();
+        let graph = context.storage.graph();
         let batch = remove_runs_after_forks(graph, batch);
         // A restart would read a run of another branch from the WAL as one that this node had stored.
         let selection = Vec::from_iter(batch.runs().iter().map(|run| !is_fork(graph, run)));
         for (run, is_selected) in batch.runs().iter().zip(&selection) {
             if !is_selected {
-                env.emit_event(Event::ForkDetected(vec![run.clone()]));
+                context
+                    .env
+                    .emit_event(Event::ForkDetected(vec![run.clone()]));
             }
         }
         if !selection.contains(&true) {
@@ -314,57 +296,56 @@ impl EntryReceiver {
             .iter()
             .filter(|run| graph.get_stored_length(&run.slice.log) == 0 && run.slice.start == 0);
         let new_log_writers: Vec<_> = new_logs.map(|run| run.header.writer).collect();
-        let position_record =
-            (!storage.is_confirmer(&env.key())).then(|| build_position_record(storage));
-        let result = storage.append_batch(batch, Vec::from_iter(position_record.flatten()));
-        storage
+        let position_record = (!context.storage.is_confirmer(&context.env.key()))
+            .then(|| build_position_record(&context.storage));
+        let result = context
+            .storage
+            .append_batch(batch, Vec::from_iter(position_record.flatten()));
+        context
+            .storage
             .download_backoff_mut()
-            .record_download(env.now(), &result);
+            .record_download(context.env.now(), &result);
         let insertion = result?;
         for writer in new_log_writers {
-            self.quotas.record_new_log(env.now(), writer);
+            self.quotas.record_new_log(context.env.now(), writer);
         }
-        env.emit_event(Event::BatchStored);
+        context.env.emit_event(Event::BatchStored);
         for (log, indexes) in insertion.stored {
-            env.counters_mut().received_entry_count += indexes.end - indexes.start;
-            exchange.record_stored(env.now(), peers, log, source);
-            self.record_if_blocked(storage.graph(), log);
+            context.env.counters_mut().received_entry_count += indexes.end - indexes.start;
+            exchange.record_stored(context.env.now(), &context.peers, log, source);
+            self.record_if_blocked(context.storage.graph(), log);
         }
         for run in insertion.forks {
-            env.emit_event(Event::ForkDetected(vec![run]));
+            context.env.emit_event(Event::ForkDetected(vec![run]));
         }
-        env.emit_event(Event::EntriesChanged);
+        context.env.emit_event(Event::EntriesChanged);
         Ok(())
     }
 
     /// Offers the entries that followed a damaged one, once that is stored again.
     pub fn offer_reattached_entries(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         exchange: &mut EntryExchange,
-        env: &mut Environment,
     ) {
-        for (log, _) in storage.take_reattached_ranges() {
-            exchange.record_stored(env.now(), peers, log, None);
-            self.record_if_blocked(storage.graph(), log);
-            env.emit_event(Event::EntriesChanged);
+        for (log, _) in context.storage.take_reattached_ranges() {
+            exchange.record_stored(context.env.now(), &context.peers, log, None);
+            self.record_if_blocked(context.storage.graph(), log);
+            context.env.emit_event(Event::EntriesChanged);
         }
     }
 
     pub fn advance(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &Subscriptions,
         exchange: &mut EntryExchange,
         writer: &LocalWriter,
-        env: &mut Environment,
     ) {
-        let mut logs = StoredLogs::new(storage, writer.durable_lengths());
+        let mut logs = StoredLogs::new(&mut context.storage, writer.durable_lengths());
         if std::mem::take(&mut self.has_stale_sessions) {
             for log in std::mem::take(&mut self.blocked_logs) {
-                exchange.record_stored(env.now(), peers, log, None);
+                exchange.record_stored(context.env.now(), &context.peers, log, None);
             }
             if logs.graph.counts().staged > 0 {
                 for (log, ..) in logs.graph.iter_logs() {
@@ -372,20 +353,20 @@ impl EntryReceiver {
                 }
             }
             // A subscriber's lengths are kept until its checkpoints are sent, to omit what it stores.
-            let links = peers.iter().map(|(link, _)| link);
+            let links = context.peers.iter().map(|(link, _)| link);
             for link in links.filter(|link| !subscriptions.has_subscriber(*link)) {
                 exchange.forget_confirmed(link, &logs);
             }
         }
         let anchored_logs = logs.graph.take_anchored_logs();
         if !anchored_logs.is_empty() {
-            exchange.record_anchored(peers, &anchored_logs);
+            exchange.record_anchored(&context.peers, &anchored_logs);
         }
-        let deadline = exchange.advance(env.now(), peers, &mut logs);
-        env.wake_at(deadline);
+        let deadline = exchange.advance(context.env.now(), &mut context.peers, &mut logs);
+        context.env.wake_at(deadline);
         while let Some(task) = exchange.poll_encode_task() {
-            let database = env.database();
-            env.start_urgent_job(move || {
+            let database = context.env.database();
+            context.env.start_urgent_job(move || {
                 ReplicationJobOutput::EncodedUpload(task.run(database)).into()
             });
         }

@@ -11,13 +11,10 @@ use kumo_log::Head;
 use kumo_order::Graph;
 use kumo_sync::{
     fetch::Backoff,
-    replication::{Access, EntryExchange, Peers},
+    replication::{Access, EntryExchange},
 };
 
-use crate::{
-    context::{environment::Environment, storage::ChainStorage},
-    replication::forks::Forks,
-};
+use crate::{context::Context, replication::forks::Forks};
 
 /// The time between two searches, and the wait before an entry is first requested.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -55,35 +52,28 @@ impl ForkSearch {
         heads
     }
 
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        exchange: &mut EntryExchange,
-        forks: &Forks,
-        env: &mut Environment,
-    ) {
-        if storage.graph().counts().staged == 0 {
+    pub fn advance(&mut self, context: &mut Context, exchange: &mut EntryExchange, forks: &Forks) {
+        if context.storage.graph().counts().staged == 0 {
             return self.schedules.clear();
         }
-        if !env.is_due(self.search_at) {
+        if !context.env.is_due(self.search_at) {
             return;
         }
-        let now = env.now();
+        let now = context.env.now();
         self.search_at = now + SEARCH_INTERVAL;
-        env.wake_at(self.search_at);
-        let graph = storage.graph();
+        context.env.wake_at(self.search_at);
+        let graph = context.storage.graph();
         let mut heads = self.select_heads(graph, now);
         heads.retain(|head| !forks.is_forked(&head.log));
         // A peer that is ahead may have the checkpoints that the entries are waiting for.
-        let checkpoint_count = storage.checkpoint_count();
-        let sources = peers.iter().filter(|(_, peer)| {
+        let checkpoint_count = context.storage.checkpoint_count();
+        let sources = context.peers.iter().filter(|(_, peer)| {
             !heads.is_empty()
                 && peer.access == Access::Member
                 && peer.checkpoint_count() <= checkpoint_count
         });
         for link in sources.map(|(link, _)| link).collect::<Vec<_>>() {
-            exchange.request_stored_entries(peers, link, &heads);
+            exchange.request_stored_entries(&mut context.peers, link, &heads);
         }
     }
 }

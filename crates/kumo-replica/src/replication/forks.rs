@@ -18,10 +18,7 @@ use kumo_log::{
     codec,
 };
 use kumo_store::Storage;
-use kumo_sync::{
-    replication::{Message, Peers},
-    topology::LinkId,
-};
+use kumo_sync::{replication::Message, topology::LinkId};
 
 pub(crate) use self::{
     confirmed_branch::compare_recovered_runs,
@@ -29,7 +26,9 @@ pub(crate) use self::{
 };
 use crate::{
     confirmation::ConfirmerRole,
-    context::{environment::Environment, event::Event, records::RecordKind, storage::ChainStorage},
+    context::{
+        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
+    },
     local_log::writer::LocalWriter,
 };
 
@@ -157,22 +156,20 @@ impl Forks {
     pub fn advance(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         writer: &mut LocalWriter,
-        env: &mut Environment,
     ) {
-        let chain = storage.chain();
+        let chain = context.storage.chain();
         self.open
             .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));
         for (log, mut fork) in std::mem::take(&mut self.open) {
             fork.proof_entry = fork
                 .proof_entry
-                .filter(|id| is_proof_pending(role, storage, *id));
-            if fork.proof_entry.is_none() && env.is_due(fork.report_at) {
-                fork.report_at = env.now() + REPORT_INTERVAL;
-                env.wake_at(fork.report_at);
-                report_fork(role, storage, peers, writer, env, &mut fork);
+                .filter(|id| is_proof_pending(role, &context.storage, *id));
+            if fork.proof_entry.is_none() && context.env.is_due(fork.report_at) {
+                fork.report_at = context.env.now() + REPORT_INTERVAL;
+                context.env.wake_at(fork.report_at);
+                report_fork(role, context, writer, &mut fork);
             }
             self.open.insert(log, fork);
         }
@@ -202,29 +199,35 @@ fn is_proof_pending(role: ConfirmerRole, storage: &ChainStorage, id: EntryId) ->
 
 fn report_fork(
     role: ConfirmerRole,
-    storage: &mut ChainStorage,
-    peers: &mut Peers,
+    context: &mut Context,
     writer: &mut LocalWriter,
-    env: &mut Environment,
     fork: &mut Fork,
 ) {
     if role.is_confirmer {
         let body = codec::encode(&fork.proof);
         fork.proof_entry = writer
-            .write_control_entry(storage, env, &[], Payload::ForkProof(&body))
+            .write_control_entry(
+                &mut context.storage,
+                &mut context.env,
+                &[],
+                Payload::ForkProof(&body),
+            )
             .ok();
         return;
     }
     // A batch that ends below the confirmed length would count as a duplicate.
     let head = fork.proof.losing_branch.head;
-    if head.length < storage.chain().get_log_length(&head.log) {
-        return confirmed_branch::send_proof(peers, None, fork.proof.clone(), 0);
+    if head.length < context.storage.chain().get_log_length(&head.log) {
+        return confirmed_branch::send_proof(&mut context.peers, None, fork.proof.clone(), 0);
     }
-    let upward = peers
+    let upward = context
+        .peers
         .iter()
-        .filter(|(link, peer)| peers.is_upward(*link) && peer.has_bulk_capacity());
+        .filter(|(link, peer)| context.peers.is_upward(*link) && peer.has_bulk_capacity());
     for link in upward.map(|(link, _)| link).collect::<Vec<LinkId>>() {
-        peers.send(link, &Message::Batch(fork.evidence.clone()));
+        context
+            .peers
+            .send(link, &Message::Batch(fork.evidence.clone()));
     }
 }
 

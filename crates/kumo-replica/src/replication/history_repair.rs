@@ -19,7 +19,7 @@ use kumo_view::ViewHandle;
 use self::gap_query::{HistoryGapQuery, StoredRange, build_answer};
 use crate::{
     confirmation::ConfirmerRole,
-    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
     replication::{
         checkpoint_intake::IntakeError,
         divergence::{Comparison, send_comparison},
@@ -70,43 +70,35 @@ pub(crate) struct HistoryRepair {
 
 impl HistoryRepair {
     /// Whether no peer offers the end of `indexes`, or two requests per peer had no success.
-    pub fn is_history_unobtainable(
-        &self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-        indexes: &Range<u64>,
-    ) -> bool {
-        rank_sources(storage, peers, env, indexes).is_empty()
-            || self.attempt_count > 2 * peers.iter().count()
+    pub fn is_history_unobtainable(&self, context: &Context, indexes: &Range<u64>) -> bool {
+        rank_sources(context, indexes).is_empty()
+            || self.attempt_count > 2 * context.peers.iter().count()
     }
 
     /// Whether this node stores all confirmed history, apart from a gap that the operator has waived or
     /// that every other confirmer has too. Neither a timeout nor a missing link shows the latter, and
     /// nor does a confirmer that has the checkpoints and cannot read them.
-    pub fn has_complete_history(
-        &self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-    ) -> bool {
-        let Some(indexes) = storage.history().find_missing_range(0) else {
+    pub fn has_complete_history(&self, context: &Context) -> bool {
+        let Some(indexes) = context.storage.history().find_missing_range(0) else {
             return true;
         };
-        let confirmers = storage.chain().confirmers();
+        let confirmers = context.storage.chain().confirmers();
         let has_same_gap = |(link, peer): (LinkId, &Peer)| {
             (peer.status).is_some_and(|status| status.first_checkpoint_index >= indexes.end)
                 && [indexes.end, indexes.start + 1]
                     .iter()
                     .all(|end| self.empty_replies.contains(&(link, *end)))
         };
-        let mut other_keys = confirmers.keys.iter().filter(|key| **key != env.key());
+        let mut other_keys = confirmers
+            .keys
+            .iter()
+            .filter(|key| **key != context.env.key());
         self.waived_gap == Some((confirmers.epoch, indexes.end))
-            || (self.is_history_unobtainable(storage, peers, env, &indexes)
+            || (self.is_history_unobtainable(context, &indexes)
                 && self.reported_range.is_none()
-                && !self.gap_query.may_find_history(storage)
+                && !self.gap_query.may_find_history(&context.storage)
                 && other_keys.all(|key| {
-                    (peers.iter().filter(|(_, peer)| peer.key == *key)).any(has_same_gap)
+                    (context.peers.iter().filter(|(_, peer)| peer.key == *key)).any(has_same_gap)
                 }))
     }
 
@@ -117,14 +109,8 @@ impl HistoryRepair {
     }
 
     /// What the missing history of a confirmer or a candidate prevents, and the remedy.
-    pub fn describe_problem(
-        &self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        catalog: &Catalog,
-        env: &Environment,
-    ) -> Option<String> {
-        (needs_all_history(storage, catalog, env) && !self.has_complete_history(storage, peers, env)).then(|| {
+    pub fn describe_problem(&self, context: &Context, catalog: &Catalog) -> Option<String> {
+        (needs_all_history(&context.storage, catalog,&context.env,) && !self.has_complete_history(context,)).then(|| {
             "this node is no complete copy of the history yet, so do not wipe another hub; connect every hub, \
              and only if no node can supply the missing checkpoints, run `kumo confirmer trust-disk` here"
                 .to_owned()
@@ -134,48 +120,51 @@ impl HistoryRepair {
     pub fn advance(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         view: &ViewHandle,
         catalog: &Catalog,
-        env: &mut Environment,
     ) {
-        let needs_history = needs_all_history(storage, catalog, env);
+        let needs_history = needs_all_history(&context.storage, catalog, &context.env);
         if needs_history {
-            self.gap_query.send_queries(storage, peers);
+            self.gap_query
+                .send_queries(&context.storage, &mut context.peers);
         }
-        let deadline = self.request.get_deadline(peers, REPLY_TIMEOUT);
-        if self.is_storing || !env.is_due(deadline.unwrap_or(self.check_at)) {
+        let deadline = self.request.get_deadline(&context.peers, REPLY_TIMEOUT);
+        if self.is_storing || !context.env.is_due(deadline.unwrap_or(self.check_at)) {
             return;
         }
         self.request.fail_request();
-        if storage.stop_cause().is_none()
-            && let Err(error) = storage.restore_active_history_file()
+        if context.storage.stop_cause().is_none()
+            && let Err(error) = context.storage.restore_active_history_file()
         {
             tracing::warn!("cannot restore the deleted history file: {error}");
         }
-        self.unverified_indexes = self.scrub_history(storage, env);
-        let missing = (catalog.find_missing_history(storage, view, env)).and_then(|indexes| {
-            probe_adjacent_damage(storage, &indexes);
-            catalog.find_missing_history(storage, view, env)
-        });
+        self.unverified_indexes = self.scrub_history(&context.storage, &context.env);
+        let missing = (catalog.find_missing_history(&context.storage, view, &context.env))
+            .and_then(|indexes| {
+                probe_adjacent_damage(&context.storage, &indexes);
+                catalog.find_missing_history(&context.storage, view, &context.env)
+            });
         self.empty_replies
-            .retain(|&(link, _)| missing.is_some() && peers.get(link).is_some());
-        self.reported_range = (needs_history && !peers.is_download_paused())
+            .retain(|&(link, _)| missing.is_some() && context.peers.get(link).is_some());
+        self.reported_range = (needs_history && !context.peers.is_download_paused())
             .then(|| {
-                self.gap_query
-                    .find_stored_range(storage, peers, &env.key(), self.attempt_count)
+                self.gap_query.find_stored_range(
+                    &context.storage,
+                    &context.peers,
+                    &context.env.key(),
+                    self.attempt_count,
+                )
             })
             .flatten();
         if let Some(StoredRange { link, indexes, .. }) = self.reported_range.clone() {
             self.attempt_count += 1;
-            self.request.start_request(env.now(), link);
+            self.request.start_request(context.env.now(), link);
             self.requested_end = indexes.end;
-            peers.send(link, &Message::HistoryRequest(indexes));
+            context.peers.send(link, &Message::HistoryRequest(indexes));
         } else if let Some(indexes) = missing
-            && !peers.is_download_paused()
-            && let Some(link) =
-                rank_sources(storage, peers, env, &indexes).select_next(&self.request)
+            && !context.peers.is_download_paused()
+            && let Some(link) = rank_sources(context, &indexes).select_next(&self.request)
         {
             let follows_success =
                 self.request.last_source().is_some() && self.request.failure_count() == 0;
@@ -184,21 +173,20 @@ impl HistoryRepair {
             } else {
                 self.attempt_count + 1
             };
-            self.request.start_request(env.now(), link);
+            self.request.start_request(context.env.now(), link);
             self.requested_end = self.select_request_end(link, &indexes);
-            peers.send(
+            context.peers.send(
                 link,
                 &Message::HistoryRequest(indexes.start..self.requested_end),
             );
         } else {
             (self.request, self.attempt_count) = (RequestTracker::default(), 0);
-            self.check_at = env.now() + CHECK_INTERVAL;
+            self.check_at = context.env.now() + CHECK_INTERVAL;
         }
-        self.blocking_since =
-            self.abandon_blocking_checkpoint(role, storage, peers, view, catalog, env);
-        env.wake_at(
+        self.blocking_since = self.abandon_blocking_checkpoint(role, context, view, catalog);
+        context.env.wake_at(
             self.request
-                .get_deadline(peers, REPLY_TIMEOUT)
+                .get_deadline(&context.peers, REPLY_TIMEOUT)
                 .unwrap_or(self.check_at),
         );
     }
@@ -243,61 +231,53 @@ impl HistoryRepair {
     fn abandon_blocking_checkpoint(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         view: &ViewHandle,
         catalog: &Catalog,
-        env: &Environment,
     ) -> Option<Duration> {
         let (missing, confirmers) = (
-            catalog.find_missing_history(storage, view, env)?,
-            storage.chain().confirmers(),
+            catalog.find_missing_history(&context.storage, view, &context.env)?,
+            context.storage.chain().confirmers(),
         );
-        let peer_count = peers
+        let peer_count = context
+            .peers
             .iter()
             .map(|(_, peer)| peer.checkpoint_count())
             .max()?;
         let linked = confirmers
             .keys
             .iter()
-            .filter(|key| peers.find_link(key).is_some());
+            .filter(|key| context.peers.find_link(key).is_some());
         if !role.is_confirmer || peer_count >= missing.end || linked.count() < confirmers.majority()
         {
             return None;
         }
-        let since = self.blocking_since.unwrap_or(env.now());
+        let since = self.blocking_since.unwrap_or(context.env.now());
         // A range that a snapshot skipped is missing too, but the snapshot replaces it.
         let index = missing.start.max(peer_count);
         let is_damaged = || {
             matches!(
-                storage.history().read_record(index),
+                context.storage.history().read_record(index),
                 Err(StoreError::Damaged { .. })
             )
         };
-        if env.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
-            let error = storage.abandon_history(index);
+        if context.env.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
+            let error = context.storage.abandon_history(index);
             tracing::error!("{error}");
         }
         Some(since)
     }
 
     /// Handles a member's [`Message::ChainComparison`], if it is about the history before a gap.
-    pub fn handle_comparison(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
-        link: LinkId,
-        bytes: &[u8],
-    ) {
+    pub fn handle_comparison(&mut self, context: &mut Context, link: LinkId, bytes: &[u8]) {
         match codec::decode("chain comparison", bytes) {
             Ok(Comparison::HistoryQuery { end }) => send_comparison(
-                peers,
+                &mut context.peers,
                 link,
-                Comparison::HistoryAnswer(build_answer(storage, end)),
+                Comparison::HistoryAnswer(build_answer(&context.storage, end)),
             ),
             Ok(Comparison::HistoryAnswer(answer)) if self.gap_query.record_answer(link, answer) => {
-                self.check_at = self.check_at.min(env.now() + REQUEST_INTERVAL)
+                self.check_at = self.check_at.min(context.env.now() + REQUEST_INTERVAL)
             }
             _ => {}
         }
@@ -410,14 +390,9 @@ fn advertises_end(peer: &Peer, indexes: &Range<u64>) -> bool {
 }
 
 /// The members that may have the end of `indexes`, first those that advertise it.
-fn rank_sources(
-    storage: &ChainStorage,
-    peers: &Peers,
-    env: &Environment,
-    indexes: &Range<u64>,
-) -> SourceSelector<bool> {
-    let membership = storage.chain().membership();
-    let candidates = peers.iter().filter_map(|(link, peer)| {
+fn rank_sources(context: &Context, indexes: &Range<u64>) -> SourceSelector<bool> {
+    let membership = context.storage.chain().membership();
+    let candidates = context.peers.iter().filter_map(|(link, peer)| {
         let status = peer
             .status
             .filter(|status| status.first_checkpoint_index < indexes.end);
@@ -425,10 +400,10 @@ fn rank_sources(
         // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
         let is_candidate =
             status.is_some() || membership.has_ever_had_role(&peer.key, Role::Confirmer);
-        (is_candidate && is_history_source(storage, peer, &env.key()))
+        (is_candidate && is_history_source(&context.storage, peer, &context.env.key()))
             .then_some((link, !is_advertised))
     });
-    SourceSelector::with_priorities(peers, candidates)
+    SourceSelector::with_priorities(&context.peers, candidates)
 }
 
 /// Replies with the readable end of `indexes`. A link with a full queue gets no reply.

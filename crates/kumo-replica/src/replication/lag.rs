@@ -7,7 +7,7 @@ use kumo_sync::{
     topology::LinkKind,
 };
 
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::{Context, storage::ChainStorage};
 
 /// How long a reported checkpoint may take to arrive before the status names the lag.
 const LAG_REPORT_DELAY: Duration = Duration::from_secs(5);
@@ -45,14 +45,20 @@ impl CheckpointLag {
 
     /// A subscriber learns of checkpoints by receiving them, so it is told their count while its link is
     /// congested or this node lags.
-    pub fn advance(&mut self, storage: &ChainStorage, peers: &mut Peers, env: &mut Environment) {
-        let (now, own_count) = (env.now(), storage.checkpoint_count());
-        self.record_counts(now, own_count, get_known_checkpoint_count(storage, peers));
-        let is_lagging = self.get_report_time().is_some_and(|time| env.is_due(time));
-        let recipients = peers.iter().filter(|(link, peer)| {
+    pub fn advance(&mut self, context: &mut Context) {
+        let (now, own_count) = (context.env.now(), context.storage.checkpoint_count());
+        self.record_counts(
+            now,
+            own_count,
+            get_known_checkpoint_count(&context.storage, &context.peers),
+        );
+        let is_lagging = self
+            .get_report_time()
+            .is_some_and(|time| context.env.is_due(time));
+        let recipients = context.peers.iter().filter(|(link, peer)| {
             (is_lagging || !peer.has_bulk_capacity())
                 && peer.kind == LinkKind::Downstream
-                && peers.route() != Some(*link)
+                && context.peers.route() != Some(*link)
                 && peer.access == Access::Member
                 && peer.protocol_version >= 2
         });
@@ -61,12 +67,20 @@ impl CheckpointLag {
             self.count_report_at
                 .get_or_insert(now + COUNT_REPORT_INTERVAL);
         }
-        if self.count_report_at.is_some_and(|time| env.is_due(time)) {
+        if self
+            .count_report_at
+            .is_some_and(|time| context.env.is_due(time))
+        {
             self.count_report_at = None;
-            let route = peers.route().and_then(|link| peers.get(link));
+            let route = context
+                .peers
+                .route()
+                .and_then(|link| context.peers.get(link));
             let count = own_count.max(route.map_or(0, Peer::get_known_checkpoint_count));
             for link in links {
-                peers.send(link, &Message::UpstreamCheckpointCount(count));
+                context
+                    .peers
+                    .send(link, &Message::UpstreamCheckpointCount(count));
             }
         }
     }

@@ -9,15 +9,12 @@ use std::{
 };
 
 use kumo_log::{EntryId, LogId, PublicKey};
-use kumo_sync::{
-    fetch::Backoff,
-    replication::{EntryExchange, Peers},
-};
+use kumo_sync::{fetch::Backoff, replication::EntryExchange};
 
 use self::holders::{DependentWriters, HolderAnswer, HolderAnswers, REPORT_LIFETIME};
 pub use self::waivers::Waiver;
 use crate::{
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, storage::ChainStorage},
     fleet::FleetMonitor,
     replication::forks::Forks,
     rpc::routed_messages::{MAX_ITEM_COUNT, MessageBody, is_reachable, send_message},
@@ -130,26 +127,18 @@ pub(crate) struct MissingLogs {
 }
 
 /// What decides the remedy for a missing entry.
-struct RemedyContext<'a> {
-    storage: &'a ChainStorage,
-    peers: &'a Peers,
-    env: &'a Environment,
+struct HolderSearch<'a> {
+    context: &'a Context,
     fleet: &'a FleetMonitor,
     announced: BTreeMap<LogId, (u64, &'a str)>,
     dependents: DependentWriters,
 }
 
-impl<'a> RemedyContext<'a> {
-    fn new(
-        storage: &'a ChainStorage,
-        peers: &'a Peers,
-        fleet: &'a FleetMonitor,
-        env: &'a Environment,
-    ) -> Self {
+impl<'a> HolderSearch<'a> {
+    fn new(context: &'a Context, fleet: &'a FleetMonitor) -> Self {
+        let storage = &context.storage;
         Self {
-            storage,
-            peers,
-            env,
+            context,
             fleet,
             announced: fleet.collect_announced_logs(storage),
             dependents: DependentWriters::new(storage),
@@ -165,11 +154,11 @@ impl<'a> RemedyContext<'a> {
     /// The members whose answers this node needs about `log`. A confirmer answers a device for the other devices.
     fn list_queried_members(&self, log: &LogId) -> Vec<PublicKey> {
         let mut keys = Vec::new();
-        if self.storage.is_confirmer(&self.env.key()) {
-            keys.extend(self.dependents.list_devices(self.storage, log));
+        if self.context.storage.is_confirmer(&self.context.env.key()) {
+            keys.extend(self.dependents.list_devices(&self.context.storage, log));
         }
-        keys.extend(&self.storage.chain().confirmers().keys);
-        keys.retain(|key| *key != self.env.key());
+        keys.extend(&self.context.storage.chain().confirmers().keys);
+        keys.retain(|key| *key != self.context.env.key());
         keys
     }
 }
@@ -179,14 +168,8 @@ impl MissingLogs {
         (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
     }
 
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        sources: &EntrySources<'_>,
-        env: &mut Environment,
-    ) {
-        let (now, staged_count) = (env.now(), storage.graph().counts().staged);
+    pub fn advance(&mut self, context: &mut Context, sources: &EntrySources<'_>) {
+        let (now, staged_count) = (context.env.now(), context.storage.graph().counts().staged);
         let inputs = [staged_count, sources.fleet.change_count()];
         if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
             self.scan_count = 0;
@@ -195,49 +178,46 @@ impl MissingLogs {
             self.answers.clear();
             return self.first_missed_at.clear();
         }
-        if !env.is_due(self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count)) {
+        if !context
+            .env
+            .is_due(self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count))
+        {
             return;
         }
         (self.scanned_at, self.scan_count) = (now, self.scan_count + 1);
-        env.wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
+        context
+            .env
+            .wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
 
-        let missing = find_missing_entries(storage, sources);
-        self.send_queries(storage, peers, sources.fleet, env, &missing);
+        let missing = find_missing_entries(&context.storage, sources);
+        self.send_queries(context, sources.fleet, &missing);
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
         self.first_missed_at = missing.values().flatten().map(get_time).collect();
         (self.answers).retain(|(id, _), _| self.first_missed_at.contains_key(id));
     }
 
     /// Asks about the entries that the previous scan missed too. A device asks only for its own writes.
-    fn send_queries(
-        &self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        fleet: &FleetMonitor,
-        env: &Environment,
-        missing: &MissingEntries,
-    ) {
-        let is_confirmer = storage.is_confirmer(&env.key());
-        let writers = (missing.iter()).filter(|(writer, _)| is_confirmer || **writer == env.key());
+    fn send_queries(&self, context: &mut Context, fleet: &FleetMonitor, missing: &MissingEntries) {
+        let is_confirmer = context.storage.is_confirmer(&context.env.key());
+        let writers =
+            (missing.iter()).filter(|(writer, _)| is_confirmer || **writer == context.env.key());
         let mut ids = BTreeSet::from_iter(writers.flat_map(|(_, ids)| ids).copied());
         ids.retain(|id| self.first_missed_at.contains_key(id));
         if ids.is_empty() {
             return;
         }
-        let context = RemedyContext::new(storage, peers, fleet, env);
+        let holders = HolderSearch::new(context, fleet);
         let mut queries = BTreeMap::<_, Vec<_>>::new();
         for id in ids {
-            for member in context.list_queried_members(&id.log) {
+            for member in holders.list_queried_members(&id.log) {
                 queries.entry(member).or_default().push(id);
             }
         }
         for (member, ids) in queries {
             for chunk in ids.chunks(MAX_ITEM_COUNT) {
                 send_message(
-                    storage,
-                    peers,
+                    context,
                     fleet,
-                    env,
                     member,
                     MessageBody::HolderQuery(chunk.to_vec()),
                 );
@@ -248,37 +228,35 @@ impl MissingLogs {
     /// Tells `sender` who may store each of `ids`.
     pub fn answer_query(
         &self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         sources: &EntrySources<'_>,
-        env: &Environment,
         sender: PublicKey,
         ids: Vec<EntryId>,
     ) {
-        let context = RemedyContext::new(storage, peers, sources.fleet, env);
+        let holders = HolderSearch::new(context, sources.fleet);
         let find_holder = |id: EntryId| {
-            if id.index < storage.graph().get_stored_length(&id.log) || sources.is_expected(id) {
-                return Some(env.key());
+            if id.index < context.storage.graph().get_stored_length(&id.log)
+                || sources.is_expected(id)
+            {
+                return Some(context.env.key());
             }
-            if let Some(name) = context.find_announced_writer(id) {
-                let mut members = storage.chain().membership().members();
+            if let Some(name) = holders.find_announced_writer(id) {
+                let mut members = context.storage.chain().membership().members();
                 return members
                     .find(|member| member.name == name)
                     .map(|member| member.key);
             }
-            if storage.is_confirmer(&sender) {
+            if context.storage.is_confirmer(&sender) {
                 return None;
             }
-            let devices = context.dependents.list_devices(storage, &id.log);
+            let devices = holders.dependents.list_devices(&context.storage, &id.log);
             let mut others = devices.into_iter().filter(|device| *device != sender);
-            others.find_map(|device| self.find_reported_holder(&context, id, device))
+            others.find_map(|device| self.find_reported_holder(&holders, id, device))
         };
         let report = ids.into_iter().map(|id| (id, find_holder(id))).collect();
         send_message(
-            storage,
-            peers,
+            context,
             sources.fleet,
-            env,
             sender,
             MessageBody::HolderReport(report),
         );
@@ -306,16 +284,16 @@ impl MissingLogs {
     /// The member that may store `id` according to `member`. Without a valid answer, that is `member` itself.
     fn find_reported_holder(
         &self,
-        context: &RemedyContext<'_>,
+        holders: &HolderSearch<'_>,
         id: EntryId,
         member: PublicKey,
     ) -> Option<PublicKey> {
-        let RemedyContext {
+        let Context {
             storage,
             peers,
             env,
-            ..
-        } = context;
+        } = holders.context;
+        let HolderSearch { .. } = holders;
         let is_linked = || match storage.is_confirmer(&env.key()) {
             true => (peers.iter()).any(|(_, peer)| peer.key == member && is_reachable(peer)),
             false => peers.local_status().quorum_distance.is_some(),
@@ -330,8 +308,8 @@ impl MissingLogs {
         }
     }
 
-    fn list_possible_holders(&self, context: &RemedyContext<'_>, id: EntryId) -> BTreeSet<String> {
-        let remedies = self.list_copy_remedies(context, id).into_iter();
+    fn list_possible_holders(&self, holders: &HolderSearch<'_>, id: EntryId) -> BTreeSet<String> {
+        let remedies = self.list_copy_remedies(holders, id).into_iter();
         remedies
             .filter_map(|remedy| match remedy {
                 Remedy::Contact(name) | Remedy::Upload(name) => Some(name),
@@ -341,27 +319,36 @@ impl MissingLogs {
     }
 
     /// The ways to get a copy of `id`. There is none if every member that may have stored one lacks it.
-    fn list_copy_remedies(&self, context: &RemedyContext<'_>, id: EntryId) -> Vec<Remedy> {
+    fn list_copy_remedies(&self, holders: &HolderSearch<'_>, id: EntryId) -> Vec<Remedy> {
         let upload =
-            (context.find_announced_writer(id)).map(|name| Remedy::Upload(name.to_owned()));
-        let members = context.list_queried_members(&id.log).into_iter();
+            (holders.find_announced_writer(id)).map(|name| Remedy::Upload(name.to_owned()));
+        let members = holders.list_queried_members(&id.log).into_iter();
         let remedies = members.filter_map(|member| {
-            let holder = self.find_reported_holder(context, id, member)?;
+            let holder = self.find_reported_holder(holders, id, member)?;
             let answer = self.answers.get(&(id, holder));
-            let is_on_hub = context.storage.is_confirmer(&holder)
+            let is_on_hub = holders.context.storage.is_confirmer(&holder)
                 && answer.is_some_and(|answer| answer.holder == Some(holder));
             Some(
-                match is_on_hub && !context.storage.is_confirmer(&context.env.key()) {
+                match is_on_hub
+                    && !holders
+                        .context
+                        .storage
+                        .is_confirmer(&holders.context.env.key())
+                {
                     true => Remedy::Download,
-                    false => {
-                        Remedy::Contact(context.storage.find_name(&holder).unwrap_or_default())
-                    }
+                    false => Remedy::Contact(
+                        holders
+                            .context
+                            .storage
+                            .find_name(&holder)
+                            .unwrap_or_default(),
+                    ),
                 },
             )
         });
         let announcers = upload
             .is_some()
-            .then(|| self.list_announcer_remedies(context, id));
+            .then(|| self.list_announcer_remedies(holders, id));
         let announcers = announcers.into_iter().flatten();
         upload
             .into_iter()
@@ -372,13 +359,13 @@ impl MissingLogs {
 
     /// An announcement names only the writer of `id`, and devices move between sites, so any member may have sent it.
     /// A connected one would offer the entry.
-    fn list_announcer_remedies(&self, context: &RemedyContext<'_>, id: EntryId) -> Vec<Remedy> {
+    fn list_announcer_remedies(&self, holders: &HolderSearch<'_>, id: EntryId) -> Vec<Remedy> {
         let lacks_entry =
             |key| (self.answers.get(&(id, key))).is_some_and(|answer| answer.holder.is_none());
-        (context.storage.chain().membership().members())
+        (holders.context.storage.chain().membership().members())
             .filter(|member| {
-                member.key != context.env.key()
-                    && context.fleet.has_lost_contact(&member.key)
+                member.key != holders.context.env.key()
+                    && holders.fleet.has_lost_contact(&member.key)
                     && !lacks_entry(member.key)
             })
             .map(|member| Remedy::Contact(member.name.clone()))
@@ -388,30 +375,29 @@ impl MissingLogs {
     /// The dependencies of an own entry were stored here, so their absence is reported at once.
     pub fn list_blocked_writers(
         &self,
-        storage: &ChainStorage,
-        peers: &Peers,
+        context: &Context,
         sources: &EntrySources<'_>,
-        env: &Environment,
     ) -> Vec<BlockedWriter> {
-        let context =
-            std::cell::LazyCell::new(|| RemedyContext::new(storage, peers, sources.fleet, env));
-        let has_quorum = peers.local_status().quorum_distance.is_some();
+        let holders = std::cell::LazyCell::new(|| HolderSearch::new(context, sources.fleet));
+        let has_quorum = context.peers.local_status().quorum_distance.is_some();
         let mut writers = Vec::new();
-        for (writer, mut ids) in find_missing_entries(storage, sources) {
-            let Some(name) = storage.find_name(&writer) else {
+        for (writer, mut ids) in find_missing_entries(&context.storage, sources) {
+            let Some(name) = context.storage.find_name(&writer) else {
                 continue;
             };
-            let is_own = writer == env.key();
-            ids.retain(|id| is_own || self.is_reportable(env.now(), id));
+            let is_own = writer == context.env.key();
+            ids.retain(|id| is_own || self.is_reportable(context.env.now(), id));
             let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
             for id in ids {
-                let remedy = match (is_own && has_quorum) || storage.is_confirmer(&env.key()) {
-                    true => self.list_copy_remedies(&context, id).into_iter().next(),
+                let remedy = match (is_own && has_quorum)
+                    || context.storage.is_confirmer(&context.env.key())
+                {
+                    true => self.list_copy_remedies(&holders, id).into_iter().next(),
                     false => Some(Remedy::Download),
                 };
                 let holders = match remedy {
                     Some(Remedy::Contact(_) | Remedy::Upload(_)) => {
-                        self.list_possible_holders(&context, id)
+                        self.list_possible_holders(&holders, id)
                     }
                     _ => BTreeSet::new(),
                 };
@@ -420,7 +406,7 @@ impl MissingLogs {
             }
             writers.extend(logs_by_remedy.into_iter().map(
                 |((remedy, possible_holders), missing_logs)| {
-                    let logs = (storage.graph().iter_logs())
+                    let logs = (context.storage.graph().iter_logs())
                         .filter(|(_, header, _)| header.writer == writer);
                     BlockedWriter {
                         name: name.clone(),
@@ -440,14 +426,14 @@ impl MissingLogs {
 
 /// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
 /// confirmer would refuse it.
-pub(crate) fn can_apply_waivers(storage: &ChainStorage, peers: &Peers, env: &Environment) -> bool {
-    let peers = peers.iter().map(|(_, peer)| peer);
+pub(crate) fn can_apply_waivers(context: &Context) -> bool {
+    let peers = context.peers.iter().map(|(_, peer)| peer);
     let versions: BTreeMap<_, _> = peers
-        .filter(|peer| storage.is_confirmer(&peer.key))
+        .filter(|peer| context.storage.is_confirmer(&peer.key))
         .map(|peer| (peer.key, peer.protocol_version))
-        .chain([(env.key(), WAIVER_PROTOCOL_VERSION)])
+        .chain([(context.env.key(), WAIVER_PROTOCOL_VERSION)])
         .collect();
-    versions.len() >= storage.chain().confirmers().majority()
+    versions.len() >= context.storage.chain().confirmers().majority()
         && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
 }
 

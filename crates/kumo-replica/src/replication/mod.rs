@@ -40,7 +40,7 @@ use kumo_sync::{
 use crate::{
     MessageJob, RequestError,
     confirmation::ConfirmerRole,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     local_log::writer::LocalWriter,
     replication::{
         admission::Deferred,
@@ -161,14 +161,16 @@ impl Replicator {
     pub fn admit_batches(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         writer: &LocalWriter,
-        env: &mut Environment,
     ) {
-        while let Some((link, item)) = self.entry_receiver.poll_deferred(env, || {
-            self.checkpoint_supply
-                .count_unsent_entries(role, storage, peers, &self.subscriptions)
+        while let Some((link, item)) = self.entry_receiver.poll_deferred(&mut context.env, || {
+            self.checkpoint_supply.count_unsent_entries(
+                role,
+                &context.storage,
+                &context.peers,
+                &self.subscriptions,
+            )
         }) {
             match item {
                 Deferred::Batch { bytes, is_verified } => {
@@ -176,18 +178,21 @@ impl Replicator {
                         .then(|| Batch::decode(bytes.clone()))
                         .and_then(Result::ok);
                     self.entry_receiver.admit_deferred_batch(
-                        storage,
-                        peers,
+                        context,
                         &mut self.exchange,
-                        env,
                         link,
                         ReceivedBatch { bytes, verified },
                     );
                 }
                 Deferred::WantCompleted { sequence, ranges } => {
-                    let logs = StoredLogs::new(storage, writer.durable_lengths());
-                    self.exchange
-                        .handle_want_completed(env.now(), link, sequence, ranges, &logs);
+                    let logs = StoredLogs::new(&mut context.storage, writer.durable_lengths());
+                    self.exchange.handle_want_completed(
+                        context.env.now(),
+                        link,
+                        sequence,
+                        ranges,
+                        &logs,
+                    );
                 }
             }
         }
@@ -198,15 +203,8 @@ impl Replicator {
         (self.checkpoint_supply).compute_slow_subscriber_lag(0, peers, &self.subscriptions)
     }
 
-    pub fn search_forks(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        forks: &Forks,
-        env: &mut Environment,
-    ) {
-        self.fork_search
-            .advance(storage, peers, &mut self.exchange, forks, env);
+    pub fn search_forks(&mut self, context: &mut Context, forks: &Forks) {
+        self.fork_search.advance(context, &mut self.exchange, forks);
     }
 
     pub fn select_checkpoint_sources(
@@ -219,107 +217,69 @@ impl Replicator {
             .advance(peers, &mut self.subscriptions, env, checkpoint_count);
     }
 
-    pub fn commit_early_checkpoints(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        target_count: Option<u64>,
-    ) {
+    pub fn commit_early_checkpoints(&mut self, context: &mut Context, target_count: Option<u64>) {
         let (intake, subscriptions) = (&mut self.checkpoint_intake, &mut self.subscriptions);
-        intake.commit_early_message(storage, peers, subscriptions, env, target_count);
+        intake.commit_early_message(context, subscriptions, target_count);
     }
 
-    pub fn reattach_entries(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
-    ) {
+    pub fn reattach_entries(&mut self, context: &mut Context) {
         self.entry_receiver
-            .offer_reattached_entries(storage, peers, &mut self.exchange, env);
+            .offer_reattached_entries(context, &mut self.exchange);
     }
 
-    pub fn exchange_entries(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        writer: &LocalWriter,
-        env: &mut Environment,
-    ) {
-        self.entry_receiver.advance(
-            storage,
-            peers,
-            &self.subscriptions,
-            &mut self.exchange,
-            writer,
-            env,
-        );
+    pub fn exchange_entries(&mut self, context: &mut Context, writer: &LocalWriter) {
+        self.entry_receiver
+            .advance(context, &self.subscriptions, &mut self.exchange, writer);
     }
 
-    pub fn supply_checkpoints(
-        &mut self,
-        role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
-        self.checkpoint_supply.advance(
-            role,
-            storage,
-            peers,
-            &mut self.subscriptions,
-            &mut self.exchange,
-            env,
-        );
+    pub fn supply_checkpoints(&mut self, role: ConfirmerRole, context: &mut Context) {
+        self.checkpoint_supply
+            .advance(role, context, &mut self.subscriptions, &mut self.exchange);
     }
 
     pub fn handle_message(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         writer: &LocalWriter,
-        env: &mut Environment,
         (link, message): (LinkId, Message),
     ) {
-        let is_member = peers
+        let is_member = context
+            .peers
             .get(link)
             .is_some_and(|peer| peer.access == Access::Member);
-        let logs = StoredLogs::new(storage, writer.durable_lengths());
+        let logs = StoredLogs::new(&mut context.storage, writer.durable_lengths());
         match message {
             Message::Checkpoints(items) => match check_message_limits(&items) {
                 Ok(()) => self.checkpoint_intake.handle_checkpoints(
-                    storage,
-                    peers,
+                    context,
                     &mut self.subscriptions,
-                    env,
                     link,
                     items,
                 ),
-                Err(error) => env.close_link(link, &error),
+                Err(error) => context.env.close_link(link, &error),
             },
             Message::CodedCheckpoint { item, .. } => self
                 .checkpoint_intake
-                .discard_coded_checkpoint(storage, peers, &mut self.subscriptions, env, link, item),
+                .discard_coded_checkpoint(context, &mut self.subscriptions, link, item),
             Message::Batch(bytes) => self.handle_batch(
                 role,
-                storage,
-                peers,
-                env,
+                context,
                 link,
                 ReceivedBatch {
                     bytes,
                     verified: None,
                 },
             ),
-            Message::StreamRefused => {
-                self.exchange
-                    .handle_stream_refused(env.now(), peers, link, &logs)
-            }
+            Message::StreamRefused => self.exchange.handle_stream_refused(
+                context.env.now(),
+                &mut context.peers,
+                link,
+                &logs,
+            ),
             Message::WantCompleted { sequence, ranges } => {
                 self.entry_receiver.handle_want_completed(
-                    env.now(),
+                    context.env.now(),
                     &mut self.exchange,
                     &logs,
                     link,
@@ -330,7 +290,9 @@ impl Replicator {
             Message::Want { sequence, ranges } if is_member => {
                 self.exchange.handle_want(link, sequence, ranges, &logs)
             }
-            message => self.handle_without_chain(peers, env, link, message),
+            message => {
+                self.handle_without_chain(&mut context.peers, &mut context.env, link, message)
+            }
         }
     }
 
@@ -386,36 +348,34 @@ impl Replicator {
     pub fn finish_job(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
+        context: &mut Context,
         output: ReplicationJobOutput,
     ) {
         use ReplicationJobOutput::*;
         match output {
-            EncodedUpload(batch) => self.exchange.handle_encoded(env.now(), peers, batch),
-            EncodedFanout(result) => self
-                .checkpoint_supply
-                .finish_fanout_task(peers, env, result),
-            InvalidMessage { link, error } => env.close_link(link, &error),
-            VerifiedBatch { link, batch } => {
-                self.handle_batch(role, storage, peers, env, link, batch)
+            EncodedUpload(batch) => {
+                self.exchange
+                    .handle_encoded(context.env.now(), &mut context.peers, batch)
             }
+            EncodedFanout(result) => {
+                self.checkpoint_supply
+                    .finish_fanout_task(&mut context.peers, &context.env, result)
+            }
+            InvalidMessage { link, error } => context.env.close_link(link, &error),
+            VerifiedBatch { link, batch } => self.handle_batch(role, context, link, batch),
             CompletedPacks { link, items } => self.checkpoint_intake.handle_checkpoints(
-                storage,
-                peers,
+                context,
                 &mut self.subscriptions,
-                env,
                 link,
                 items,
             ),
             CompletedEarlyPacks { link, items } => {
                 let (intake, subscriptions) =
                     (&mut self.checkpoint_intake, &mut self.subscriptions);
-                intake.finish_early_message(storage, peers, subscriptions, env, link, items)
+                intake.finish_early_message(context, subscriptions, link, items)
             }
             DecodedBatch { link, .. } | DecodedCheckpoint { link, .. }
-                if peers.get(link).is_none() => {}
+                if context.peers.get(link).is_none() => {}
             DecodedBatch {
                 link,
                 index,
@@ -423,17 +383,10 @@ impl Replicator {
                 batches,
             } => {
                 self.entry_receiver
-                    .store_decoder(env.now(), link, index, *decoder);
+                    .store_decoder(context.env.now(), link, index, *decoder);
                 for batch in batches {
                     let (bytes, verified) = (batch.bytes().clone(), Some(batch));
-                    self.handle_batch(
-                        role,
-                        storage,
-                        peers,
-                        env,
-                        link,
-                        ReceivedBatch { bytes, verified },
-                    );
+                    self.handle_batch(role, context, link, ReceivedBatch { bytes, verified });
                 }
             }
             DecodedCheckpoint {
@@ -442,12 +395,16 @@ impl Replicator {
                 item,
             } => {
                 let intake = &mut self.checkpoint_intake;
-                intake.store_decoder(peers, env.now(), link, decoder, item.pack.len());
+                intake.store_decoder(
+                    &mut context.peers,
+                    context.env.now(),
+                    link,
+                    decoder,
+                    item.pack.len(),
+                );
                 self.checkpoint_intake.handle_checkpoints(
-                    storage,
-                    peers,
+                    context,
                     &mut self.subscriptions,
-                    env,
                     link,
                     vec![*item],
                 );
@@ -457,13 +414,11 @@ impl Replicator {
 
     pub fn import_checkpoints(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
+        context: &mut Context,
         items: Vec<CheckpointItem>,
     ) -> Result<(), RequestError> {
         self.checkpoint_intake
-            .receive_checkpoints(storage, peers, env, None, items)
+            .receive_checkpoints(context, None, items)
             .map_err(|error| match error {
                 IntakeError::Store(error) => convert_store_error(error),
                 error => to_invalid_record(error),
@@ -472,9 +427,7 @@ impl Replicator {
 
     pub fn import_batch(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
+        context: &mut Context,
         bytes: Bytes,
     ) -> Result<(), RequestError> {
         let directory = read_directory(&bytes).map_err(to_invalid_record)?;
@@ -483,20 +436,16 @@ impl Replicator {
             verified: None,
         };
         self.entry_receiver
-            .store_batch(
-                storage,
-                peers,
-                &mut self.exchange,
-                env,
-                (batch, &directory),
-                None,
-            )
+            .store_batch(context, &mut self.exchange, (batch, &directory), None)
             .map_err(|error| match error {
                 BatchError::Store(error) => convert_store_error(error),
                 error => to_invalid_record(error),
             })?;
-        let is_detached = |run: &RunInfo| run.start > storage.graph().get_stored_length(&run.log);
-        let omitted_runs = directory.iter().filter(|run| !is_stored(storage, run));
+        let is_detached =
+            |run: &RunInfo| run.start > context.storage.graph().get_stored_length(&run.log);
+        let omitted_runs = directory
+            .iter()
+            .filter(|run| !is_stored(&context.storage, run));
         let Some(run) = omitted_runs.min_by_key(|run| is_detached(run)) else {
             return Ok(());
         };
@@ -514,51 +463,63 @@ impl Replicator {
     fn handle_batch(
         &mut self,
         role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
+        context: &mut Context,
         link: LinkId,
         batch: ReceivedBatch,
     ) {
         let count_unsent = || {
-            self.checkpoint_supply
-                .count_unsent_entries(role, storage, peers, &self.subscriptions)
+            self.checkpoint_supply.count_unsent_entries(
+                role,
+                &context.storage,
+                &context.peers,
+                &self.subscriptions,
+            )
         };
-        if let Some(batch) =
+        if let Some(batch) = self.entry_receiver.defer_batch(
+            role,
+            &context.peers,
+            &context.env,
+            link,
+            batch,
+            count_unsent,
+        ) {
             self.entry_receiver
-                .defer_batch(role, peers, env, link, batch, count_unsent)
-        {
-            self.entry_receiver
-                .admit_batch(storage, peers, &mut self.exchange, env, link, batch);
+                .admit_batch(context, &mut self.exchange, link, batch);
         }
     }
 
     /// See [`Replica::prepare_message`](crate::Replica::prepare_message).
     pub fn prepare_message(
         &self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
+        context: &Context,
         link: LinkId,
         bytes: &[u8],
         is_next: bool,
     ) -> Option<MessageJob> {
-        peers
+        context
+            .peers
             .get(link)
             .filter(|peer| peer.access == Access::Member)?;
         match Message::decode(bytes).ok()? {
             Message::Batch(bytes) => {
-                prepare_batch(storage, env, link, bytes, is_next).map(MessageJob::Urgent)
+                prepare_batch(&context.storage, &context.env, link, bytes, is_next)
+                    .map(MessageJob::Urgent)
             }
             Message::CodedBatch { index, bytes } if is_next && !bytes.is_empty() => {
-                prepare_coded_batch(&self.entry_receiver, env, link, index, bytes)
+                prepare_coded_batch(&self.entry_receiver, &context.env, link, index, bytes)
                     .map(MessageJob::Urgent)
             }
             Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {
                 check_message_limits(&items).ok()?;
-                let job = prepare_checkpoints(storage, &self.checkpoint_intake, env, link, items)?;
-                let mut links = peers.iter().map(|(link, _)| link);
-                let is_urgent = storage.is_confirmer(&env.key())
+                let job = prepare_checkpoints(
+                    &context.storage,
+                    &self.checkpoint_intake,
+                    &context.env,
+                    link,
+                    items,
+                )?;
+                let mut links = context.peers.iter().map(|(link, _)| link);
+                let is_urgent = context.storage.is_confirmer(&context.env.key())
                     || links.any(|link| self.subscriptions.has_subscriber(link));
                 Some(match is_urgent {
                     true => MessageJob::Urgent(job),
@@ -568,7 +529,7 @@ impl Replicator {
             Message::CodedCheckpoint { index, item }
                 if is_next && self.subscriptions.is_source(link) =>
             {
-                prepare_coded_checkpoint(&self.checkpoint_intake, env, link, index, item?)
+                prepare_coded_checkpoint(&self.checkpoint_intake, &context.env, link, index, item?)
                     .map(MessageJob::Urgent)
             }
             _ => None,

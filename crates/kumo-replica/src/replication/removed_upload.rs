@@ -18,13 +18,13 @@ use kumo_order::recovery::ChainPosition;
 use kumo_store::{RecordChange, StoreError};
 use kumo_sync::{
     fetch::Backoff,
-    replication::{Access, Message, Peer, Peers},
+    replication::{Access, Message, Peer},
     topology::LinkId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+    context::{Context, records::RecordKind, storage::ChainStorage},
     local_log::writer::LocalWriter,
 };
 
@@ -63,31 +63,29 @@ pub(crate) struct RemovedUpload {
 }
 
 impl RemovedUpload {
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        writer: &LocalWriter,
-        env: &mut Environment,
-    ) {
-        let written = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
+    pub fn advance(&mut self, context: &mut Context, writer: &LocalWriter) {
+        let written = RecordKind::WrittenChain.read::<WrittenChain>(&context.storage, &[]);
         let reports_removal = |peer: &Peer| peer.status.is_some_and(|s| s.is_receiver_removed);
-        let is_required = peers.iter().any(|(_, peer)| reports_removal(peer))
-            && (written.is_some_and(|chain| chain.checkpoint_count > storage.checkpoint_count())
-                || storage.get_detached_entry_count() > 0
-                || writer.local_heads().has_staged_writes(storage));
+        let is_required = context.peers.iter().any(|(_, peer)| reports_removal(peer))
+            && (written
+                .is_some_and(|chain| chain.checkpoint_count > context.storage.checkpoint_count())
+                || context.storage.get_detached_entry_count() > 0
+                || writer.local_heads().has_staged_writes(&context.storage));
         if !is_required {
             return self.schedules.clear();
         }
-        let (now, schedules) = (env.now(), std::mem::take(&mut self.schedules));
-        let links = peers.iter().filter(|(_, peer)| reports_removal(peer));
+        let (now, schedules) = (context.env.now(), std::mem::take(&mut self.schedules));
+        let links = context
+            .peers
+            .iter()
+            .filter(|(_, peer)| reports_removal(peer));
         for link in links.map(|(link, _)| link).collect::<Vec<_>>() {
             let (mut upload_at, mut upload_count) = *schedules.get(&link).unwrap_or(&(now, 0));
-            if env.is_due(upload_at) {
+            if context.env.is_due(upload_at) {
                 upload_at = now + RETRY_DELAY.compute_delay(upload_count);
                 upload_count += 1;
-                env.wake_at(upload_at);
-                if let Err(error) = upload_stored_runs(storage, peers, writer, env, link, written) {
+                context.env.wake_at(upload_at);
+                if let Err(error) = upload_stored_runs(context, writer, link, written) {
                     tracing::error!("cannot read entries for a peer: {error}");
                 }
             }
@@ -163,15 +161,17 @@ pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange
 /// Sends the durable runs that follow at most the checkpoints of `written`, if the peer was a member then.
 /// A confirmer gets this node's own runs also if no record covers them.
 fn upload_stored_runs(
-    storage: &ChainStorage,
-    peers: &mut Peers,
+    context: &mut Context,
     writer: &LocalWriter,
-    env: &Environment,
     link: LinkId,
     written: Option<WrittenChain>,
 ) -> Result<(), StoreError> {
-    let receivers = RecordKind::Receivers.read::<Receivers>(storage, &[]);
-    let Some(peer) = peers.get(link).filter(|peer| peer.has_bulk_capacity()) else {
+    let receivers = RecordKind::Receivers.read::<Receivers>(&context.storage, &[]);
+    let Some(peer) = context
+        .peers
+        .get(link)
+        .filter(|peer| peer.has_bulk_capacity())
+    else {
         return Ok(());
     };
     if receivers
@@ -185,11 +185,14 @@ fn upload_stored_runs(
     });
     // A member that the chain lacks has proved its membership, and may have replaced the confirmers.
     let is_confirmer = peer.access == Access::Member
-        && (storage.is_confirmer(&peer.key) || storage.get_roles(&peer.key).is_empty());
+        && (context.storage.is_confirmer(&peer.key)
+            || context.storage.get_roles(&peer.key).is_empty());
     if written.is_none() && !is_confirmer {
         return Ok(());
     }
-    let mut runs = storage.load_unconfirmed_runs(env.key(), MAX_BATCH_BYTES)?;
+    let mut runs = context
+        .storage
+        .load_unconfirmed_runs(context.env.key(), MAX_BATCH_BYTES)?;
     runs.retain(|Run { header, slice, .. }| {
         let is_covered = written.is_some_and(|written| {
             (slice.entries.iter()).all(|e| e.checkpoint_count <= written.checkpoint_count)
@@ -197,11 +200,11 @@ fn upload_stored_runs(
         writer.is_durable(Head {
             log: slice.log,
             length: slice.end(),
-        }) && (is_covered || (is_confirmer && header.writer == env.key()))
+        }) && (is_covered || (is_confirmer && header.writer == context.env.key()))
     });
     for runs in batch::split_runs(&runs) {
         let (bytes, _) = Batch::encode(runs).into_parts();
-        peers.send(link, &Message::Batch(bytes));
+        context.peers.send(link, &Message::Batch(bytes));
     }
     Ok(())
 }

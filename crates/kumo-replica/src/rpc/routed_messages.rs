@@ -10,7 +10,7 @@ use kumo_sync::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, storage::ChainStorage},
     fleet::FleetMonitor,
     replication::divergence::{Comparison, send_comparison},
 };
@@ -50,31 +50,31 @@ pub(crate) fn is_reachable(peer: &Peer) -> bool {
 }
 
 pub(crate) fn send_message(
-    storage: &ChainStorage,
-    peers: &mut Peers,
+    context: &mut Context,
     fleet: &FleetMonitor,
-    env: &Environment,
     receiver: PublicKey,
     body: MessageBody,
 ) {
     let content = codec::encode(&(receiver, &body));
     let message = RoutedMessage {
-        sender: env.key(),
+        sender: context.env.key(),
         receiver,
         body,
-        signature: (env.keypair()).sign(Domain::RoutedMessage, &env.database(), &content),
+        signature: (context.env.keypair()).sign(
+            Domain::RoutedMessage,
+            &context.env.database(),
+            &content,
+        ),
         hop_count: 0,
     };
-    forward_message(storage, peers, fleet, None, &message);
+    forward_message(&context.storage, &mut context.peers, fleet, None, &message);
 }
 
 /// Returns the sender and body of the routed message in the comparison `bytes`, if it is valid and for this
 /// node. A message for another member is forwarded.
 pub(crate) fn receive_message(
-    storage: &ChainStorage,
-    peers: &mut Peers,
+    context: &mut Context,
     fleet: &FleetMonitor,
-    env: &Environment,
     link: LinkId,
     bytes: &[u8],
 ) -> Option<(PublicKey, MessageBody)> {
@@ -89,20 +89,26 @@ pub(crate) fn receive_message(
     };
     let content = codec::encode(&(receiver, &message.body));
     let is_valid = item_count <= MAX_ITEM_COUNT
-        && (storage.is_confirmer(&sender) || storage.is_confirmer(&receiver))
-        && !storage.get_roles(&sender).is_empty()
+        && (context.storage.is_confirmer(&sender) || context.storage.is_confirmer(&receiver))
+        && !context.storage.get_roles(&sender).is_empty()
         && sender.verify(
             Domain::RoutedMessage,
-            &env.database(),
+            &context.env.database(),
             &content,
             &message.signature,
         );
-    if is_valid && receiver == env.key() {
+    if is_valid && receiver == context.env.key() {
         return Some((sender, message.body));
     }
     if is_valid && message.hop_count < MAX_HOP_COUNT {
         message.hop_count += 1;
-        forward_message(storage, peers, fleet, Some(link), &message);
+        forward_message(
+            &context.storage,
+            &mut context.peers,
+            fleet,
+            Some(link),
+            &message,
+        );
     }
     None
 }

@@ -7,7 +7,6 @@ use std::{
 
 use kumo_chain::{CertifiedSnapshot, Manifest, ManifestSignature};
 use kumo_log::{Hash, PublicKey};
-use kumo_sync::replication::Peers;
 use kumo_sync::{
     snapshot::{SnapshotMessage, send_message},
     topology::LinkId,
@@ -16,7 +15,7 @@ use kumo_sync::{
 use super::{building::BuiltSnapshot, get_count};
 
 use crate::{
-    context::{environment::Environment, group_commit::Waiter, storage::ChainStorage},
+    context::{Context, environment::Environment, group_commit::Waiter, storage::ChainStorage},
     snapshots::{candidates::Candidates, catalog::Catalog},
 };
 
@@ -87,21 +86,19 @@ impl Certification {
 
     pub fn advance(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         catalog: &mut Catalog,
         candidates: &mut Candidates,
-        env: &mut Environment,
     ) {
         if self.built.is_empty() {
             return;
         }
-        self.send_manifest_signatures(storage, peers, env);
+        self.send_manifest_signatures(context);
         let mut built = self.built.iter().rev();
         if let Some(snapshot) =
-            built.find_map(|built| self.assemble_snapshot(storage, catalog, built))
+            built.find_map(|built| self.assemble_snapshot(&context.storage, catalog, built))
         {
-            catalog.learn_snapshot(env, &Arc::new(snapshot));
+            catalog.learn_snapshot(&mut context.env, &Arc::new(snapshot));
         }
         let Some(newest) = catalog.newest() else {
             return;
@@ -117,23 +114,28 @@ impl Certification {
         }
     }
 
-    fn send_manifest_signatures(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
-    ) {
-        let confirmer_links = peers
+    fn send_manifest_signatures(&mut self, context: &mut Context) {
+        let confirmer_links = context
+            .peers
             .iter()
-            .filter(|(_, peer)| storage.is_confirmer(&peer.key));
+            .filter(|(_, peer)| context.storage.is_confirmer(&peer.key));
         let links: Vec<_> = confirmer_links.map(|(link, _)| link).collect();
 
         for link in links
             .into_iter()
             .filter(|link| self.informed_links.insert(*link))
         {
-            for signature in self.signatures.get(&env.key()).into_iter().flatten() {
-                send_message(peers, link, SnapshotMessage::Signature(*signature));
+            for signature in self
+                .signatures
+                .get(&context.env.key())
+                .into_iter()
+                .flatten()
+            {
+                send_message(
+                    &mut context.peers,
+                    link,
+                    SnapshotMessage::Signature(*signature),
+                );
             }
         }
     }

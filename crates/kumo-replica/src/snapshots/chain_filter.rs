@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kumo_sync::{
-    replication::{ChainRelation, Peers},
+    replication::ChainRelation,
     snapshot::{SharedSnapshot, Supply},
     topology::LinkId,
 };
 
 use super::{catalog::Catalog, download::Downloader, get_count};
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::{Context, storage::ChainStorage};
 
 /// The most snapshots in a list of [`push_snapshot`].
 const MAX_LISTED_SNAPSHOTS: usize = 16;
@@ -72,48 +72,48 @@ impl SnapshotChainFilter {
     /// Runs before every other step that uses a snapshot.
     pub fn advance(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         catalog: &mut Catalog,
         downloader: &mut Downloader,
-        env: &mut Environment,
     ) {
-        let checkpoint_count = storage.checkpoint_count();
+        let checkpoint_count = context.storage.checkpoint_count();
         // Earlier releases committed snapshots without a comparison.
         if let Some(committed) = catalog.committed().cloned()
             && get_count(&committed) != self.matched_committed_count
-            && catalog.compare_with_chain(storage, &committed)
+            && catalog.compare_with_chain(&context.storage, &committed)
             && get_count(&committed) <= checkpoint_count
         {
             self.matched_committed_count = get_count(&committed);
         }
         self.announced.retain(|snapshot| {
             let is_ahead = get_count(snapshot) > checkpoint_count;
-            if !is_ahead && catalog.compare_with_chain(storage, snapshot) {
-                catalog.learn_snapshot(env, snapshot);
+            if !is_ahead && catalog.compare_with_chain(&context.storage, snapshot) {
+                catalog.learn_snapshot(&mut context.env, snapshot);
             }
             is_ahead
         });
         if let Some(target) = downloader.target().cloned() {
-            if !self.is_matched(storage, catalog, &target)
+            if !self.is_matched(&context.storage, catalog, &target)
                 && (target.manifest.state_chunks.iter())
                     .all(|hash| catalog.stored_chunks().contains(hash))
-                && catalog.compare_with_chain(storage, &target)
+                && catalog.compare_with_chain(&context.storage, &target)
             {
                 self.matched_target = Some(target);
             } else if catalog.is_foreign(&target) {
-                downloader.cancel_download(peers);
+                downloader.cancel_download(&mut context.peers);
             }
         }
         for (&link, snapshot) in (self.offers.iter()).filter(|(_, offer)| catalog.is_foreign(offer))
         {
             downloader.remove_link(link);
             // A peer with all history compares checkpoint hashes, and may only have stored the snapshot.
-            if (peers.get(link).and_then(|peer| peer.status)).is_some_and(|status| {
+            if (context.peers.get(link).and_then(|peer| peer.status)).is_some_and(|status| {
                 status.first_checkpoint_index > 0 && status.checkpoint_count >= get_count(snapshot)
             }) {
-                peers.set_chain_relation(link, ChainRelation::Refused);
-                env.wake_now();
+                context
+                    .peers
+                    .set_chain_relation(link, ChainRelation::Refused);
+                context.env.wake_now();
             }
         }
     }

@@ -19,7 +19,7 @@ use super::{
 
 use crate::{
     SnapshotProgress,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
 };
 
@@ -118,16 +118,14 @@ impl Downloader {
 
     pub fn handle_chunk(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         catalog: &mut Catalog,
-        env: &mut Environment,
         hash: Hash,
         bytes: &Bytes,
     ) -> Result<(), kumo_log::DecodeError> {
         if self.downloads.is_missing(&hash) {
             Chunk::decompress(bytes, &hash)?;
-            self.store_chunk(storage, peers, catalog, env, hash, bytes);
+            self.store_chunk(context, catalog, hash, bytes);
         }
         Ok(())
     }
@@ -135,38 +133,39 @@ impl Downloader {
     /// Stores a downloaded chunk whose content has `hash`.
     fn store_chunk(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         catalog: &mut Catalog,
-        env: &mut Environment,
         hash: Hash,
         bytes: &[u8],
     ) {
         let result = catalog.store().write_compressed(&hash, bytes);
-        storage
+        context
+            .storage
             .download_backoff_mut()
-            .record_download(env.now(), &result);
+            .record_download(context.env.now(), &result);
         if let Err(error) = result {
-            self.downloads.stop(peers);
-            return catalog.postpone_snapshots(env, &error);
+            self.downloads.stop(&mut context.peers);
+            return catalog.postpone_snapshots(&mut context.env, &error);
         }
         catalog.add_chunks(&[hash]);
-        self.downloads.record_chunk(env.now(), &hash);
+        self.downloads.record_chunk(context.env.now(), &hash);
     }
 
     pub fn advance(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         view: &ViewHandle,
         catalog: &mut Catalog,
         candidates: &Candidates,
-        env: &mut Environment,
     ) {
-        let min_count = get_required_snapshot_count(storage, view, catalog, candidates, env);
-        let checkpoint_count = storage.checkpoint_count();
-        if self.downloads.report_passed_offers(peers, checkpoint_count) {
-            env.wake_now();
+        let min_count =
+            get_required_snapshot_count(&context.storage, view, catalog, candidates, &context.env);
+        let checkpoint_count = context.storage.checkpoint_count();
+        if self
+            .downloads
+            .report_passed_offers(&mut context.peers, checkpoint_count)
+        {
+            context.env.wake_now();
         }
         let is_useful = |target: &SharedSnapshot| {
             let count = get_count(target);
@@ -178,60 +177,58 @@ impl Downloader {
             .target()
             .is_some_and(|target| !is_useful(target))
         {
-            self.downloads.stop(peers);
+            self.downloads.stop(&mut context.peers);
         }
-        for (link, peer) in peers.iter() {
-            if peer.kind == LinkKind::Upstream && storage.is_confirmer(&peer.key) {
+        for (link, peer) in context.peers.iter() {
+            if peer.kind == LinkKind::Upstream && context.storage.is_confirmer(&peer.key) {
                 self.downloads.presume_offer(link);
             }
         }
         if self.downloads.target().is_none()
             && !catalog.is_job_running()
-            && !self.needs_base(storage, peers, candidates)
-            && !peers.is_download_paused()
+            && !self.needs_base(&context.storage, &context.peers, candidates)
+            && !context.peers.is_download_paused()
         {
-            self.start_download(storage, peers, catalog, env, min_count);
+            self.start_download(context, catalog, min_count);
         }
         if self.downloads.target().is_none() {
             return;
         }
-        let chain = storage.chain();
-        let confirmer_links = peers
+        let chain = context.storage.chain();
+        let confirmer_links = context
+            .peers
             .iter()
             .filter(|(_, peer)| chain.confirmers().find_index(&peer.key).is_some());
         let confirmer_links: Vec<_> = confirmer_links.map(|(link, _)| link).collect();
         let base_count = catalog.get_intact_count();
         let (downloads, receiver) = (&mut self.downloads, &mut self.row_receiver);
         let deadline = downloads.advance(
-            env.now(),
-            peers,
+            context.env.now(),
+            &mut context.peers,
             |link| confirmer_links.contains(&link),
             |link, count, hashes| receiver.build_request(link, count, base_count, hashes),
         );
         if downloads.count_missing() == 0
             && !catalog.is_job_running()
-            && let Some(snapshot) = downloads.stop(peers)
+            && let Some(snapshot) = downloads.stop(&mut context.peers)
         {
-            match catalog.compare_with_chain(storage, &snapshot) {
-                true => catalog.commit_snapshot(storage, env, snapshot),
-                false => env.wake_now(),
+            match catalog.compare_with_chain(&context.storage, &snapshot) {
+                true => catalog.commit_snapshot(&context.storage, &mut context.env, snapshot),
+                false => context.env.wake_now(),
             }
         }
-        env.wake_at(deadline);
+        context.env.wake_at(deadline);
     }
 
-    fn start_download(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        catalog: &Catalog,
-        env: &mut Environment,
-        min_count: Option<u64>,
-    ) {
-        let now = env.now();
-        let own_count = storage.checkpoint_count().max(catalog.get_intact_count());
+    fn start_download(&mut self, context: &mut Context, catalog: &Catalog, min_count: Option<u64>) {
+        let now = context.env.now();
+        let own_count = context
+            .storage
+            .checkpoint_count()
+            .max(catalog.get_intact_count());
         let downloads = &mut self.downloads;
-        let (recommended, mut deadline) = downloads.select_fast_forward(now, peers, own_count);
+        let (recommended, mut deadline) =
+            downloads.select_fast_forward(now, &context.peers, own_count);
         let target = recommended.or_else(|| downloads.find_offered(now, min_count?).cloned());
         if let Some(target) = target {
             tracing::info!(
@@ -243,7 +240,7 @@ impl Downloader {
         } else if min_count.is_some() {
             deadline = deadline.min(now + super::RETRY_DELAY);
         }
-        env.wake_at(deadline);
+        context.env.wake_at(deadline);
     }
 
     pub fn handle_row_piece(&mut self, env: &mut Environment, link: LinkId, piece: RowPiece) {
@@ -257,10 +254,8 @@ impl Downloader {
 
     pub fn finish_decoding(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         catalog: &mut Catalog,
-        env: &mut Environment,
         result: Result<Option<Bytes>, StoreError>,
         job: DecodingJob,
     ) {
@@ -269,20 +264,20 @@ impl Downloader {
             return;
         }
         if let Some((link, message)) = self.row_receiver.poll_acknowledgment() {
-            send_message(peers, link, message);
+            send_message(&mut context.peers, link, message);
         }
         match result {
             Ok(Some(bytes)) if !catalog.stored_chunks().contains(&hash) => {
-                self.store_chunk(storage, peers, catalog, env, hash, &bytes)
+                self.store_chunk(context, catalog, hash, &bytes)
             }
             // A build of this node may have stored the chunk since the download began.
-            Ok(Some(_)) => self.downloads.record_chunk(env.now(), &hash),
+            Ok(Some(_)) => self.downloads.record_chunk(context.env.now(), &hash),
             Ok(None) => {}
             // The cause may be this node's base, or rows from an earlier source, so the link stays open.
             Err(error) => {
                 tracing::warn!("cannot decode snapshot rows, so they are requested again: {error}");
                 self.row_receiver.record_failure();
-                self.downloads.cancel_request(peers);
+                self.downloads.cancel_request(&mut context.peers);
                 catalog.list_chunks();
             }
         }

@@ -18,7 +18,7 @@ use kumo_view::{SnapshotImport, SnapshotPart, ViewError, ViewHandle};
 use super::get_count;
 
 use crate::{
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     replication::forks::record_skipped_branches,
     snapshots::{candidates::Candidates, catalog::Catalog, download::Downloader},
 };
@@ -160,20 +160,20 @@ impl Installation {
 
     pub fn advance(
         &mut self,
-        storage: &mut ChainStorage,
-        mut delay_installation: impl FnMut(&ChainStorage, &mut Environment, &ChainState) -> bool,
+        context: &mut Context,
+        mut delay_installation: impl FnMut(&mut Context, &ChainState) -> bool,
         catalog: &mut Catalog,
         candidates: &mut Candidates,
         downloader: &Downloader,
-        env: &mut Environment,
     ) {
         self.view.set_snapshot_count(catalog.get_intact_count());
-        if !self.finish_installation(catalog, candidates, env) {
+        if !self.finish_installation(catalog, candidates, &mut context.env) {
             return;
         }
-        self.stage_stored_chunks(storage, catalog, downloader);
-        if let Err(error) = self.fast_forward_chain(storage, catalog, env) {
-            return postpone_fast_forward(storage, catalog, env, &error);
+        self.stage_stored_chunks(&context.storage, catalog, downloader);
+        if let Err(error) = self.fast_forward_chain(&mut context.storage, catalog, &mut context.env)
+        {
+            return postpone_fast_forward(&mut context.storage, catalog, &mut context.env, &error);
         }
         let Some(snapshot) = catalog.get_intact().cloned() else {
             self.failure = None;
@@ -189,19 +189,23 @@ impl Installation {
         self.failure.take_if(|_| !is_needed);
         if is_needed
             && self.has_valid_outcomes.is_some()
-            && (self.failure.as_ref()).is_none_or(|failure| env.is_due(failure.retry_at))
-            && !self.is_waiting_for_replay(storage, env)
-            && get_count(&snapshot) >= storage.history().get_first_index()
-            && !(self.next_chain.as_ref()).is_some_and(|chain| {
-                self.is_view_usable() && delay_installation(storage, env, chain)
-            })
+            && (self.failure.as_ref()).is_none_or(|failure| context.env.is_due(failure.retry_at))
+            && !self.is_waiting_for_replay(&context.storage, &mut context.env)
+            && get_count(&snapshot) >= context.storage.history().get_first_index()
+            && !(self.next_chain.as_ref())
+                .is_some_and(|chain| self.is_view_usable() && delay_installation(context, chain))
         {
             if let Some(chain) = &self.next_chain
-                && let Err(error) = storage.prepare_chain_state(chain)
+                && let Err(error) = context.storage.prepare_chain_state(chain)
             {
-                return postpone_fast_forward(storage, catalog, env, &error);
+                return postpone_fast_forward(
+                    &mut context.storage,
+                    catalog,
+                    &mut context.env,
+                    &error,
+                );
             }
-            self.start_installation(catalog, candidates, env, snapshot);
+            self.start_installation(catalog, candidates, &mut context.env, snapshot);
         }
     }
 

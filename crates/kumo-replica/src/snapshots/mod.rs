@@ -35,7 +35,7 @@ use self::rows::{DecodingJob, EncodingJob};
 pub use self::{legacy::check_legacy_report, rows::fuzzing::check_row_assembly};
 
 use crate::{
-    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
     membership::member_updates::MemberUpdates,
     replication::{divergence::refuse_epoch_proofs, history_repair::HistoryRepair},
     snapshots::{
@@ -237,93 +237,57 @@ impl SnapshotManager {
     }
 
     /// Finds the newest certified snapshot, and moves the chain and the view to the committed one if needed.
-    pub fn install_snapshot(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        member_updates: &MemberUpdates,
-        env: &mut Environment,
-    ) {
+    pub fn install_snapshot(&mut self, context: &mut Context, member_updates: &MemberUpdates) {
         self.chain_filter
-            .advance(storage, peers, &mut self.catalog, &mut self.downloader, env);
-        self.candidates.collect_candidates(&self.catalog, env);
+            .advance(context, &mut self.catalog, &mut self.downloader);
+        self.candidates
+            .collect_candidates(&self.catalog, &mut context.env);
         self.certification
-            .advance(storage, peers, &mut self.catalog, &mut self.candidates, env);
+            .advance(context, &mut self.catalog, &mut self.candidates);
         self.candidates.select_copy_target(&self.catalog);
-        self.uploader.advance_bases(
-            storage,
-            peers,
-            member_updates,
-            &self.catalog,
-            &self.candidates,
-            env,
-        );
-        self.is_round_due = env.is_due(self.catalog.retry_at());
+        self.uploader
+            .advance_bases(context, member_updates, &self.catalog, &self.candidates);
+        self.is_round_due = context.env.is_due(self.catalog.retry_at());
         self.legacy.advance(
-            storage,
-            peers,
+            context,
             &self.catalog,
             &mut self.candidates,
             &mut self.installation,
-            env,
         );
         if self.is_round_due {
             self.installation.advance(
-                storage,
-                |storage, env, chain| {
-                    (self.outcome_repair).delay_installation(storage, peers, env, chain)
-                },
+                context,
+                |context, chain| (self.outcome_repair).delay_installation(context, chain),
                 &mut self.catalog,
                 &mut self.candidates,
                 &self.downloader,
-                env,
             );
         }
     }
 
     /// Downloads, builds and prunes.
-    pub fn store_snapshots(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        history_repair: &HistoryRepair,
-        env: &mut Environment,
-    ) {
+    pub fn store_snapshots(&mut self, context: &mut Context, history_repair: &HistoryRepair) {
         if !std::mem::take(&mut self.is_round_due) {
             return;
         }
-        self.downloader.advance(
-            storage,
-            peers,
-            &self.view,
+        self.downloader
+            .advance(context, &self.view, &mut self.catalog, &self.candidates);
+        let demand = self.compute_demand(&context.storage, &context.peers);
+        self.builder.advance(
+            &context.storage,
             &mut self.catalog,
             &self.candidates,
-            env,
+            &mut context.env,
+            demand,
         );
-        let demand = self.compute_demand(storage, peers);
-        self.builder
-            .advance(storage, &mut self.catalog, &self.candidates, env, demand);
-        discard_damaged_history(
-            storage,
-            peers,
-            &self.view,
-            history_repair,
-            &self.catalog,
-            env,
-        );
+        discard_damaged_history(context, &self.view, history_repair, &self.catalog);
         if !self.catalog.is_job_running() {
-            let result = self.remove_unused_chunks(env);
+            let result = self.remove_unused_chunks(&mut context.env);
             if let Err(error) = result.and_then(|()| {
-                self.pruning.prune_history(
-                    storage,
-                    peers,
-                    &self.view,
-                    &self.catalog,
-                    env,
-                    self.config,
-                )
+                self.pruning
+                    .prune_history(context, &self.view, &self.catalog, self.config)
             }) {
-                self.catalog.postpone_snapshots(env, &error);
+                self.catalog.postpone_snapshots(&mut context.env, &error);
             }
         }
     }
@@ -331,57 +295,46 @@ impl SnapshotManager {
     /// Returns the links whose peers get a snapshot instead of their next checkpoints.
     pub fn supply_snapshots(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &Subscriptions,
         member_updates: &MemberUpdates,
-        env: &mut Environment,
     ) -> BTreeSet<LinkId> {
         let awaits_snapshot = self
             .downloader
-            .get_fast_forward_target(storage, &self.catalog)
+            .get_fast_forward_target(&context.storage, &self.catalog)
             .is_some()
             || self.installation.is_view_behind();
-        self.view
-            .set_replication_state(get_replication_state(storage, peers, awaits_snapshot));
-        self.uploader.encode_rows(peers, env);
-        self.downloader.decode_rows(peers, &self.catalog, env);
+        self.view.set_replication_state(get_replication_state(
+            &context.storage,
+            &context.peers,
+            awaits_snapshot,
+        ));
+        self.uploader.encode_rows(&context.peers, &mut context.env);
+        self.downloader
+            .decode_rows(&mut context.peers, &self.catalog, &mut context.env);
         let mut offers = select_offers(
-            storage,
+            &context.storage,
             &self.catalog,
             &self.candidates,
             &self.downloader,
-            member_updates.get_version(storage.chain()),
+            member_updates.get_version(context.storage.chain()),
         );
-        (offers.fast_forward_target)
-            .take_if(|target| !self.chain_filter.is_matched(storage, &self.catalog, target));
-        self.uploader.advance(
-            storage,
-            peers,
-            subscriptions,
-            &mut self.catalog,
-            env,
-            offers,
-        );
-        let links = peers.iter().map(|(link, _)| link);
+        (offers.fast_forward_target).take_if(|target| {
+            !self
+                .chain_filter
+                .is_matched(&context.storage, &self.catalog, target)
+        });
+        self.uploader
+            .advance(context, subscriptions, &mut self.catalog, offers);
+        let links = context.peers.iter().map(|(link, _)| link);
         links
             .filter(|link| self.uploader.uploads().is_replay_paused(*link))
             .collect()
     }
 
-    pub fn repair_outcomes(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
-        self.outcome_repair.advance(
-            storage,
-            peers,
-            &self.catalog,
-            env,
-            self.config.retained_entry_count,
-        );
+    pub fn repair_outcomes(&mut self, context: &mut Context) {
+        self.outcome_repair
+            .advance(context, &self.catalog, self.config.retained_entry_count);
     }
 
     /// Signs the manifest with `hash`, whose history is durable.
@@ -392,47 +345,44 @@ impl SnapshotManager {
     /// Starts the job that commits the pending snapshot, whose history is durable.
     pub fn commit_pending_snapshot(
         &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         member_updates: &MemberUpdates,
-        env: &mut Environment,
     ) {
         let snapshot = self
             .catalog
             .pending()
             .cloned()
             .expect("a commit waited for the sync");
-        let bases = storage.is_confirmer(&env.key()).then(|| {
+        let bases = context.storage.is_confirmer(&context.env.key()).then(|| {
             self.uploader
-                .select_bases(storage, member_updates, &self.catalog);
+                .select_bases(&context.storage, member_updates, &self.catalog);
             self.uploader.encode_bases()
         });
         let store = self.catalog.store().clone();
-        self.compute_demand(storage, peers).start_job(env, move || {
-            let result = store.commit(&snapshot);
-            if let Some(Err(error)) = bases.map(|bases| store.write_bases(&bases)) {
-                tracing::warn!("cannot store the list of base snapshots: {error}");
-            }
-            SnapshotJobOutput::Committed(result.map(|()| snapshot))
-        });
+        self.compute_demand(&context.storage, &context.peers)
+            .start_job(&mut context.env, move || {
+                let result = store.commit(&snapshot);
+                if let Some(Err(error)) = bases.map(|bases| store.write_bases(&bases)) {
+                    tracing::warn!("cannot store the list of base snapshots: {error}");
+                }
+                SnapshotJobOutput::Committed(result.map(|()| snapshot))
+            });
     }
 
     /// Any peer may supply what verifies itself. Requests are served to members only.
     pub fn handle_message(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         member_updates: &MemberUpdates,
-        env: &mut Environment,
         link: LinkId,
         message: SnapshotMessage,
     ) {
         use SnapshotMessage::*;
-        let Some(peer) = peers.get(link) else {
+        let Some(peer) = context.peers.get(link) else {
             return;
         };
         let (key, is_member) = (peer.key, peer.access == Access::Member);
-        let version = member_updates.get_version(storage.chain());
+        let version = member_updates.get_version(context.storage.chain());
         let list_snapshots = |link| {
             list_disclosable(
                 &self.catalog,
@@ -445,57 +395,66 @@ impl SnapshotManager {
         };
         match message {
             Offer { snapshot, supply } => {
-                match self.catalog.verify_snapshot(storage, env, snapshot) {
+                match self
+                    .catalog
+                    .verify_snapshot(&context.storage, &context.env, snapshot)
+                {
                     Ok(snapshot) => {
                         self.chain_filter.add_offer(link, &snapshot, supply);
                         let usable_at = member_updates.get_download_time(link);
                         self.downloader.add_offer(link, snapshot, supply, usable_at);
                     }
-                    Err(error) => refuse_epoch_proofs(env, link, error),
+                    Err(error) => refuse_epoch_proofs(&mut context.env, link, error),
                 }
             }
             Chunk { hash, bytes } => {
-                if let Err(error) = self.downloader.handle_chunk(
-                    storage,
-                    peers,
-                    &mut self.catalog,
-                    env,
-                    hash,
-                    &bytes,
-                ) {
-                    env.close_link(link, &error);
+                if let Err(error) =
+                    self.downloader
+                        .handle_chunk(context, &mut self.catalog, hash, &bytes)
+                {
+                    context.env.close_link(link, &error);
                 }
             }
-            ChunksRefused => self.downloader.handle_refusal(env.now(), link),
-            Rows(piece) => self.downloader.handle_row_piece(env, link, piece),
+            ChunksRefused => self.downloader.handle_refusal(context.env.now(), link),
+            Rows(piece) => self
+                .downloader
+                .handle_row_piece(&mut context.env, link, piece),
             RowsDecoded {
                 stream_id,
                 byte_count,
             } => self
                 .uploader
                 .handle_row_acknowledgment(link, stream_id, byte_count),
-            Signature(signature) => self
-                .certification
-                .handle_manifest_signature(storage, env, key, signature),
+            Signature(signature) => self.certification.handle_manifest_signature(
+                &context.storage,
+                &context.env,
+                key,
+                signature,
+            ),
             ChunkRequest(hashes) if is_member => {
                 let disclosable = list_snapshots(link);
-                self.uploader
-                    .handle_chunk_request(peers, env, link, hashes, &disclosable);
+                self.uploader.handle_chunk_request(
+                    &mut context.peers,
+                    &context.env,
+                    link,
+                    hashes,
+                    &disclosable,
+                );
             }
             RowRequest(request) if is_member => {
                 let disclosable = list_snapshots(link);
                 self.uploader.handle_row_request(
-                    peers,
+                    &mut context.peers,
                     &self.catalog,
-                    env,
+                    &context.env,
                     link,
                     request,
                     &disclosable,
                 );
             }
             BaseReports(reports) if is_member => self.uploader.handle_base_reports(
-                storage,
-                peers,
+                &context.storage,
+                &context.peers,
                 member_updates,
                 &self.catalog,
                 link,
@@ -505,47 +464,49 @@ impl SnapshotManager {
                 return_path,
                 ranges,
             } if is_member => match parse_page_request(&ranges) {
-                Some(offset) if storage.is_confirmer(&env.key()) => {
-                    let is_for_confirmer = return_path.is_empty() && storage.is_confirmer(&key);
+                Some(offset) if context.storage.is_confirmer(&context.env.key()) => {
+                    let is_for_confirmer =
+                        return_path.is_empty() && context.storage.is_confirmer(&key);
                     let reply = self.legacy.encode_reply(offset, is_for_confirmer);
-                    send_signed_reply(peers, env, link, return_path, reply);
+                    send_signed_reply(&mut context.peers, &context.env, link, return_path, reply);
                 }
-                Some(offset) if let Some(page) = self.legacy.find_signed_page(storage, offset) => {
+                Some(offset)
+                    if let Some(page) = self.legacy.find_signed_page(&context.storage, offset) =>
+                {
                     let reply = OutcomeReply {
                         return_path,
                         signer: page.signer,
                         outcomes: page.bytes.clone().into(),
                         signature: page.signature,
                     };
-                    send_outcome_reply(peers, link, reply);
+                    send_outcome_reply(&mut context.peers, link, reply);
                 }
-                None if storage.is_confirmer(&env.key())
+                None if context.storage.is_confirmer(&context.env.key())
                     && let Some(id) = parse_length_request(&ranges) =>
                 {
-                    if !peers.local_status().is_catching_up {
-                        let reply = encode_length_reply(id, storage.checkpoint_count());
-                        send_signed_reply(peers, env, link, return_path, reply);
+                    if !context.peers.local_status().is_catching_up {
+                        let reply = encode_length_reply(id, context.storage.checkpoint_count());
+                        send_signed_reply(
+                            &mut context.peers,
+                            &context.env,
+                            link,
+                            return_path,
+                            reply,
+                        );
                     }
                 }
                 // The requester would store outcomes that may be wrong. It asks again, or another confirmer.
-                None if storage.is_confirmer(&env.key()) && self.legacy.is_view_unverified() => {}
-                _ => self.outcome_repair.handle_outcome_request(
-                    storage,
-                    peers,
-                    env,
-                    link,
-                    return_path,
-                    ranges,
-                ),
+                None if context.storage.is_confirmer(&context.env.key())
+                    && self.legacy.is_view_unverified() => {}
+                _ => self
+                    .outcome_repair
+                    .handle_outcome_request(context, link, return_path, ranges),
             },
             OutcomeReply { .. } if is_member => {
-                if let Some(page) = self.outcome_repair.handle_outcome_reply(
-                    storage,
-                    peers,
-                    env,
-                    message,
-                    list_snapshots,
-                ) && !self.hub_chain_length.handle_reply(&page.bytes)
+                if let Some(page) =
+                    self.outcome_repair
+                        .handle_outcome_reply(context, message, list_snapshots)
+                    && !self.hub_chain_length.handle_reply(&page.bytes)
                 {
                     self.legacy.handle_reply(link, page);
                 }
@@ -554,13 +515,7 @@ impl SnapshotManager {
         }
     }
 
-    pub fn finish_job(
-        &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        output: SnapshotJobOutput,
-    ) {
+    pub fn finish_job(&mut self, context: &mut Context, output: SnapshotJobOutput) {
         use SnapshotJobOutput::*;
         if matches!(output, Built(_) | Committed(_)) {
             self.catalog.end_job();
@@ -568,40 +523,52 @@ impl SnapshotManager {
         match output {
             Built(step) => {
                 if let Some(build) = self.builder.finish_step(
-                    storage,
+                    &context.storage,
                     &mut self.catalog,
                     &mut self.candidates,
                     &mut self.certification,
-                    env,
+                    &mut context.env,
                     *step,
                 ) {
-                    let demand = self.compute_demand(storage, peers);
-                    continue_build(storage, &mut self.catalog, env, demand, build);
+                    let demand = self.compute_demand(&context.storage, &context.peers);
+                    continue_build(
+                        &context.storage,
+                        &mut self.catalog,
+                        &mut context.env,
+                        demand,
+                        build,
+                    );
                 }
             }
             Committed(Ok(snapshot)) => {
-                self.catalog.learn_snapshot(env, &snapshot);
+                self.catalog.learn_snapshot(&mut context.env, &snapshot);
                 let replaced = self.catalog.replace_committed(snapshot);
-                if let Some(replaced) = replaced.filter(|_| storage.is_confirmer(&env.key())) {
-                    self.uploader.retain_snapshot(env.now(), replaced);
+                if let Some(replaced) =
+                    replaced.filter(|_| context.storage.is_confirmer(&context.env.key()))
+                {
+                    self.uploader.retain_snapshot(context.env.now(), replaced);
                 }
             }
             Committed(Err(error)) => {
-                storage
+                context
+                    .storage
                     .download_backoff_mut()
-                    .record_write_failure(env.now(), &error);
-                self.catalog.postpone_snapshots(env, &error);
+                    .record_write_failure(context.env.now(), &error);
+                self.catalog.postpone_snapshots(&mut context.env, &error);
             }
             EncodedRows(result, job) => {
                 self.uploader
-                    .finish_encoding(peers, &mut self.catalog, result, job)
+                    .finish_encoding(&mut context.peers, &mut self.catalog, result, job)
             }
             DecodedRows(result, job) => {
                 self.downloader
-                    .finish_decoding(storage, peers, &mut self.catalog, env, result, job)
+                    .finish_decoding(context, &mut self.catalog, result, job)
             }
-            Outcomes(output) => self.outcome_repair.finish_job(peers, env, output),
-            Legacy(result) => self.legacy.finish_job(env, result),
+            Outcomes(output) => {
+                self.outcome_repair
+                    .finish_job(&mut context.peers, &context.env, output)
+            }
+            Legacy(result) => self.legacy.finish_job(&context.env, result),
         }
     }
 

@@ -21,7 +21,7 @@ use kumo_view::{
 };
 
 use crate::{
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     fleet::links::has_confirmer_link,
     snapshots::{SnapshotJobOutput, catalog::Catalog, legacy::SignedPage},
 };
@@ -162,20 +162,14 @@ impl OutcomeRepair {
 
     /// Whether the fast-forward to `chain` waits for the outcomes of the own entries that it skips. A node without
     /// links keeps its old view until it has one, as it would if the download had ended a moment earlier.
-    pub fn delay_installation(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &mut Environment,
-        chain: &ChainState,
-    ) -> bool {
+    pub fn delay_installation(&mut self, context: &mut Context, chain: &ChainState) -> bool {
         if self
             .skipped
             .as_ref()
             .map(|skipped| skipped.checkpoint_count)
             != Some(chain.checkpoint_count())
         {
-            self.request_skipped_outcomes(storage, env, chain);
+            self.request_skipped_outcomes(&context.storage, &context.env, chain);
         }
         let is_missing = |range: &LogRange| {
             (self.missing.iter())
@@ -186,41 +180,40 @@ impl OutcomeRepair {
         else {
             return false;
         };
-        let has_link = peers.iter().any(|(_, peer)| !peer.is_silent);
-        let now = env.now();
+        let has_link = context.peers.iter().any(|(_, peer)| !peer.is_silent);
+        let now = context.env.now();
         skipped.linked_duration += now - skipped.linked_at.unwrap_or(now);
         skipped.linked_at = has_link.then_some(now);
-        let delay = match has_hub_route(storage, peers) && !storage.is_confirmer(&env.key()) {
+        let delay = match has_hub_route(&context.storage, &context.peers)
+            && !context.storage.is_confirmer(&context.env.key())
+        {
             true => MAX_ROUTED_INSTALLATION_DELAY,
             false => MAX_INSTALLATION_DELAY,
         };
-        !has_link || !env.is_due(now + delay.saturating_sub(skipped.linked_duration))
+        !has_link
+            || !context
+                .env
+                .is_due(now + delay.saturating_sub(skipped.linked_duration))
     }
 
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        catalog: &Catalog,
-        env: &mut Environment,
-        retained_entry_count: u64,
-    ) {
+    pub fn advance(&mut self, context: &mut Context, catalog: &Catalog, retained_entry_count: u64) {
         // Only a node with a snapshot has skipped or pruned anything.
         if catalog.committed().is_none() {
             return;
         }
         let passed = (self.skipped)
-            .take_if(|skipped| skipped.checkpoint_count <= storage.checkpoint_count());
+            .take_if(|skipped| skipped.checkpoint_count <= context.storage.checkpoint_count());
         if passed.is_some_and(|skipped| !skipped.ranges.is_empty()) {
             // A replay may have computed them.
             (self.missing, self.scanned_state) = (Vec::new(), None);
         }
-        let is_confirmer = storage.is_confirmer(&env.key());
+        let is_confirmer = context.storage.is_confirmer(&context.env.key());
         let state = self
             .view
             .get_store_generation()
             .map(|generation| (generation, is_confirmer));
-        let is_candidate = !is_confirmer && is_complete_candidate(storage, catalog, env);
+        let is_candidate =
+            !is_confirmer && is_complete_candidate(&context.storage, catalog, &context.env);
         let was_candidate = std::mem::replace(&mut self.is_candidate_scan, is_candidate);
         if std::mem::replace(&mut self.scanned_state, state) != state
             || (is_candidate && !was_candidate)
@@ -231,14 +224,18 @@ impl OutcomeRepair {
             });
         }
         if self.missing.is_empty() {
-            self.progressed_at = env.now();
-            return self.start_outcome_scan(storage, env, retained_entry_count);
+            self.progressed_at = context.env.now();
+            return self.start_outcome_scan(
+                &context.storage,
+                &mut context.env,
+                retained_entry_count,
+            );
         }
         let replay_at = self.progressed_at + REPLAY_DELAY;
         if is_confirmer
-            && env.is_due(replay_at)
+            && context.env.is_due(replay_at)
             && catalog
-                .find_missing_history(storage, &self.view, env)
+                .find_missing_history(&context.storage, &self.view, &context.env)
                 .is_none()
         {
             tracing::warn!("no confirmer supplies the skipped outcomes; replaying the history");
@@ -247,9 +244,9 @@ impl OutcomeRepair {
         } else {
             // No confirmer has the outcomes within a common gap, so they must not block the later ones.
             if is_confirmer && self.unanswered_count > 0 {
-                self.start_outcome_scan(storage, env, retained_entry_count);
+                self.start_outcome_scan(&context.storage, &mut context.env, retained_entry_count);
             }
-            self.send_outcome_request(storage, peers, env);
+            self.send_outcome_request(context);
         }
     }
 
@@ -286,43 +283,37 @@ impl OutcomeRepair {
     }
 
     /// Asks the confirmers that this node is linked to in turn, or else its route to them.
-    fn send_outcome_request(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-    ) {
-        let deadline = self.request.get_deadline(peers, REQUEST_TIMEOUT);
-        if deadline.is_some_and(|deadline| !env.is_due(deadline)) {
+    fn send_outcome_request(&mut self, context: &mut Context) {
+        let deadline = self.request.get_deadline(&context.peers, REQUEST_TIMEOUT);
+        if deadline.is_some_and(|deadline| !context.env.is_due(deadline)) {
             return;
         }
         self.request.fail_request();
-        let Some(link) = rank_sources(storage, peers).select_next(&self.request) else {
+        let Some(link) = rank_sources(&context.storage, &context.peers).select_next(&self.request)
+        else {
             return;
         };
-        self.request.start_request(env.now(), link);
+        self.request.start_request(context.env.now(), link);
         let mut ranges = limit_ranges(&self.missing);
         ranges.extend(self.chain_tag.clone());
         send_message(
-            peers,
+            &mut context.peers,
             link,
             SnapshotMessage::OutcomeRequest {
                 return_path: Vec::new(),
                 ranges,
             },
         );
-        env.wake_at(
+        context.env.wake_at(
             self.request
-                .get_deadline(peers, REQUEST_TIMEOUT)
+                .get_deadline(&context.peers, REQUEST_TIMEOUT)
                 .unwrap_or(Duration::MAX),
         );
     }
 
     pub fn handle_outcome_request(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
+        context: &mut Context,
         link: LinkId,
         mut return_path: Vec<u64>,
         ranges: Vec<LogRange>,
@@ -335,15 +326,15 @@ impl OutcomeRepair {
         if return_path.len() >= MAX_FORWARDING_HOPS {
             return;
         }
-        if !storage.is_confirmer(&env.key()) {
+        if !context.storage.is_confirmer(&context.env.key()) {
             return_path.push(link.0);
             ranges.extend(chain_tag);
-            if let Some(source) = rank_sources(storage, peers)
+            if let Some(source) = rank_sources(&context.storage, &context.peers)
                 .select_best(|link| link)
                 .filter(|source| *source != link)
             {
                 send_message(
-                    peers,
+                    &mut context.peers,
                     source,
                     SnapshotMessage::OutcomeRequest {
                         return_path,
@@ -358,8 +349,8 @@ impl OutcomeRepair {
             return;
         };
         self.pending_reply_count += 1;
-        let history = storage.history().clone();
-        env.start_job(move || {
+        let history = context.storage.history().clone();
+        context.env.start_job(move || {
             let outcomes = match chain_tag {
                 Some(tag) if !may_have_chain(&history, &tag) => Vec::new(),
                 tag => encode_outcomes(&view, &ranges, tag.is_some()),
@@ -395,9 +386,7 @@ impl OutcomeRepair {
     /// to this node.
     pub fn handle_outcome_reply(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
+        context: &mut Context,
         mut reply: SnapshotMessage,
         list_snapshots: impl Fn(LinkId) -> Vec<SharedSnapshot>,
     ) -> Option<SignedPage> {
@@ -412,21 +401,28 @@ impl OutcomeRepair {
         };
         // `return_path` is not signed, so its length bounds how often a replayed reply is forwarded.
         if return_path.len() < MAX_FORWARDING_HOPS
-            && (storage.is_confirmer(signer)
+            && (context.storage.is_confirmer(signer)
                 || (self.skipped.as_ref())
                     .is_some_and(|skipped| skipped.confirmers.contains(signer)))
-            && signer.verify(Domain::Outcomes, &env.database(), outcomes, signature)
+            && signer.verify(
+                Domain::Outcomes,
+                &context.env.database(),
+                outcomes,
+                signature,
+            )
         {
             match return_path.pop().map(LinkId) {
-                Some(link) if can_forward_outcomes(storage, &list_snapshots(link), outcomes) => {
-                    send_outcome_reply(peers, link, reply)
+                Some(link)
+                    if can_forward_outcomes(&context.storage, &list_snapshots(link), outcomes) =>
+                {
+                    send_outcome_reply(&mut context.peers, link, reply)
                 }
                 Some(_) => {}
                 None => {
-                    if outcomes.is_empty() && storage.is_confirmer(&env.key()) {
+                    if outcomes.is_empty() && context.storage.is_confirmer(&context.env.key()) {
                         self.defer_requested_ranges();
                     }
-                    self.import_outcomes(env, outcomes);
+                    self.import_outcomes(&context.env, outcomes);
                     return Some(SignedPage {
                         signer: *signer,
                         bytes: outcomes.to_vec(),

@@ -14,7 +14,7 @@ use super::get_count;
 
 use crate::{
     SnapshotConfig,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     replication::history_repair::HistoryRepair,
     snapshots::catalog::Catalog,
 };
@@ -68,27 +68,25 @@ impl Pruning {
     /// Keeps every checkpoint that the snapshot, the view's store or the retained entries need.
     pub fn prune_history(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         view: &ViewHandle,
         catalog: &Catalog,
-        env: &mut Environment,
         config: SnapshotConfig,
     ) -> Result<(), StoreError> {
         let Some(snapshot) = catalog.get_intact() else {
             return Ok(());
         };
-        let chain = storage.chain();
+        let chain = context.storage.chain();
         let position = chain
             .confirmed_length()
             .saturating_sub(config.retained_entry_count);
         let position = position.min(snapshot.manifest.confirmed_length);
-        if position < config.interval || must_keep_history(storage, peers, catalog, env, chain) {
+        if position < config.interval || must_keep_history(context, catalog, chain) {
             return Ok(());
         }
         let flushed_count = view.get_status().flushed_checkpoint_count;
         let has_advanced = position >= self.pruned_length + config.interval;
-        let history = storage.history();
+        let history = context.storage.history();
         if !has_advanced && flushed_count == self.pruned_flushed_count
             || flushed_count < history.get_first_index()
             || history.durable_checkpoint_count() < get_count(snapshot)
@@ -101,14 +99,14 @@ impl Pruning {
             .unwrap_or(history.get_first_index());
         let first_index = index.min(flushed_count).min(get_count(snapshot));
         assert!(
-            !storage.is_confirmer(&env.key()),
+            !context.storage.is_confirmer(&context.env.key()),
             "a confirmer prunes its history"
         );
-        let files = storage.prune_history(first_index)?;
-        env.close_removed_files(files);
+        let files = context.storage.prune_history(first_index)?;
+        context.env.close_removed_files(files);
         self.pruned_flushed_count = flushed_count;
         if has_advanced {
-            view.prune_outcomes(position, env.key());
+            view.prune_outcomes(position, context.env.key());
             self.pruned_length = position;
         }
         Ok(())
@@ -117,14 +115,12 @@ impl Pruning {
 
 /// A device gives up damaged checkpoints that its peers have pruned, if a snapshot can replace them.
 pub(crate) fn discard_damaged_history(
-    storage: &ChainStorage,
-    peers: &Peers,
+    context: &Context,
     view: &ViewHandle,
     history_repair: &HistoryRepair,
     catalog: &Catalog,
-    env: &Environment,
 ) {
-    let Some(missing) = catalog.find_missing_history(storage, view, env) else {
+    let Some(missing) = catalog.find_missing_history(&context.storage, view, &context.env) else {
         return;
     };
     let is_replaceable = catalog
@@ -132,11 +128,14 @@ pub(crate) fn discard_damaged_history(
         .is_some_and(|newest| get_count(newest) >= missing.end);
     // A gap counts as pruned already, and a candidate needs the history before it.
     if is_replaceable
-        && missing.end > storage.history().get_first_index()
-        && history_repair.is_history_unobtainable(storage, peers, env, &missing)
-        && !storage.is_confirmer(&env.key())
+        && missing.end > context.storage.history().get_first_index()
+        && history_repair.is_history_unobtainable(context, &missing)
+        && !context.storage.is_confirmer(&context.env.key())
     {
-        storage.history().hide_checkpoints_before(missing.end);
+        context
+            .storage
+            .history()
+            .hide_checkpoints_before(missing.end);
     }
 }
 
@@ -169,23 +168,19 @@ fn list_complete_confirmers(storage: &ChainStorage, peers: &Peers) -> Vec<Status
 
 /// A former confirmer may have the only intact copy, until a majority of the present ones has fetched it.
 /// One is not enough, because its copy may have damage that it has not read yet.
-fn must_keep_history(
-    storage: &ChainStorage,
-    peers: &Peers,
-    catalog: &Catalog,
-    env: &Environment,
-    chain: &ChainState,
-) -> bool {
+fn must_keep_history(context: &Context, catalog: &Catalog, chain: &ChainState) -> bool {
     if !chain
         .membership()
-        .has_ever_had_role(&env.key(), Role::Confirmer)
+        .has_ever_had_role(&context.env.key(), Role::Confirmer)
     {
-        return catalog.is_candidate(env);
+        return catalog.is_candidate(&context.env);
     }
-    let is_kept_elsewhere = list_complete_confirmers(storage, peers)
+    let is_kept_elsewhere = list_complete_confirmers(&context.storage, &context.peers)
         .iter()
         .any(|status| {
             status.is_history_replicated && status.checkpoint_count >= catalog.get_intact_count()
         });
-    storage.is_confirmer(&env.key()) || catalog.is_candidate(env) || !is_kept_elsewhere
+    context.storage.is_confirmer(&context.env.key())
+        || catalog.is_candidate(&context.env)
+        || !is_kept_elsewhere
 }

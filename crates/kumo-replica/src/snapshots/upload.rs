@@ -24,7 +24,7 @@ use super::{
 };
 
 use crate::{
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
     membership::member_updates::MemberUpdates,
     snapshots::{
         SnapshotJobOutput, candidates::Candidates, catalog::Catalog, outcomes::has_hub_route,
@@ -104,16 +104,14 @@ impl Uploader {
 
     pub fn advance(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         subscriptions: &Subscriptions,
         catalog: &mut Catalog,
-        env: &mut Environment,
         offers: Offers,
     ) {
-        let expiry_time = self.uploads.release_expired(env.now());
-        env.wake_at(expiry_time);
-        let history = storage.history();
+        let expiry_time = self.uploads.release_expired(context.env.now());
+        context.env.wake_at(expiry_time);
+        let history = context.storage.history();
         let inventory = Inventory {
             newest: offers.newest.as_ref(),
             available: offers.available.as_ref(),
@@ -125,7 +123,8 @@ impl Uploader {
                 .then(|| history.estimate_byte_count(indexes))
         };
         // Only a confirmer can supply the outcomes that a snapshot skips, and with them the peer's receipts.
-        let has_outcome_source = storage.is_confirmer(&env.key()) || has_hub_route(storage, peers);
+        let has_outcome_source = context.storage.is_confirmer(&context.env.key())
+            || has_hub_route(&context.storage, &context.peers);
         let limits = match has_outcome_source {
             true => self.limits,
             false => ReplayLimits {
@@ -133,15 +132,20 @@ impl Uploader {
                 streaming_margin_bytes: u64::MAX,
             },
         };
-        self.uploads
-            .advance(peers, subscriptions, inventory, limits, estimate_bytes);
-        self.send_chunks(peers, catalog);
+        self.uploads.advance(
+            &mut context.peers,
+            subscriptions,
+            inventory,
+            limits,
+            estimate_bytes,
+        );
+        self.send_chunks(&mut context.peers, catalog);
         let expected = [
             offers.available,
             offers.fast_forward_target,
             catalog.pending().cloned(),
         ];
-        self.uploads.refuse_requests(peers, |hash| {
+        self.uploads.refuse_requests(&mut context.peers, |hash| {
             let mut chunks = expected
                 .iter()
                 .flatten()
@@ -312,14 +316,12 @@ impl Uploader {
     /// A device reports its snapshots, and a confirmer keeps the reported ones.
     pub fn advance_bases(
         &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         member_updates: &MemberUpdates,
         catalog: &Catalog,
         candidates: &Candidates,
-        env: &Environment,
     ) {
-        if !storage.is_confirmer(&env.key()) {
+        if !context.storage.is_confirmer(&context.env.key()) {
             if !self.bases.retained().is_empty() {
                 // This node was a confirmer.
                 self.bases = Default::default();
@@ -329,11 +331,12 @@ impl Uploader {
                 next_count: candidates.get_buildable().map_or(stored_count, get_count),
                 stored_count,
             };
-            self.bases.record_report(env.key(), report, None);
+            self.bases.record_report(context.env.key(), report, None);
         } else if self.bases.needs_selection() {
-            self.select_bases(storage, member_updates, catalog);
+            self.select_bases(&context.storage, member_updates, catalog);
         }
-        self.bases.send_reports(peers, &env.key());
+        self.bases
+            .send_reports(&mut context.peers, &context.env.key());
     }
 
     pub fn select_bases(

@@ -13,43 +13,32 @@ fn run_confirmer(node: &mut Fixture, are_votes_synced: bool) -> u64 {
     let mut marker = MemoryBootMarker::default();
     marker.write_marker(&[]).unwrap();
     let mut driver = ConfirmationDriver::new(MarkerState::read(Box::new(marker)), false, None);
-    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
     writer
         .write_control_entry(
-            get_running(&mut node.storage),
-            &mut node.env,
+            &mut node.context.storage,
+            &mut node.context.env,
             &[],
             Payload::Empty,
         )
         .unwrap();
     for _ in 0..200 {
         node.advance_clock(Duration::from_millis(50));
-        let (storage, peers, env) = (
-            get_running(&mut node.storage),
-            &mut node.peers,
-            &mut node.env,
-        );
-        driver.advance(
-            storage,
-            peers,
-            &writer,
-            &node.readiness,
-            &Default::default(),
-            env,
-        );
-        driver.save_state(storage, peers, &mut writer, env);
-        while let Some(event) = env.poll_event() {
+        let context = &mut node.context;
+        driver.advance(context, &writer, &node.readiness, &Default::default());
+        driver.save_state(context, &mut writer);
+        while let Some(event) = context.env.poll_event() {
             let Event::SyncRequired { waiter, .. } = event else {
                 continue;
             };
             match waiter {
                 Waiter::OwnEntries(head) => writer.record_durable(head),
-                Waiter::Vote if are_votes_synced => driver.handle_durable_vote(storage, peers, env),
+                Waiter::Vote if are_votes_synced => driver.handle_durable_vote(context),
                 _ => {}
             }
         }
     }
-    get_running(&mut node.storage).chain().confirmed_length()
+    node.context.storage.chain().confirmed_length()
 }
 
 /// Confirms one entry on the hub.
@@ -69,11 +58,11 @@ fn the_marker_has_only_a_durable_confirmed_length() {
     let read_marker = || MarkerState::read(Box::new(marker.clone()));
     let mut driver = ConfirmationDriver::new(read_marker(), false, None);
     confirm_entry(&mut node);
-    let storage = get_running(&mut node.storage);
-    driver.handle_chain_change(storage, &node.env);
+    let context = &mut node.context;
+    driver.handle_chain_change(&context.storage, &context.env);
     assert_eq!(read_marker().confirmed_length(), 0);
-    storage.sync_now().unwrap();
-    driver.handle_sync(storage);
+    context.storage.sync_now().unwrap();
+    driver.handle_sync(&context.storage);
     assert_eq!(read_marker().confirmed_length(), 1);
 }
 
@@ -85,9 +74,9 @@ fn a_shutdown_puts_the_outstanding_vote_only_in_a_marker_with_votes() {
         read_marker().write_votes(initial_votes).unwrap();
         let mut driver = ConfirmationDriver::new(read_marker(), false, None);
         run_confirmer(&mut node, false);
-        let stored_votes = crate::local_log::startup::read_stored_votes(&node.storage);
+        let stored_votes = crate::local_log::startup::read_stored_votes(&node.context.storage);
         assert_ne!(stored_votes, Default::default());
-        driver.close_storage(node.storage).unwrap();
+        driver.close_storage(node.context.storage).unwrap();
         assert_eq!(read_marker().votes(), initial_votes.and(Some(stored_votes)));
     }
 }

@@ -7,22 +7,22 @@ use crate::{
 #[test]
 fn evidence_survives_a_restart_and_a_confirmer_appends_one_proof() {
     let mut node = Fixture::new(HUB);
-    let storage = get_running(&mut node.storage);
-    let run = write_first_run(storage.graph(), DEVICE, 0, &[], b"");
-    Forks::default().record_fork(storage, &mut node.env, vec![run.clone()]);
-    let mut forks = Forks::read(storage);
+    let context = &mut node.context;
+    let run = write_first_run(context.storage.graph(), DEVICE, 0, &[], b"");
+    Forks::default().record_fork(&mut context.storage, &mut context.env, vec![run.clone()]);
+    let mut forks = Forks::read(&context.storage);
     assert!(forks.is_forked(&run.slice.log));
     assert!(matches!(node.take_events()[..], [Event::ForkRecorded(log)] if log == run.slice.log));
 
-    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
     for (is_confirmer, expected_count) in [(false, 0), (true, 1), (true, 1)] {
         node.advance_clock(Duration::from_secs(60));
         let role = ConfirmerRole {
             is_confirmer,
             ..ConfirmerRole::default()
         };
-        let storage = get_running(&mut node.storage);
-        forks.advance(role, storage, &mut node.peers, &mut writer, &mut node.env);
-        assert_eq!(storage.graph().counts().held, expected_count);
+        let context = &mut node.context;
+        forks.advance(role, context, &mut writer);
+        assert_eq!(context.storage.graph().counts().held, expected_count);
     }
 }

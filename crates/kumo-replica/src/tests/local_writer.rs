@@ -10,7 +10,7 @@ use crate::{
 fn open_writer(seed: u8) -> (Fixture, LocalWriter) {
     let mut node = Fixture::new(seed);
     node.publish_view();
-    let writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    let writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
     (node, writer)
 }
 
@@ -25,8 +25,14 @@ fn write_operation(
         precheck: false,
         idempotency,
     };
-    let (storage, commit) = (get_running(&mut node.storage), GroupCommit::default());
-    match writer.write_operations(storage, &node.readiness, &commit, &mut node.env, write)? {
+    let (storage, commit) = (&mut node.context.storage, GroupCommit::default());
+    match writer.write_operations(
+        storage,
+        &node.readiness,
+        &commit,
+        &mut node.context.env,
+        write,
+    )? {
         Reply::Written {
             first, entry_count, ..
         } => Ok(Head {
@@ -61,7 +67,7 @@ fn a_retry_saves_nothing_and_must_repeat_the_body() {
     let end = write_body(1).unwrap();
     assert_eq!(write_body(1), Ok(end));
     assert_eq!(write_body(2), Err(RequestError::IdempotencyMismatch));
-    assert_eq!(get_running(&mut node.storage).graph().counts().held, 1);
+    assert_eq!(node.context.storage.graph().counts().held, 1);
 }
 
 #[test]
@@ -78,12 +84,12 @@ fn a_forked_log_is_not_continued() {
 #[test]
 fn a_non_member_saves_nothing() {
     let (mut node, mut writer) = open_writer(9);
-    let sequence = node.storage.sequence();
+    let sequence = node.context.storage.sequence();
     assert_eq!(
         write_operation(&mut node, &mut writer, None),
         Err(RequestError::NotWriter)
     );
-    assert_eq!(node.storage.sequence(), sequence);
+    assert_eq!(node.context.storage.sequence(), sequence);
 }
 
 #[test]
@@ -91,17 +97,17 @@ fn a_write_restores_a_lost_or_stale_record_of_its_receivers() {
     let (mut node, mut writer) = open_writer(DEVICE);
     write_operation(&mut node, &mut writer, None).unwrap();
     let key = RecordKind::Receivers.build_key(&[]);
-    let expected = node.storage.get_record(&key).unwrap().clone();
+    let expected = node.context.storage.get_record(&key).unwrap().clone();
     // The record starts with `last_effect_count`.
     let mut stale_value = expected.to_vec();
     stale_value[0] += 1;
     for damaged_value in [None, Some(stale_value)] {
         match damaged_value {
-            None => node.storage.delete_record(&key).unwrap(),
-            Some(value) => node.storage.put_record(&key, value).unwrap(),
+            None => node.context.storage.delete_record(&key).unwrap(),
+            Some(value) => node.context.storage.put_record(&key, value).unwrap(),
         }
         write_operation(&mut node, &mut writer, None).unwrap();
-        assert_eq!(node.storage.get_record(&key), Some(&expected));
+        assert_eq!(node.context.storage.get_record(&key), Some(&expected));
     }
 }
 
@@ -111,7 +117,7 @@ fn idempotency_keys_expire_by_running_time_and_in_their_order() {
     let (mut node, mut writer) = open_writer(DEVICE);
     let set_clocks = |node: &mut Fixture, monotonic, wall_clock_days: i64| {
         let wall_clock_ms = wall_clock_days * DAY.as_millis() as i64;
-        node.env.set_time(
+        node.context.env.set_time(
             Time {
                 monotonic,
                 wall_clock_ms,
@@ -127,21 +133,25 @@ fn idempotency_keys_expire_by_running_time_and_in_their_order() {
     let oldest_key = write_key(&mut node, &mut writer, 1);
     set_clocks(&mut node, DAY, 1);
     let key = write_key(&mut node, &mut writer, 2);
-    let value = node.storage.get_record(&key).unwrap().clone();
+    let value = node.context.storage.get_record(&key).unwrap().clone();
     let copies = (0..50_000_u32).map(|index| {
         let key = RecordKind::Idempotency.build_key(&index.to_le_bytes());
         kumo_store::RecordChange::put(&key, value.clone())
     });
-    node.storage.change_records(copies.collect()).unwrap();
+    node.context
+        .storage
+        .change_records(copies.collect())
+        .unwrap();
     set_clocks(&mut node, 2 * DAY, -30);
     let newest_key = write_key(&mut node, &mut writer, 3);
 
     // After a restart, the wall clock is far ahead.
-    writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
     for (day, is_oldest_kept) in [(2, true), (3, true), (4, true), (12, false)] {
         set_clocks(&mut node, day * DAY, 1000);
-        writer.expire_idempotency_records(&mut node.storage, &node.env);
-        let are_kept = [&oldest_key, &newest_key].map(|key| node.storage.get_record(key).is_some());
+        writer.expire_idempotency_records(&mut node.context.storage, &node.context.env);
+        let are_kept =
+            [&oldest_key, &newest_key].map(|key| node.context.storage.get_record(key).is_some());
         assert_eq!(are_kept, [is_oldest_kept, true], "day {day}");
     }
 }
@@ -176,7 +186,7 @@ impl Application for DeduplicatingApplication {
     fn apply(
         &self,
         operation: &[u8],
-        _: &Context<'_>,
+        _: &kumo_view::Context<'_>,
         transaction: &mut dyn Transaction,
     ) -> Outcome {
         let slot = transaction.resolve_key(operation);
@@ -193,7 +203,7 @@ fn a_retry_whose_key_was_lost_passes_the_precheck_and_is_a_duplicate() {
     let mut node = Fixture::new(DEVICE);
     let (application, history) = (
         Arc::new(DeduplicatingApplication),
-        node.storage.history().clone(),
+        node.context.storage.history().clone(),
     );
     (node.view, node.worker) = open_view(
         ViewConfig::default(),
@@ -202,7 +212,7 @@ fn a_retry_whose_key_was_lost_passes_the_precheck_and_is_a_duplicate() {
         history,
     );
     node.publish_view();
-    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
     for bytes in [[1, 1], [1, 1], [1, 2], [2, 1]] {
         let [key, body] = bytes.map(|byte| Hash([byte; 32]));
         let write = Write {
@@ -210,9 +220,15 @@ fn a_retry_whose_key_was_lost_passes_the_precheck_and_is_a_duplicate() {
             precheck: true,
             idempotency: Some(Idempotency { key, body }),
         };
-        let (storage, commit) = (get_running(&mut node.storage), GroupCommit::default());
+        let (storage, commit) = (&mut node.context.storage, GroupCommit::default());
         writer
-            .write_operations(storage, &node.readiness, &commit, &mut node.env, write)
+            .write_operations(
+                storage,
+                &node.readiness,
+                &commit,
+                &mut node.context.env,
+                write,
+            )
             .unwrap();
         storage
             .delete_record(&RecordKind::Idempotency.build_key(&key.0))
@@ -245,7 +261,8 @@ fn a_future_timestamp_of_an_earlier_release_expires_no_key_early() {
             value,
         )
     };
-    node.storage
+    node.context
+        .storage
         .change_records((0..50_010).map(build_record).collect())
         .unwrap();
     for (day, expected_count) in [(0, 50_010), (1, 50_010), (8, 50_010), (10, 50_000)] {
@@ -253,11 +270,11 @@ fn a_future_timestamp_of_an_earlier_release_expires_no_key_early() {
             monotonic: day * DAY,
             wall_clock_ms: 0,
         };
-        node.env.set_time(time, Duration::MAX);
-        writer.expire_idempotency_records(&mut node.storage, &node.env);
+        node.context.env.set_time(time, Duration::MAX);
+        writer.expire_idempotency_records(&mut node.context.storage, &node.context.env);
         let prefix = RecordKind::Idempotency.build_key(&[]);
         assert_eq!(
-            node.storage.iter_records(&prefix).count(),
+            node.context.storage.iter_records(&prefix).count(),
             expected_count,
             "day {day}"
         );

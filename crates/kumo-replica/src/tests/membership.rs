@@ -26,13 +26,13 @@ impl Admin {
         };
         membership
             .start_request(
-                get_running(&mut node.storage),
+                &node.context.storage,
                 &node.readiness,
-                &node.env,
+                &node.context.env,
                 request,
             )
             .unwrap();
-        let writer = LocalWriter::new(node.view.clone(), &mut node.env);
+        let writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
         let mut admin = Self {
             node,
             membership,
@@ -47,29 +47,15 @@ impl Admin {
 
     /// Returns the number of appended entries.
     fn advance_request(&mut self) -> u64 {
-        let Fixture {
-            storage,
-            peers,
-            view,
-            env,
-            ..
-        } = &mut self.node;
-        let storage = get_running(storage);
-        self.membership
-            .advance(storage, peers, view, &mut self.writer, env);
-        storage.graph().counts().held
+        let Fixture { context, view, .. } = &mut self.node;
+        self.membership.advance(context, view, &mut self.writer);
+        context.storage.graph().counts().held
     }
 
     fn answer_probe(&mut self, signer: u8, probe: Probe) {
-        let Fixture {
-            storage,
-            peers,
-            env,
-            ..
-        } = &mut self.node;
-        let reply = ProbeReply::sign(&get_keypair(signer), &env.database(), probe, &[]);
-        self.membership
-            .handle_probe_reply(get_running(storage), peers, env, reply);
+        let Fixture { context, .. } = &mut self.node;
+        let reply = ProbeReply::sign(&get_keypair(signer), &context.env.database(), probe, &[]);
+        self.membership.handle_probe_reply(context, reply);
     }
 }
 
@@ -106,11 +92,16 @@ fn a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan() {
         let link = node.add_peer(HUB, Access::Member);
         let probe = Probe {
             nonce: [0; 16],
-            candidate: Some(node.env.key()),
+            candidate: Some(node.context.env.key()),
         };
-        membership.handle_probe(&mut node.peers, &mut node.env, Some(link), probe);
-        let storage = get_running(&mut node.storage);
-        membership.answer_probe(storage, &mut node.peers, &mut node.env, probe);
+        membership.handle_probe(
+            &mut node.context.peers,
+            &mut node.context.env,
+            Some(link),
+            probe,
+        );
+        let context = &mut node.context;
+        membership.answer_probe(context, probe);
         let mut replies = node.take_messages();
         replies.retain(|message| matches!(message, Message::ProbeReply(_)));
         assert_eq!(replies.len(), expected_reply_count);
@@ -133,21 +124,16 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
     ] {
         let (mut node, mut revocations) = (Fixture::new(DEVICE), Revocations::default());
         let link = node.add_peer(HUB, Access::Member);
-        let Fixture {
-            storage,
-            peers,
-            view,
-            env,
-            ..
-        } = &mut node;
+        let Fixture { context, view, .. } = &mut node;
         let status = kumo_sync::replication::Status {
             is_receiver_removed: true,
             ..Default::default()
         };
-        peers.handle_status(link, status);
-        let (fleet, storage) = (FleetMonitor::open(storage, env), get_running(storage));
-        let mut local_writer = crate::local_log::writer::LocalWriter::new(view.clone(), env);
-        revocations.advance(storage, peers, view, &mut local_writer, env);
+        context.peers.handle_status(link, status);
+        let fleet = FleetMonitor::open(&context.storage, &mut context.env);
+        let mut local_writer =
+            crate::local_log::writer::LocalWriter::new(view.clone(), &mut context.env);
+        revocations.advance(context, view, &mut local_writer);
         let revocation = kumo_view::Revocation {
             writer: get_keypair(writer).public_key(),
             checkpoint_count: 1,
@@ -155,11 +141,11 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             rejections: Default::default(),
             first_known_indexes: Default::default(),
         };
-        let signed = SignedRevocation::sign(&Fixture::new(signer).env, revocation);
+        let signed = SignedRevocation::sign(&Fixture::new(signer).context.env, revocation);
         let bytes = kumo_log::codec::encode(&Comparison::Revocation(signed));
-        revocations.handle_comparison(storage, peers, &fleet, view, env, (link, &bytes));
+        revocations.handle_comparison(context, &fleet, view, (link, &bytes));
         assert_eq!(
-            RecordKind::Revocation.is_present(storage),
+            RecordKind::Revocation.is_present(&context.storage),
             is_expected,
             "signer {signer}, writer {writer}"
         );
@@ -176,15 +162,18 @@ fn a_revocation_record_without_outcomes_is_read_and_states_no_outcome() {
         let lengths = std::collections::BTreeMap::from([(log, 3_u64)]);
         let mut node = Fixture::new(DEVICE);
         let content = kumo_log::codec::encode(&(writer, 5_u64, &lengths));
-        let signature =
-            get_keypair(HUB).sign(kumo_log::Domain::Revocation, &node.env.database(), &content);
+        let signature = get_keypair(HUB).sign(
+            kumo_log::Domain::Revocation,
+            &node.context.env.database(),
+            &content,
+        );
         let trailer = kumo_log::codec::encode(&(kumo_log::PublicKey([signer_byte; 32]), signature));
         let key = RecordKind::Revocation.build_key(&[]);
-        let storage = get_running(&mut node.storage);
+        let context = &mut node.context;
         let change = kumo_store::RecordChange::put(&key, [content, trailer].concat());
-        storage.change_records(vec![change]).unwrap();
+        context.storage.change_records(vec![change]).unwrap();
 
-        let revocation = read_stored_revocation(storage).unwrap().revocation;
+        let revocation = read_stored_revocation(&context.storage).unwrap().revocation;
         assert_eq!(
             (revocation.writer, revocation.checkpoint_count),
             (writer, 5)

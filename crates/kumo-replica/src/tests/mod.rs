@@ -18,17 +18,13 @@ use kumo_sync::{
     topology::{LinkId, LinkKind},
 };
 use kumo_view::{
-    Application, Context, KeyList, Outcome, Reason, Step, Transaction, ViewConfig, ViewHandle,
-    ViewStores, ViewWorker, open_view,
+    Application, KeyList, Outcome, Reason, Step, Transaction, ViewConfig, ViewHandle, ViewStores,
+    ViewWorker, open_view,
 };
 
 use crate::{
     Output, ReplicaConfig, Time,
-    context::{
-        environment::Environment,
-        event::Event,
-        storage::{ChainStorage, Phase, ReplicaStorage},
-    },
+    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::readiness::{Origin, Readiness},
     test_support::get_keypair,
 };
@@ -55,7 +51,7 @@ impl Application for EmptyApplication {
 
     fn declare_keys(&self, _: &[u8], _: &mut KeyList) {}
 
-    fn apply(&self, _: &[u8], _: &Context<'_>, _: &mut dyn Transaction) -> Outcome {
+    fn apply(&self, _: &[u8], _: &kumo_view::Context<'_>, _: &mut dyn Transaction) -> Outcome {
         Outcome::Applied
     }
 }
@@ -63,9 +59,7 @@ impl Application for EmptyApplication {
 /// What a replica would pass to its components.
 struct Fixture {
     disk: MemoryFileSystem,
-    storage: ReplicaStorage,
-    peers: Peers,
-    env: Environment,
+    context: Context,
     view: ViewHandle,
     worker: ViewWorker,
     readiness: Readiness,
@@ -103,9 +97,11 @@ impl Fixture {
         );
         Self {
             disk,
-            storage: ReplicaStorage::new(storage),
-            peers: Peers::default(),
-            env: Environment::new(&config, Time::default()),
+            context: Context {
+                storage: ChainStorage::new(storage),
+                peers: Peers::default(),
+                env: Environment::new(&config, Time::default()),
+            },
             view,
             worker,
             readiness: Readiness::new(Duration::ZERO, Origin::View, 0),
@@ -114,8 +110,8 @@ impl Fixture {
 
     fn add_peer(&mut self, seed: u8, access: Access) -> LinkId {
         let (link, key) = (LinkId(seed.into()), get_keypair(seed).public_key());
-        self.peers.insert(
-            self.env.now(),
+        self.context.peers.insert(
+            self.context.env.now(),
             link,
             key,
             LinkKind::Lateral,
@@ -127,32 +123,32 @@ impl Fixture {
 
     fn advance_clock(&mut self, duration: Duration) {
         let time = Time {
-            monotonic: self.env.now() + duration,
+            monotonic: self.context.env.now() + duration,
             wall_clock_ms: 0,
         };
-        self.env.set_time(time, Duration::MAX);
+        self.context.env.set_time(time, Duration::MAX);
     }
 
     /// Has the view publish the held entries.
     fn publish_view(&mut self) {
         self.view
-            .set_target(get_running(&mut self.storage).graph().snapshot());
+            .set_target(self.context.storage.graph().snapshot());
         for _ in 0..2 {
-            while self.worker.step(self.env.now()) == Step::Busy {}
+            while self.worker.step(self.context.env.now()) == Step::Busy {}
             self.advance_clock(Duration::from_secs(1));
         }
     }
 
     fn take_events(&mut self) -> Vec<Event> {
-        std::iter::from_fn(|| self.env.poll_event()).collect()
+        std::iter::from_fn(|| self.context.env.poll_event()).collect()
     }
 
     fn take_outputs(&mut self) -> Vec<Output> {
-        std::iter::from_fn(|| self.env.poll_output()).collect()
+        std::iter::from_fn(|| self.context.env.poll_output()).collect()
     }
 
     fn take_messages(&mut self) -> Vec<Message> {
-        let transmits = std::iter::from_fn(|| self.peers.poll_transmit());
+        let transmits = std::iter::from_fn(|| self.context.peers.poll_transmit());
         transmits
             .map(|transmit| Message::decode(&transmit.bytes).unwrap())
             .collect()
@@ -164,12 +160,5 @@ fn create_member(seed: u8, roles: &[Role]) -> Member {
         name: seed.to_string(),
         key: get_keypair(seed).public_key(),
         roles: roles.iter().copied().collect(),
-    }
-}
-
-fn get_running(storage: &mut ReplicaStorage) -> &mut ChainStorage {
-    match storage.phase_mut() {
-        Phase::Running(storage) => storage,
-        Phase::AwaitingGenesis => panic!("the storage has no chain"),
     }
 }

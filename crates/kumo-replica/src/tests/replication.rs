@@ -9,7 +9,7 @@ use crate::{
 
 fn create_batch(node: &mut Fixture) -> Batch {
     Batch::encode(vec![write_first_run(
-        get_running(&mut node.storage).graph(),
+        node.context.storage.graph(),
         DEVICE,
         0,
         &[],
@@ -24,23 +24,12 @@ fn exchange_messages(
     link: LinkId,
     messages: Vec<Message>,
 ) -> Vec<Message> {
-    let (storage, peers, env) = (
-        get_running(&mut node.storage),
-        &mut node.peers,
-        &mut node.env,
-    );
-    let writer = LocalWriter::new(node.view.clone(), env);
+    let context = &mut node.context;
+    let writer = LocalWriter::new(node.view.clone(), &mut context.env);
     for message in messages {
-        replicator.handle_message(
-            ConfirmerRole::default(),
-            storage,
-            peers,
-            &writer,
-            env,
-            (link, message),
-        );
+        replicator.handle_message(ConfirmerRole::default(), context, &writer, (link, message));
     }
-    replicator.exchange_entries(storage, peers, &writer, env);
+    replicator.exchange_entries(context, &writer);
     node.take_messages()
 }
 
@@ -53,7 +42,10 @@ fn entries_are_served_to_members_only() {
             log: batch.runs()[0].slice.log,
             indexes: 0..1,
         }];
-        node.storage.append_batch(batch, Vec::new()).unwrap();
+        node.context
+            .storage
+            .append_batch(batch, Vec::new())
+            .unwrap();
         let request = Message::Want {
             sequence: 1,
             ranges,
@@ -71,7 +63,12 @@ fn a_batch_that_precedes_the_genesis_record_is_requested_again() {
     let (mut node, mut replicator) = (Fixture::new(HUB), Replicator::default());
     let link = node.add_peer(DEVICE, Access::Member);
     let message = Message::Batch(create_batch(&mut node).bytes().clone());
-    replicator.handle_without_chain(&mut node.peers, &mut node.env, link, message);
+    replicator.handle_without_chain(
+        &mut node.context.peers,
+        &mut node.context.env,
+        link,
+        message,
+    );
     let answers = exchange_messages(&mut node, &mut replicator, link, Vec::new());
     assert!(matches!(answers[..], [Message::Want { .. }]), "{answers:?}");
 }
@@ -80,7 +77,7 @@ fn a_batch_that_precedes_the_genesis_record_is_requested_again() {
 fn a_checkpoint_is_committed_only_with_a_valid_certificate() {
     let mut hub = Fixture::new(HUB);
     confirmation::confirm_entry(&mut hub);
-    let record = hub.storage.history().read_record(0).unwrap();
+    let record = hub.context.storage.history().read_record(0).unwrap();
     let mut unsigned = record.certificate.clone().unwrap();
     unsigned.signatures.clear();
 
@@ -96,9 +93,12 @@ fn a_checkpoint_is_committed_only_with_a_valid_certificate() {
             is_partial: false,
             certificate,
         };
-        let storage = get_running(&mut node.storage);
-        let result = replicator.import_checkpoints(storage, &node.peers, &mut node.env, vec![item]);
-        assert_eq!((result.is_ok(), storage.checkpoint_count()), expected);
+        let context = &mut node.context;
+        let result = replicator.import_checkpoints(context, vec![item]);
+        assert_eq!(
+            (result.is_ok(), context.storage.checkpoint_count()),
+            expected
+        );
     }
     assert!(matches!(node.take_events()[..], [Event::ChainChanged]));
 }
@@ -108,8 +108,8 @@ fn membership_changes_count_towards_the_size_of_a_message() {
     use kumo_chain::{Ballot, Certificate, Change, Vote};
 
     let mut node = Fixture::new(HUB);
-    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
-    let storage = get_running(&mut node.storage);
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
+    let context = &mut node.context;
     let pair = [
         Change::Put(create_member(9, &[Role::Reader])),
         Change::Remove("9".into()),
@@ -119,10 +119,11 @@ fn membership_changes_count_towards_the_size_of_a_message() {
     for index in 0..4 {
         let payload = kumo_log::Payload::Membership(&changes);
         writer
-            .write_control_entry(storage, &mut node.env, &[], payload)
+            .write_control_entry(&mut context.storage, &mut context.env, &[], payload)
             .unwrap();
-        let chain = storage.chain().clone();
-        let proposal = storage
+        let chain = context.storage.chain().clone();
+        let proposal = context
+            .storage
             .graph_mut()
             .propose(&chain, &Default::default())
             .unwrap()
@@ -142,10 +143,10 @@ fn membership_changes_count_towards_the_size_of_a_message() {
             }),
             audit_signatures: Vec::new(),
         };
-        Storage::commit_checkpoints(storage, &[record]).unwrap();
+        Storage::commit_checkpoints(&mut context.storage, &[record]).unwrap();
     }
     let items = crate::replication::checkpoint_supply::read_checkpoint_items(
-        storage,
+        &context.storage,
         &Default::default(),
         0..4,
         None,
@@ -163,13 +164,16 @@ fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
     let link = hub.add_peer(DEVICE, Access::Member);
     let (index, hash) = (0, kumo_log::Hash::default());
     let bytes = kumo_log::codec::encode(&Comparison::Position { index, hash });
-    monitor.handle_comparison(get_running(&mut hub.storage), &mut hub.peers, link, &bytes);
+    monitor.handle_comparison(&hub.context.storage, &mut hub.context.peers, link, &bytes);
     for is_confirmed in [false, true] {
         if is_confirmed {
             confirmation::confirm_entry(&mut hub);
         }
-        let storage = get_running(&mut hub.storage);
-        monitor.advance(storage, &mut hub.peers, &hub.view, &mut hub.env);
-        assert_eq!(hub.peers.get(link).unwrap().is_diverged(), is_confirmed);
+        let context = &mut hub.context;
+        monitor.advance(context, &hub.view);
+        assert_eq!(
+            hub.context.peers.get(link).unwrap().is_diverged(),
+            is_confirmed
+        );
     }
 }

@@ -15,35 +15,31 @@ use crate::{
 /// A hub whose view has reached a candidate.
 fn open_hub() -> (Fixture, SnapshotManager) {
     let mut node = Fixture::new(HUB);
-    let mut snapshots = SnapshotManager::open(&node.storage, &node.view);
+    let mut snapshots = SnapshotManager::open(&node.context.storage, &node.view);
     snapshots.set_config(SnapshotConfig {
         interval: 1,
         debounce_delay: Duration::ZERO,
         ..SnapshotConfig::default()
     });
     confirmation::confirm_entry(&mut node);
-    node.storage.sync_now().unwrap();
+    node.context.storage.sync_now().unwrap();
     node.publish_view();
     (node, snapshots)
 }
 
 /// Runs one round and its jobs. Returns what waits for a sync.
 fn run_round(node: &mut Fixture, snapshots: &mut SnapshotManager) -> Option<Waiter> {
-    let (storage, peers, env) = (
-        get_running(&mut node.storage),
-        &mut node.peers,
-        &mut node.env,
-    );
-    snapshots.install_snapshot(storage, peers, &MemberUpdates::default(), env);
-    snapshots.store_snapshots(storage, peers, &HistoryRepair::default(), env);
+    let context = &mut node.context;
+    snapshots.install_snapshot(context, &MemberUpdates::default());
+    snapshots.store_snapshots(context, &HistoryRepair::default());
     loop {
-        if let Some(Event::SyncRequired { waiter, .. }) = env.poll_event() {
+        if let Some(Event::SyncRequired { waiter, .. }) = context.env.poll_event() {
             return Some(waiter);
         }
-        if let Output::Job(job) | Output::Compute(job) = env.poll_output()?
+        if let Output::Job(job) | Output::Compute(job) = context.env.poll_output()?
             && let JobOutput::Snapshot(output) = *job.run().0
         {
-            snapshots.finish_job(storage, peers, env, output);
+            snapshots.finish_job(context, output);
         }
     }
 }
@@ -55,17 +51,12 @@ fn commit_snapshot(node: &mut Fixture, snapshots: &mut SnapshotManager) {
     assert!(run_round(node, snapshots).is_none());
     assert_eq!(snapshots.catalog().get_newest_count(), 0);
 
-    snapshots.sign_manifest(&node.env, hash);
+    snapshots.sign_manifest(&node.context.env, hash);
     assert!(matches!(run_round(node, snapshots), Some(Waiter::Snapshot)));
     assert_eq!(snapshots.catalog().get_newest_count(), 1);
     assert_eq!(snapshots.catalog().get_intact_count(), 0);
 
-    snapshots.commit_pending_snapshot(
-        get_running(&mut node.storage),
-        &node.peers,
-        &MemberUpdates::default(),
-        &mut node.env,
-    );
+    snapshots.commit_pending_snapshot(&mut node.context, &MemberUpdates::default());
     run_round(node, snapshots);
 }
 
@@ -82,12 +73,8 @@ fn snapshots_are_offered_and_served_to_members_only() {
         let (mut node, mut snapshots) = open_hub();
         commit_snapshot(&mut node, &mut snapshots);
         let (link, updates) = (node.add_peer(DEVICE, access), MemberUpdates::default());
-        let (storage, peers, env) = (
-            get_running(&mut node.storage),
-            &mut node.peers,
-            &mut node.env,
-        );
-        peers.handle_status(link, Status::default());
+        let context = &mut node.context;
+        context.peers.handle_status(link, Status::default());
         let request = SnapshotMessage::ChunkRequest(
             snapshots
                 .catalog()
@@ -96,8 +83,8 @@ fn snapshots_are_offered_and_served_to_members_only() {
                 .copied()
                 .collect(),
         );
-        snapshots.handle_message(storage, peers, &updates, env, link, request);
-        snapshots.supply_snapshots(storage, peers, &Subscriptions::default(), &updates, env);
+        snapshots.handle_message(context, &updates, link, request);
+        snapshots.supply_snapshots(context, &Subscriptions::default(), &updates);
         let messages = node.take_messages();
         let has_chunk = messages
             .iter()
@@ -118,18 +105,14 @@ fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
     for (extra_count, hash_mask, is_served) in [(0, 0, true), (0, 1, false), (1, 0, false)] {
         let (mut node, mut snapshots) = open_hub();
         let link = node.add_peer(DEVICE, Access::Member);
-        let (storage, peers, env) = (
-            get_running(&mut node.storage),
-            &mut node.peers,
-            &mut node.env,
-        );
+        let context = &mut node.context;
         let (count, hash) = (
-            storage.checkpoint_count() + extra_count,
-            storage.chain().last_hash(),
+            context.storage.checkpoint_count() + extra_count,
+            context.storage.chain().last_hash(),
         );
         let ranges = vec![
             LogRange {
-                log: *storage.chain().logs().keys().next().unwrap(),
+                log: *context.storage.chain().logs().keys().next().unwrap(),
                 indexes: 0..1,
             },
             LogRange {
@@ -141,14 +124,7 @@ fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
             return_path: Vec::new(),
             ranges,
         };
-        snapshots.handle_message(
-            storage,
-            peers,
-            &MemberUpdates::default(),
-            env,
-            link,
-            request,
-        );
+        snapshots.handle_message(context, &MemberUpdates::default(), link, request);
         while run_round(&mut node, &mut snapshots).is_some() {}
         let actual = node.take_messages().iter().any(|message| {
             matches!(message, Message::Snapshot(SnapshotMessage::OutcomeReply { outcomes, .. }) if !outcomes.is_empty())

@@ -22,7 +22,7 @@ fn only_an_unusable_upstream_peer_is_reported_as_stalled() {
         let (mut node, mut watchdog) = (Fixture::new(DEVICE), UpstreamWatchdog::default());
         let readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
         let (link, key) = (LinkId(0), get_keypair(seed).public_key());
-        node.peers.insert(
+        node.context.peers.insert(
             Duration::ZERO,
             link,
             key,
@@ -30,7 +30,7 @@ fn only_an_unusable_upstream_peer_is_reported_as_stalled() {
             Access::Member,
             1,
         );
-        node.peers.handle_status(
+        node.context.peers.handle_status(
             link,
             Status {
                 quorum_distance,
@@ -38,16 +38,13 @@ fn only_an_unusable_upstream_peer_is_reported_as_stalled() {
                 ..Status::default()
             },
         );
-        node.peers.set_chain_relation(link, relation);
-        node.peers.advance(Duration::ZERO, Status::default());
+        node.context.peers.set_chain_relation(link, relation);
+        node.context
+            .peers
+            .advance(Duration::ZERO, Status::default());
         let reports = [0, 20, 10].map(|seconds| {
             node.advance_clock(Duration::from_secs(seconds));
-            watchdog.check_upstream(
-                get_running(&mut node.storage),
-                &node.peers,
-                &readiness,
-                &mut node.env,
-            );
+            watchdog.check_upstream(&mut node.context, &readiness);
             matches!(
                 node.take_outputs()[..],
                 [Output::LinkStallChanged {
@@ -75,10 +72,10 @@ fn a_view_that_lags_without_an_error_is_reported_after_20_seconds() {
         (5, 2, true),
     ] {
         node.advance_clock(Duration::from_secs(seconds));
-        monitor.sample_view(&node.view, checkpoint_count, &mut node.env);
+        monitor.sample_view(&node.view, checkpoint_count, &mut node.context.env);
         assert_eq!(
             monitor
-                .describe_view_stall(&node.view, node.env.now())
+                .describe_view_stall(&node.view, node.context.env.now())
                 .is_some(),
             expected
         );
@@ -94,8 +91,13 @@ fn a_membership_proof_needs_the_hash_of_the_last_checkpoint() {
         [(RELAY, Hash([8; 32]), 0), (HUB, hash, 0), (RELAY, hash, 1)]
     {
         let tag = [&b"member"[..], &signed_hash.0].concat();
-        let reply = ProbeReply::sign(&get_keypair(signer), &node.env.database(), probe, &tag);
-        proofs.handle_proof(&node.peers, &mut node.env, link, reply);
+        let reply = ProbeReply::sign(
+            &get_keypair(signer),
+            &node.context.env.database(),
+            probe,
+            &tag,
+        );
+        proofs.handle_proof(&node.context.peers, &mut node.context.env, link, reply);
         assert_eq!(proofs.get_proven_keys().len(), expected_count);
     }
 }
@@ -108,7 +110,7 @@ fn a_hub_without_a_quorum_is_reported_only_after_the_message_in_transfer() {
         let (mut node, mut watchdog) = (Fixture::new(DEVICE), UpstreamWatchdog::default());
         let readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
         let (link, key) = (LinkId(0), get_keypair(HUB).public_key());
-        (node.peers).insert(
+        (node.context.peers).insert(
             Duration::ZERO,
             link,
             key,
@@ -116,24 +118,27 @@ fn a_hub_without_a_quorum_is_reported_only_after_the_message_in_transfer() {
             Access::Member,
             1,
         );
-        node.peers.handle_status(link, Status::default());
+        node.context.peers.handle_status(link, Status::default());
         // Each message is followed by another one, so the link is never idle.
         let report_seconds = (0..2 * MESSAGE_SECONDS).find(|seconds| {
             let is_message_start = seconds % MESSAGE_SECONDS == 0;
             if is_upload && is_message_start {
-                node.peers
+                node.context
+                    .peers
                     .send_encoded(link, Lane::Bulk, vec![0; 100].into());
                 if *seconds > 0 {
-                    node.peers.handle_drained(link, 100);
+                    node.context.peers.handle_drained(link, 100);
                 }
             } else if !is_upload {
                 if is_message_start {
-                    node.peers.record_message(link, Lane::Bulk);
+                    node.context.peers.record_message(link, Lane::Bulk);
                 }
-                node.peers.record_bulk_progress(node.env.now(), link);
+                node.context
+                    .peers
+                    .record_bulk_progress(node.context.env.now(), link);
             }
-            let storage = get_running(&mut node.storage);
-            watchdog.check_upstream(storage, &node.peers, &readiness, &mut node.env);
+            let context = &mut node.context;
+            watchdog.check_upstream(context, &readiness);
             node.advance_clock(Duration::from_secs(1));
             matches!(
                 node.take_outputs()[..],
@@ -157,8 +162,8 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
         let mut node = Fixture::new(HUB);
         confirmation::confirm_entry(&mut node);
         let (link, key) = (LinkId(1), get_keypair(DEVICE).public_key());
-        let (storage, peers) = (get_running(&mut node.storage), &mut node.peers);
-        peers.insert(
+        let context = &mut node.context;
+        context.peers.insert(
             Duration::ZERO,
             link,
             key,
@@ -166,14 +171,14 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
             Access::Member,
             1,
         );
-        peers.advance(
+        context.peers.advance(
             Duration::ZERO,
             Status {
                 first_checkpoint_index: 2,
                 ..Status::default()
             },
         );
-        peers.handle_status(
+        context.peers.handle_status(
             link,
             Status {
                 checkpoint_count: 1,
@@ -181,10 +186,13 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
             },
         );
         let mut monitor = crate::replication::divergence::DivergenceMonitor::default();
-        monitor.advance(storage, peers, &node.view, &mut node.env);
-        assert!(monitor.awaits_history(link) && peers.get(link).unwrap().is_comparison_pending(1));
+        monitor.advance(context, &node.view);
+        assert!(
+            monitor.awaits_history(link)
+                && context.peers.get(link).unwrap().is_comparison_pending(1)
+        );
 
-        let record = storage.history().read_record(0).unwrap();
+        let record = context.storage.history().read_record(0).unwrap();
         let mut item = kumo_sync::replication::CheckpointItem {
             checkpoint: record.checkpoint,
             pack: record.pack,
@@ -192,8 +200,8 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
             certificate: None,
         };
         item.checkpoint.logs[0].length += u64::from(is_other_chain);
-        monitor.handle_history(storage, peers, link, &[item]);
-        let peer = peers.get(link).unwrap();
+        monitor.handle_history(&context.storage, &mut context.peers, link, &[item]);
+        let peer = context.peers.get(link).unwrap();
         assert_eq!(
             (peer.is_diverged(), peer.is_comparison_pending(1)),
             (is_other_chain, false)
@@ -202,9 +210,12 @@ fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
             node.take_messages()
                 .contains(&Message::HistoryRequest(0..1))
         );
-        let storage = get_running(&mut node.storage);
-        monitor.advance(storage, &mut node.peers, &node.view, &mut node.env);
-        assert_eq!(monitor.describe_fault(storage).is_some(), is_other_chain);
+        let context = &mut node.context;
+        monitor.advance(context, &node.view);
+        assert_eq!(
+            monitor.describe_fault(&context.storage).is_some(),
+            is_other_chain
+        );
     }
 }
 
@@ -214,8 +225,8 @@ fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_
         let mut node = Fixture::new(HUB);
         confirmation::confirm_entry(&mut node);
         let (link, key) = (LinkId(1), get_keypair(DEVICE).public_key());
-        let (storage, peers) = (get_running(&mut node.storage), &mut node.peers);
-        peers.insert(
+        let context = &mut node.context;
+        context.peers.insert(
             Duration::ZERO,
             link,
             key,
@@ -223,14 +234,14 @@ fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_
             Access::Member,
             1,
         );
-        peers.advance(
+        context.peers.advance(
             Duration::ZERO,
             Status {
                 first_checkpoint_index: 20,
                 ..Status::default()
             },
         );
-        peers.handle_status(
+        context.peers.handle_status(
             link,
             Status {
                 checkpoint_count: 10,
@@ -239,9 +250,9 @@ fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_
         );
         let mut monitor = crate::replication::divergence::DivergenceMonitor::default();
         for index in expected_indexes.clone().rev() {
-            monitor.advance(storage, peers, &node.view, &mut node.env);
-            assert!(peers.get(link).unwrap().is_comparison_pending(0));
-            let mut record = storage.history().read_record(0).unwrap();
+            monitor.advance(context, &node.view);
+            assert!(context.peers.get(link).unwrap().is_comparison_pending(0));
+            let mut record = context.storage.history().read_record(0).unwrap();
             record.checkpoint.logs.retain(|_| index == hub_entry_index);
             let item = kumo_sync::replication::CheckpointItem {
                 checkpoint: record.checkpoint,
@@ -249,9 +260,9 @@ fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_
                 is_partial: false,
                 certificate: None,
             };
-            monitor.handle_history(storage, peers, link, &[item]);
+            monitor.handle_history(&context.storage, &mut context.peers, link, &[item]);
         }
-        assert!(peers.get(link).unwrap().is_compatible());
+        assert!(context.peers.get(link).unwrap().is_compatible());
         let mut requests = node.take_messages();
         requests.retain(|message| matches!(message, Message::HistoryRequest(_)));
         let expected = expected_indexes

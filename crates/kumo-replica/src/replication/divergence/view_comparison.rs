@@ -6,13 +6,10 @@ use std::{
 };
 
 use kumo_log::PublicKey;
-use kumo_sync::{
-    replication::{Access, Peers},
-    topology::LinkId,
-};
+use kumo_sync::{replication::Access, topology::LinkId};
 use kumo_view::{Digest, LegacyState, ViewHandle, ViewKind};
 
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::{Context, storage::ChainStorage};
 
 /// The least time between two digests on one link.
 const SEND_INTERVAL: Duration = Duration::from_secs(2);
@@ -50,26 +47,20 @@ impl ViewComparison {
     }
 
     /// Compares the received digests, and returns those to send.
-    pub fn advance(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        view: &ViewHandle,
-        env: &mut Environment,
-    ) -> Vec<(LinkId, Digest)> {
+    pub fn advance(&mut self, context: &mut Context, view: &ViewHandle) -> Vec<(LinkId, Digest)> {
         let mut outgoing = Vec::new();
-        if !storage.is_confirmer(&env.key()) {
+        if !context.storage.is_confirmer(&context.env.key()) {
             self.links.clear();
             return outgoing;
         }
         let Some(digest) = self.record_digest(view) else {
             return outgoing;
         };
-        for (link, peer) in peers.iter() {
+        for (link, peer) in context.peers.iter() {
             if peer.protocol_version < 2 || peer.access != Access::Member {
                 continue;
             }
-            if !storage.is_confirmer(&peer.key) {
+            if !context.storage.is_confirmer(&peer.key) {
                 self.links.remove(&link);
                 continue;
             }
@@ -84,8 +75,9 @@ impl ViewComparison {
                     own.order_hash == received.order_hash && own.view_hash != received.view_hash;
                 state.mismatch = is_different.then_some((peer.key, own.length));
             }
-            if state.sent != Some(digest) && env.is_due(state.next_send_at) {
-                (state.sent, state.next_send_at) = (Some(digest), env.now() + SEND_INTERVAL);
+            if state.sent != Some(digest) && context.env.is_due(state.next_send_at) {
+                (state.sent, state.next_send_at) =
+                    (Some(digest), context.env.now() + SEND_INTERVAL);
                 outgoing.push((link, digest));
             }
         }

@@ -16,7 +16,7 @@ use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 use super::Forks;
 use crate::{
     context::{
-        environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
+        Context, environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
         storage::ChainStorage,
     },
     replication::divergence::{Comparison, send_comparison},
@@ -30,47 +30,33 @@ const COMPARISON_DELAY: Duration = Duration::from_secs(1);
 
 impl Forks {
     /// Handles a member's `Message::ChainComparison`, if it is about a branch.
-    pub fn handle_comparison(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        link: LinkId,
-        bytes: &[u8],
-    ) {
+    pub fn handle_comparison(&mut self, context: &mut Context, link: LinkId, bytes: &[u8]) {
         let Ok(Comparison::Branch { proof, hop_count }) = codec::decode("chain comparison", bytes)
         else {
             return;
         };
-        if !storage.is_confirmer(&env.key()) {
+        if !context.storage.is_confirmer(&context.env.key()) {
             if hop_count < MAX_FORWARDING_HOPS {
-                send_proof(peers, Some(link), proof, hop_count + 1);
+                send_proof(&mut context.peers, Some(link), proof, hop_count + 1);
             }
             return;
         }
         // Reports share one interval, so the pause after a repeated one could drop another every time.
         let branch = proof.losing_branch;
         if !self.confirmed_reports.contains(&(branch.head, branch.hash)) {
-            self.start_comparison(storage, env, proof, true);
+            self.start_comparison(&context.storage, &mut context.env, proof, true);
         }
     }
 
     /// Compares the branch of `query`, or fails it if that is not possible now.
-    pub fn handle_branch_query(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        link: LinkId,
-        query: Query,
-    ) {
+    pub fn handle_branch_query(&mut self, context: &mut Context, link: LinkId, query: Query) {
         if let Some(proof) = decode_branch_query(&query.body)
             && let is_urgent = query.path.first() == Some(&proof.header.writer)
-            && self.start_comparison(storage, env, proof, is_urgent)
+            && self.start_comparison(&context.storage, &mut context.env, proof, is_urgent)
         {
             self.running_query = Some((link, query));
         } else {
-            answer_peer_query(peers, env, link, &query, None);
+            answer_peer_query(&mut context.peers, &mut context.env, link, &query, None);
         }
     }
 
@@ -109,34 +95,38 @@ impl Forks {
     /// Reports `result`, a branch and whether it is the confirmed one, to the node that asked.
     pub fn finish_comparison(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         view: &ViewHandle,
-        env: &mut Environment,
         result: Option<(ForkProof, bool)>,
     ) {
-        self.background_compare_at = env.now() + COMPARISON_DELAY;
+        self.background_compare_at = context.env.now() + COMPARISON_DELAY;
         self.compare_at = match self.is_comparison_urgent {
             true => self.background_compare_at,
-            false => env.now(),
+            false => context.env.now(),
         };
         if let Some((link, query)) = self.running_query.take() {
             let body = result
                 .as_ref()
                 .map(|(_, is_confirmed)| codec::encode(is_confirmed).into());
-            answer_peer_query(peers, env, link, &query, body);
+            answer_peer_query(&mut context.peers, &mut context.env, link, &query, body);
         }
         let Some((proof, is_confirmed)) = result else {
             return;
         };
         let branch = proof.losing_branch;
-        self.handle_branch_report(storage, view, env, branch, is_confirmed);
+        self.handle_branch_report(
+            &mut context.storage,
+            view,
+            &mut context.env,
+            branch,
+            is_confirmed,
+        );
         if is_confirmed {
             self.confirmed_reports
                 .push_front((branch.head, branch.hash));
             self.confirmed_reports.truncate(MAX_CONFIRMED_REPORTS);
         } else if !self.is_forked(&branch.head.log) {
-            env.emit_event(Event::ForkRecorded(branch.head.log));
+            context.env.emit_event(Event::ForkRecorded(branch.head.log));
             self.insert(proof, Bytes::new());
         }
     }

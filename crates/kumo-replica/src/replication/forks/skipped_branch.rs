@@ -8,12 +8,12 @@ use std::time::Duration;
 use kumo_chain::ChainState;
 use kumo_log::{ForkProof, SignedHead, codec};
 use kumo_store::{RecordChange, StoreError};
-use kumo_sync::{fetch::Backoff, replication::Peers};
+use kumo_sync::fetch::Backoff;
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
 use super::{Forks, confirmed_branch::decode_branch_query};
 use crate::{
-    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
     local_log::displaced_entries::{
         build_displacement_key, build_displacement_record, publish_displacements,
     },
@@ -95,38 +95,32 @@ pub(crate) fn describe_unverified_entries(storage: &ChainStorage) -> Option<Stri
 
 impl Forks {
     /// Has a confirmer compare the next skipped branch. Own branches come first, since their receipts wait.
-    pub fn report_skipped_branch(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        queries: &mut HubQueries,
-        env: &mut Environment,
-    ) {
+    pub fn report_skipped_branch(&mut self, context: &mut Context, queries: &mut HubQueries) {
         let prefix = [RecordKind::SkippedBranch as u8];
-        if storage.iter_records(&prefix).next().is_none()
-            || peers.local_status().quorum_distance.is_none()
-            || !env.is_due(self.skipped_report_at)
+        if context.storage.iter_records(&prefix).next().is_none()
+            || context.peers.local_status().quorum_distance.is_none()
+            || !context.env.is_due(self.skipped_report_at)
         {
             return;
         }
-        let mut branches = RecordKind::SkippedBranch.read_all::<SkippedBranch>(storage);
-        let is_own = |proof: &ForkProof| proof.header.writer == env.key();
+        let mut branches = RecordKind::SkippedBranch.read_all::<SkippedBranch>(&context.storage);
+        let is_own = |proof: &ForkProof| proof.header.writer == context.env.key();
         let is_urgent = branches.iter().any(|(_, (proof, _))| is_own(proof));
         branches.retain(|(_, (proof, _))| is_own(proof) == is_urgent);
-        self.skipped_report_at = env.now() + QUERY_INTERVAL;
-        env.wake_at(self.skipped_report_at);
-        if branches.is_empty() || (!is_urgent && env.now() < self.background_report_at) {
+        self.skipped_report_at = context.env.now() + QUERY_INTERVAL;
+        context.env.wake_at(self.skipped_report_at);
+        if branches.is_empty() || (!is_urgent && context.env.now() < self.background_report_at) {
             return;
         }
         self.background_report_at =
-            env.now() + BACKGROUND_QUERY_INTERVAL.compute_delay(self.unanswered_count);
+            context.env.now() + BACKGROUND_QUERY_INTERVAL.compute_delay(self.unanswered_count);
         // A branch that no confirmer can compare must not block the others.
         let (_, (proof, _)) = branches.swap_remove(self.unanswered_count as usize % branches.len());
         self.unanswered_count += 1;
-        if storage.is_confirmer(&env.key()) {
-            self.start_comparison(storage, env, proof, is_urgent);
+        if context.storage.is_confirmer(&context.env.key()) {
+            self.start_comparison(&context.storage, &mut context.env, proof, is_urgent);
         } else {
-            queries.start_branch_query(peers, env, &proof);
+            queries.start_branch_query(&mut context.peers, &mut context.env, &proof);
         }
     }
 

@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 use kumo_chain::Role;
 use kumo_log::{EntryId, LogId, MAX_HEADS, Payload};
 use kumo_order::build_waiver_heads;
-use kumo_sync::replication::Peers;
 
 use super::{
-    EntrySources, MissingEntries, MissingLogs, Remedy, RemedyContext, can_apply_waivers,
+    EntrySources, HolderSearch, MissingEntries, MissingLogs, Remedy, can_apply_waivers,
     find_missing_entries,
 };
 use crate::{
     Reply, RequestError,
-    context::{environment::Environment, storage::ChainStorage},
+    context::{Context, storage::ChainStorage},
     local_log::writer::LocalWriter,
 };
 
@@ -39,11 +38,9 @@ impl MissingLogs {
     /// Saves `waiver`. The reply is valid once storage is synced.
     pub fn write_waiver(
         &self,
-        storage: &mut ChainStorage,
-        peers: &Peers,
+        context: &mut Context,
         writer: &mut LocalWriter,
         sources: &EntrySources<'_>,
-        env: &mut Environment,
         waiver: Waiver,
     ) -> Result<Reply, RequestError> {
         let Waiver {
@@ -54,25 +51,33 @@ impl MissingLogs {
             return Err(RequestError::ItemCount(logs.len()));
         }
         // Only a confirmer is sent the staged entries, and linked to the other confirmers.
-        let is_confirmer = storage.is_confirmer(&env.key());
-        if !storage.get_roles(&env.key()).contains(Role::Admin) {
+        let is_confirmer = context.storage.is_confirmer(&context.env.key());
+        if !context
+            .storage
+            .get_roles(&context.env.key())
+            .contains(Role::Admin)
+        {
             return Err(RequestError::NotAdmin);
         }
-        if peers.local_status().quorum_distance.is_none() {
+        if context.peers.local_status().quorum_distance.is_none() {
             return Err(RequestError::NoQuorum);
         }
         if is_confirmer {
-            let context = RemedyContext::new(storage, peers, sources.fleet, env);
+            let holders = HolderSearch::new(context, sources.fleet);
             self.check_waiver(
-                &context,
-                &find_missing_entries(storage, sources),
+                &holders,
+                &find_missing_entries(&context.storage, sources),
                 &destroyed_members,
                 &mut logs,
             )?;
-            check_release(storage, &logs)?;
+            check_release(&context.storage, &logs)?;
         }
-        let first =
-            writer.write_control_entry(storage, env, &build_waiver_heads(&logs), Payload::Empty)?;
+        let first = writer.write_control_entry(
+            &mut context.storage,
+            &mut context.env,
+            &build_waiver_heads(&logs),
+            Payload::Empty,
+        )?;
         Ok(Reply::Written {
             first,
             entry_count: 1,
@@ -83,7 +88,7 @@ impl MissingLogs {
     /// Checks that no copy of the `missing` entries of `logs` is known. Removes the logs that are only staged.
     fn check_waiver(
         &self,
-        context: &RemedyContext<'_>,
+        holders: &HolderSearch<'_>,
         missing: &MissingEntries,
         destroyed_members: &BTreeSet<String>,
         logs: &mut BTreeSet<LogId>,
@@ -92,7 +97,7 @@ impl MissingLogs {
         let missing_logs: BTreeSet<_> = ids.iter().map(|id| id.log).collect();
         // Another node also lists the logs that are staged here, since it is not sent them.
         if !logs.is_disjoint(&missing_logs) {
-            let graph = context.storage.graph();
+            let graph = holders.context.storage.graph();
             logs.retain(|log| {
                 missing_logs.contains(log)
                     || graph.get_held_length(log) == graph.get_stored_length(log)
@@ -101,14 +106,14 @@ impl MissingLogs {
         if let Some(log) = logs.difference(&missing_logs).next() {
             return Err(RequestError::LogNotMissing(*log));
         }
-        if !can_apply_waivers(context.storage, context.peers, context.env) {
+        if !can_apply_waivers(holders.context) {
             return Err(RequestError::WaiverUnsupported);
         }
         for id @ EntryId { log, .. } in ids.into_iter().filter(|id| logs.contains(&id.log)) {
-            for remedy in self.list_copy_remedies(context, id) {
+            for remedy in self.list_copy_remedies(holders, id) {
                 return Err(match remedy {
                     // The fleet table may not show the announcer's lost link yet.
-                    Remedy::Upload(name) if !self.is_reportable(context.env.now(), &id) => {
+                    Remedy::Upload(name) if !self.is_reportable(holders.context.env.now(), &id) => {
                         RequestError::UploadInterrupted { log, name }
                     }
                     Remedy::Upload(name) | Remedy::Contact(name)

@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kumo_log::codec;
 use kumo_store::{PreviousRelease, RecordChange, Storage};
-use kumo_sync::{replication::Peers, topology::LinkId};
+use kumo_sync::topology::LinkId;
 use kumo_view::{
     CheckpointSource, LegacyInput, LegacyRows, LegacyState, LegacyTable, ViewError, ViewHandle,
     ViewKind, find_legacy_end,
@@ -32,7 +32,7 @@ use super::{
     installation::Installation,
 };
 use crate::{
-    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
     fleet::links::has_confirmer_link,
 };
 
@@ -302,18 +302,17 @@ impl LegacyAgreement {
 
     pub fn advance(
         &mut self,
-        storage: &mut ChainStorage,
-        peers: &mut Peers,
+        context: &mut Context,
         catalog: &Catalog,
         candidates: &mut Candidates,
         installation: &mut Installation,
-        env: &mut Environment,
     ) {
         let table = self.view.application().get_legacy_table();
-        let Some(table) = table.filter(|_| storage.chain().genesis().rules_version == 1) else {
+        let Some(table) = table.filter(|_| context.storage.chain().genesis().rules_version == 1)
+        else {
             return;
         };
-        if let Some(end_index) = find_legacy_end(storage.chain()) {
+        if let Some(end_index) = find_legacy_end(context.storage.chain()) {
             self.is_active = true;
             let snapshot_count = catalog.get_intact_count();
             self.has_certified_rows = snapshot_count > end_index
@@ -331,16 +330,22 @@ impl LegacyAgreement {
                 }
             }
             match &self.record {
-                Record::Chosen(choice) if choice.is_provable(storage, env) => {
+                Record::Chosen(choice) if choice.is_provable(&context.storage, &context.env) => {
                     self.reports = Reports::default()
                 }
-                Record::Chosen(_) => self.reports.send_requests(storage, peers, env, true),
-                _ => match self.find_choice(storage, peers, env) {
+                Record::Chosen(_) => self.reports.send_requests(context, true),
+                _ => match self.find_choice(context) {
                     Some(choice) => self.adopt_choice(choice),
-                    None => self.reports.send_requests(storage, peers, env, false),
+                    None => self.reports.send_requests(context, false),
                 },
             }
-            self.start_next_job(storage, catalog, table, end_index, env);
+            self.start_next_job(
+                &context.storage,
+                catalog,
+                table,
+                end_index,
+                &mut context.env,
+            );
             // After a snapshot has replaced the rows, no comparison shows which ones decided the outcomes.
             let has_valid_outcomes = match &self.record {
                 _ if snapshot_count <= end_index => true,
@@ -350,7 +355,7 @@ impl LegacyAgreement {
             };
             installation.set_outcome_validity((!self.is_job_running).then_some(has_valid_outcomes));
         }
-        self.store_record(storage, env);
+        self.store_record(&mut context.storage, &mut context.env);
         if std::mem::take(&mut self.is_replay_due) {
             tracing::warn!("the view lacks the legacy rows that the hubs chose; replaying");
             candidates.discard_captures();
@@ -364,26 +369,20 @@ impl LegacyAgreement {
             }
         }
         if self.is_view_unverified() {
-            self.unverified_count = storage.checkpoint_count();
+            self.unverified_count = context.storage.checkpoint_count();
         }
         self.view.set_lacks_legacy_rows(!self.has_valid_rows());
-        self.view
-            .set_legacy_state(self.compute_state(storage, peers, env));
+        self.view.set_legacy_state(self.compute_state(context));
     }
 
-    fn compute_state(
-        &self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-    ) -> LegacyState {
-        let statuses = peers.iter().filter_map(|(_, peer)| peer.status);
-        let has_route = peers.local_status().quorum_distance.is_some() || { statuses }
+    fn compute_state(&self, context: &Context) -> LegacyState {
+        let statuses = context.peers.iter().filter_map(|(_, peer)| peer.status);
+        let has_route = context.peers.local_status().quorum_distance.is_some() || { statuses }
             .any(|status| status.quorum_distance.is_some());
         // Confirmers have no quorum during each election. A halted one needs its view for `recover choose-chain`.
-        let is_linked_confirmer = storage.is_confirmer(&env.key())
-            && has_confirmer_link(storage, peers)
-            && !RecordKind::Conflict.is_present(storage);
+        let is_linked_confirmer = context.storage.is_confirmer(&context.env.key())
+            && has_confirmer_link(&context.storage, &context.peers)
+            && !RecordKind::Conflict.is_present(&context.storage);
         let expects_result = match self.record {
             Record::Chosen(_) => true,
             _ => self.own_rows.is_none(),
@@ -448,34 +447,34 @@ impl LegacyAgreement {
         }
     }
 
-    fn find_choice(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        env: &Environment,
-    ) -> Option<Choice> {
+    fn find_choice(&mut self, context: &Context) -> Option<Choice> {
         // Without any key, there is only one choice.
         if self.own_rows.as_ref().is_some_and(|rows| rows.is_empty()) {
             return Some(Choice::new(LegacyRows::new(), false));
         }
         // The chain of a node that is catching up may name earlier confirmers.
-        if peers.local_status().quorum_distance != Some(0) {
+        if context.peers.local_status().quorum_distance != Some(0) {
             return None;
         }
-        let (own_report, keys) = (self.build_report(), &storage.chain().confirmers().keys);
-        let reports = keys.iter().filter_map(|key| match *key == env.key() {
-            true => own_report.as_ref(),
-            false => self.reports.get_report(key),
-        });
+        let (own_report, keys) = (
+            self.build_report(),
+            &context.storage.chain().confirmers().keys,
+        );
+        let reports = keys
+            .iter()
+            .filter_map(|key| match *key == context.env.key() {
+                true => own_report.as_ref(),
+                false => self.reports.get_report(key),
+            });
         let reports = Vec::from_iter(reports);
         let rows = choose_rows(&reports, keys.len())?;
         let is_assumed = is_choice_assumed(&reports);
         self.export_error = check_exports(&reports).err().filter(|_| is_assumed);
         if self.export_error.is_some() {
-            let checkpoint_count = (peers.iter())
-                .filter(|(_, peer)| storage.is_confirmer(&peer.key) && !peer.is_diverged())
+            let checkpoint_count = (context.peers.iter())
+                .filter(|(_, peer)| context.storage.is_confirmer(&peer.key) && !peer.is_diverged())
                 .map(|(_, peer)| peer.checkpoint_count())
-                .fold(storage.checkpoint_count(), u64::max);
+                .fold(context.storage.checkpoint_count(), u64::max);
             if *self
                 .assumption
                 .get_or_insert(Assumption::Unchecked(checkpoint_count))

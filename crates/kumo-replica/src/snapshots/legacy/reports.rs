@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kumo_log::{Domain, LogId, PublicKey, Signature, codec};
 use kumo_sync::{
     fetch::Backoff,
-    replication::{Access, LogRange, Peers},
+    replication::{Access, LogRange},
     snapshot::{SnapshotMessage, send_message},
     topology::LinkId,
 };
@@ -15,7 +15,7 @@ use kumo_view::{AdditiveHash, LegacyRows};
 use serde::{Deserialize, Serialize};
 
 use super::Choice;
-use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::context::{Context, environment::Environment};
 
 const PAGE_BYTES: usize = 16 << 10;
 /// How often a confirmer, and any other node, repeats its request on a link.
@@ -202,17 +202,12 @@ impl Download {
 
 impl Reports {
     /// Polls each linked member. One that is no confirmer replies with its stored choice, or forwards the request.
-    pub fn send_requests(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &mut Environment,
-        has_choice: bool,
-    ) {
-        let is_confirmer = storage.is_confirmer(&env.key());
-        let sources = peers.iter().filter_map(|(link, peer)| {
+    pub fn send_requests(&mut self, context: &mut Context, has_choice: bool) {
+        let is_confirmer = context.storage.is_confirmer(&context.env.key());
+        let sources = context.peers.iter().filter_map(|(link, peer)| {
             let has_route = (peer.status).is_some_and(|status| status.quorum_distance.is_some());
-            let is_route = storage.is_confirmer(&peer.key) || (peers.is_upward(link) && has_route);
+            let is_route = context.storage.is_confirmer(&peer.key)
+                || (context.peers.is_upward(link) && has_route);
             (!peer.is_diverged() && (is_route || peer.access == Access::Member))
                 .then_some((link, is_route))
         });
@@ -223,15 +218,15 @@ impl Reports {
             if std::mem::replace(&mut poll.is_route, is_route) != is_route {
                 (poll.next_request_at, poll.has_replied) = (Duration::ZERO, false);
             }
-            if env.is_due(poll.next_request_at) {
+            if context.env.is_due(poll.next_request_at) {
                 let interval = match is_route {
                     true if is_confirmer && !has_choice => CONFIRMER_POLL_INTERVAL,
                     true if is_confirmer || !has_choice => DEVICE_POLL_INTERVAL,
                     _ => BACKGROUND_POLL_INTERVAL.compute_delay(poll.request_count),
                 };
                 poll.request_count = poll.request_count.saturating_add(1);
-                poll.next_request_at = env.now() + interval;
-                env.wake_at(poll.next_request_at);
+                poll.next_request_at = context.env.now() + interval;
+                context.env.wake_at(poll.next_request_at);
                 let request = SnapshotMessage::OutcomeRequest {
                     return_path: Vec::new(),
                     ranges: vec![LogRange {
@@ -239,7 +234,7 @@ impl Reports {
                         indexes: poll.offset as u64..poll.offset as u64 + 1,
                     }],
                 };
-                send_message(peers, link, request);
+                send_message(&mut context.peers, link, request);
             }
         }
     }

@@ -1,0 +1,274 @@
+//! Routes local requests.
+
+use kumo_confirm::{Confirmer, DiskState};
+use kumo_store::StoreError;
+
+use super::Replica;
+use crate::{
+    Reply, Request, RequestError, RequestId,
+    context::records::RecordKind,
+    local_log::writer::Write,
+    membership::ChangeRequest,
+    replication::{
+        bundle::{
+            BundleRecord, check_export, export_records,
+            history::{
+                backfill_checkpoints, compare_checkpoints, compare_position, lacks_checkpoint,
+            },
+            to_invalid_record,
+        },
+        lag::get_known_checkpoint_count,
+        missing_logs::EntrySources,
+    },
+};
+
+impl Replica {
+    /// Returns the reply to send once storage is durable, or `None` if the request is answered otherwise.
+    pub(super) fn route_request(
+        &mut self,
+        id: RequestId,
+        request: Request,
+    ) -> Result<Option<Reply>, RequestError> {
+        let context = &mut self.context;
+        let has_chain = context.storage.has_chain();
+        let immediate_reply = match request {
+            Request::GetStatus => Reply::Status(Box::new(self.get_status())),
+            Request::AcknowledgeLoss => {
+                context.storage.acknowledge_losses()?;
+                return Ok(Some(Reply::Done));
+            }
+            Request::DiscardLegacyRows => {
+                self.snapshots.legacy_mut().acknowledge_loss();
+                return Ok(Some(Reply::Done));
+            }
+            Request::QueryHub(query) => {
+                self.hub_queries
+                    .start_query(&mut context.peers, &mut context.env, id, query);
+                return Ok(None);
+            }
+            Request::ServeQuery(answer) => {
+                self.hub_queries
+                    .serve_query(&mut context.peers, &mut context.env, id, answer);
+                return Ok(None);
+            }
+            Request::ImportRecord(record) => return self.import_record(&record).map(Some),
+            Request::BeginImport => {
+                self.readiness.begin_import();
+                Reply::Done
+            }
+            Request::FinishImport {
+                has_checkpoints: false,
+            } => {
+                self.readiness.finish_entry_import();
+                Reply::Done
+            }
+            Request::TrustDisk if !has_chain && self.readiness.is_import_unfinished() => {
+                return Err(RequestError::ImportUnfinished);
+            }
+            Request::TrustDisk | Request::FinishImport { .. } if !has_chain => Reply::Done,
+            Request::WaiveLogs(_) | Request::TrustHubs(_) if !has_chain => {
+                return Err(RequestError::NotAdmin);
+            }
+            _ if !has_chain => return Err(RequestError::CatchingUp),
+
+            Request::Write {
+                operations,
+                precheck,
+                idempotency,
+            } => {
+                let write = Write {
+                    operations: &operations,
+                    precheck,
+                    idempotency,
+                };
+                return self
+                    .writer
+                    .write_operations(
+                        &mut context.storage,
+                        &self.readiness,
+                        &self.group_commit,
+                        &mut context.env,
+                        write,
+                    )
+                    .map(Some);
+            }
+            Request::ChangeMembership(changes, options) => {
+                self.membership.start_request(
+                    &context.storage,
+                    &self.readiness,
+                    &context.env,
+                    ChangeRequest {
+                        id,
+                        changes,
+                        options,
+                        earlier_key_count: None,
+                    },
+                )?;
+                return Ok(None);
+            }
+            Request::EnrolMember {
+                member,
+                earlier_key_count,
+            } => {
+                let request = ChangeRequest {
+                    id,
+                    changes: vec![kumo_chain::Change::Put(member)],
+                    options: Default::default(),
+                    earlier_key_count: Some(earlier_key_count),
+                };
+                (self.membership).start_request(
+                    &context.storage,
+                    &self.readiness,
+                    &context.env,
+                    request,
+                )?;
+                return Ok(None);
+            }
+            Request::WaiveLogs(waiver) => {
+                return self
+                    .missing_logs
+                    .write_waiver(
+                        context,
+                        &mut self.writer,
+                        &EntrySources {
+                            fleet: &self.fleet,
+                            exchange: self.replicator.exchange(),
+                            forks: &self.forks,
+                        },
+                        waiver,
+                    )
+                    .map(Some);
+            }
+            Request::ExportRecords {
+                cursor,
+                first_checkpoint,
+            } => {
+                if cursor.is_none() && !self.is_observer {
+                    let known_count = get_known_checkpoint_count(&context.storage, &context.peers);
+                    check_export(
+                        &context.storage,
+                        &self.readiness,
+                        &context.env.key(),
+                        known_count,
+                        first_checkpoint,
+                    )?;
+                    if first_checkpoint.is_none() {
+                        self.snapshots
+                            .legacy()
+                            .check_backup(&context.storage, &context.env)?;
+                    }
+                }
+                return export_records(
+                    &mut context.storage,
+                    self.replicator.exchange(),
+                    &context.env.key(),
+                    cursor,
+                    first_checkpoint,
+                    |storage| self.snapshots.legacy().export_pages(storage, &context.env),
+                )
+                .map(Some);
+            }
+            Request::ListFleet => {
+                Reply::Fleet(self.fleet.list_members(&context.storage, &context.env))
+            }
+            Request::TrustHubs(names) => {
+                self.recovery
+                    .trust_hubs(context, &self.confirmation, &names)?;
+                Reply::Done
+            }
+            Request::Recover(request) => {
+                return (self.confirmation)
+                    .submit_operator_request(context, request)
+                    .map(Some);
+            }
+            Request::TrustDisk => {
+                let cause = match self.confirmation.machine() {
+                    Some(machine) if machine.is_halted() => self.recovery.describe_quorum(
+                        &context.storage,
+                        &self.readiness,
+                        &self.confirmation,
+                        &context.env,
+                    ),
+                    Some(machine) if machine.is_current() && self.readiness.is_readable() => self
+                        .divergence
+                        .describe_fault(&context.storage)
+                        .map(|(_, cause)| cause),
+                    _ => None,
+                };
+                cause.map_or(Ok(()), |cause| Err(RequestError::TrustIneffective(cause)))?;
+                self.confirmation
+                    .trust_own_disk(context, &mut self.readiness)?;
+                // After a reboot, the operator's word is about the votes only.
+                if self.confirmation.machine().map(Confirmer::disk_state)
+                    != Some(DiskState::Unverified)
+                {
+                    self.history_repair.waive_gap(&context.storage);
+                }
+                Reply::Done
+            }
+            Request::BackfillRecord(record) => {
+                let limit = context.storage.chain().membership().get_memory_limit();
+                if let BundleRecord::Checkpoints(items) =
+                    BundleRecord::decode(&record, context.env.database(), limit)?
+                {
+                    backfill_checkpoints(&mut context.storage, &mut context.env, items)?;
+                }
+                return Ok(Some(Reply::Done));
+            }
+            Request::FinishImport { .. } => {
+                let count = context.storage.checkpoint_count();
+                self.readiness.finish_import(count);
+                if !self.readiness.has_view() {
+                    context.storage.put_record(
+                        &RecordKind::ImportedCount.build_key(&[]),
+                        kumo_log::codec::encode(&count),
+                    )?;
+                }
+                return Ok(Some(Reply::Done));
+            }
+        };
+        self.context.env.send_reply(id, Ok(immediate_reply));
+        Ok(None)
+    }
+
+    /// Routes one record of a bundle as it would a peer's message.
+    fn import_record(&mut self, record: &[u8]) -> Result<Reply, RequestError> {
+        let record =
+            BundleRecord::decode(record, self.context.env.database(), self.get_memory_limit())?;
+        let context = &mut self.context;
+        let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
+        let mut needs_backfill = false;
+        let has_chain = context.storage.has_chain();
+        match record {
+            BundleRecord::Genesis(genesis) => {
+                context.storage.start_chain(&mut context.env, genesis)?
+            }
+            _ if !has_chain => return Err(to_invalid_record(StoreError::NoGenesis)),
+            BundleRecord::Checkpoints(items) => {
+                self.readiness.begin_import();
+                compare_checkpoints(&context.storage, &mut context.env, &items)?;
+                self.replicator.import_checkpoints(context, items.clone())?;
+                needs_backfill = (items.iter())
+                    .any(|item| lacks_checkpoint(&context.storage, &context.env, &item.checkpoint));
+            }
+            BundleRecord::Position(position) => compare_position(&context.storage, position)?,
+            BundleRecord::Batch(bytes) => self.replicator.import_batch(context, bytes)?,
+            BundleRecord::LegacyPage(bytes) => {
+                self.snapshots
+                    .legacy_mut()
+                    .import_page(&context.storage, &context.env, &bytes)?
+            }
+        }
+        if context.storage.has_chain() {
+            self.snapshots
+                .legacy_mut()
+                .adopt_imported_choice(&mut context.storage)?;
+        }
+        // The reply must also wait for the fork evidence that the events store.
+        self.route_events();
+        Ok(Reply::Imported {
+            has_checkpoints,
+            needs_backfill,
+        })
+    }
+}

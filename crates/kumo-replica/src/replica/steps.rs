@@ -1,0 +1,206 @@
+//! Routes the steps of [`Replica::advance`].
+
+use kumo_confirm::Confirmer;
+
+use super::Replica;
+use crate::{
+    fleet::links::request_genesis, local_log::startup::advance_readiness,
+    replica::step_order::Step, replication::missing_logs::EntrySources,
+};
+
+impl Replica {
+    pub(super) fn run_step(&mut self, step: Step) {
+        let context = &mut self.context;
+        let has_chain = context.storage.has_chain();
+        match step {
+            Step::ProbeDisk => context
+                .peers
+                .set_download_paused(context.storage.probe_disk(&mut context.env)),
+            Step::ExpireIdempotencyRecords => self
+                .writer
+                .expire_idempotency_records(&mut context.storage, &context.env),
+            Step::ReleaseWaiters => self
+                .group_commit
+                .release_waiters(&context.storage, &mut context.env),
+            Step::StartSync => self
+                .group_commit
+                .start_sync(&mut context.storage, &mut context.env),
+            Step::MaintainStorage => self
+                .maintenance
+                .advance(&mut context.storage, &mut context.env),
+            Step::UpdateLinks if !has_chain => {
+                request_genesis(&mut context.peers, &mut context.env)
+            }
+            Step::SelectCheckpointSources if !has_chain => self
+                .replicator
+                .select_checkpoint_sources(&mut context.peers, &mut context.env, 0),
+            _ if !has_chain => {}
+            Step::DisplaceLeader
+            | Step::RunConfirmer
+            | Step::WriteAnchor
+            | Step::ReportForks
+            | Step::ScanMissingLogs
+            | Step::ReportRecovery
+            | Step::ChangeMembership
+                if self.is_observer => {}
+
+            Step::AdmitBatches => self.replicator.admit_batches(
+                self.confirmation.get_role(&context.env),
+                context,
+                &self.writer,
+            ),
+            Step::DisplaceLeader => {
+                self.confirmation.displace_leader(context);
+                self.replicator
+                    .pause_downstream_until(self.confirmation.get_election_deadline());
+            }
+            Step::PaceBacklog => {
+                if self.confirmation.get_role(&context.env).is_leader {
+                    let queued_count = self.replicator.count_queued_entries(&context.peers);
+                    self.confirmation
+                        .pace_backlog(&mut context.env, queued_count);
+                }
+            }
+            Step::RunConfirmer => {
+                // A certified snapshot proves a longer chain, however long its download takes.
+                if self
+                    .snapshots
+                    .get_fast_forward_target_count(&context.storage)
+                    .is_some()
+                {
+                    self.readiness.record_chain_change(context.env.now());
+                }
+                // Under version 2, devices of the preview would read the legacy rows that this release has deleted.
+                self.confirmation.set_skips_second_rules(
+                    context.storage.chain().rules_version() == 1
+                        && self.view.application().get_legacy_table().is_some()
+                        && self.fleet.can_skip_second_rules(context),
+                );
+                self.confirmation.advance(
+                    context,
+                    &self.writer,
+                    &self.readiness,
+                    &self.history_repair,
+                )
+            }
+            Step::SaveConfirmerState => self.confirmation.save_state(context, &mut self.writer),
+            Step::WriteAnchor => self.anchoring.advance(
+                self.confirmation.get_role(&context.env),
+                context,
+                &mut self.writer,
+                &self.readiness,
+            ),
+            Step::ReportForks => {
+                (self.forks).report_skipped_branch(context, &mut self.hub_queries);
+                let role = self.confirmation.get_role(&context.env);
+                (self.forks).advance(role, context, &mut self.writer)
+            }
+            Step::SearchForks => self.replicator.search_forks(context, &self.forks),
+            Step::ScanMissingLogs => self.missing_logs.advance(
+                context,
+                &EntrySources {
+                    fleet: &self.fleet,
+                    exchange: self.replicator.exchange(),
+                    forks: &self.forks,
+                },
+            ),
+            Step::ChangeMembership => {
+                self.membership
+                    .advance(context, &self.view, &mut self.writer)
+            }
+            Step::UpdateViewTarget => self
+                .writer
+                .update_view_target(&context.storage, &self.group_commit),
+            Step::UpdateGuarantees => self.writer.update_guarantees(&context.storage),
+            Step::UpdateReadiness => {
+                if !self.readiness.has_view() {
+                    self.readiness.hub_checkpoint_count = self
+                        .snapshots
+                        .hub_chain_length
+                        .poll_checkpoint_count(&mut context.peers, &mut context.env);
+                }
+                advance_readiness(
+                    self.confirmation.get_role(&context.env),
+                    context,
+                    self.replicator.exchange(),
+                    &self.view,
+                    &mut self.readiness,
+                )
+            }
+            Step::UpdateLinks => self.links.advance(
+                self.confirmation.get_role(&context.env),
+                context,
+                self.replicator.subscriptions(),
+                &self.readiness,
+            ),
+            Step::CompareChains => self.divergence.advance(context, &self.view),
+            Step::SendMemberUpdates => self
+                .member_updates
+                .send_member_updates(context, &self.snapshots),
+            Step::RelayQuorumReports => self.recovery.advance(context, &self.confirmation),
+            Step::SelectCheckpointSources => self.replicator.select_checkpoint_sources(
+                &mut context.peers,
+                &mut context.env,
+                context.storage.checkpoint_count(),
+            ),
+            Step::ReattachEntries => self.replicator.reattach_entries(context),
+            Step::ExchangeEntries => self.replicator.exchange_entries(context, &self.writer),
+            Step::UploadAsRemovedMember => {
+                self.revocations
+                    .advance(context, &self.view, &mut self.writer);
+                self.removed_upload.advance(context, &self.writer)
+            }
+            Step::InstallSnapshot => self
+                .snapshots
+                .install_snapshot(context, &self.member_updates),
+            Step::StoreSnapshots => self
+                .snapshots
+                .store_snapshots(context, &self.history_repair),
+            Step::CommitEarlyCheckpoints => {
+                let target_count = self
+                    .snapshots
+                    .get_fast_forward_target_count(&context.storage);
+                (self.replicator).commit_early_checkpoints(context, target_count)
+            }
+            Step::SupplySnapshots => {
+                let links = self.snapshots.supply_snapshots(
+                    context,
+                    self.replicator.subscriptions(),
+                    &self.member_updates,
+                );
+                self.replicator.set_paused_subscribers(links);
+                while let Some((link, checkpoint_count)) = self.snapshots.poll_sent_snapshot() {
+                    self.replicator.skip_checkpoints(link, checkpoint_count);
+                }
+            }
+            Step::RepairOutcomes => self.snapshots.repair_outcomes(context),
+            Step::SupplyCheckpoints => self
+                .replicator
+                .supply_checkpoints(self.confirmation.get_role(&context.env), context),
+            Step::ReportLag => self.lag.advance(context),
+            Step::SampleProgress => {
+                self.stalls
+                    .sample_progress(&context.storage, &self.view, &mut context.env)
+            }
+            Step::ReportFleet => {
+                self.fleet
+                    .advance(context, self.replicator.exchange(), &self.snapshots)
+            }
+            Step::ReportRecovery => {
+                let is_current = (self.confirmation.machine()).is_some_and(Confirmer::is_current);
+                let is_recovering = !is_current || !self.readiness.is_readable();
+                (self.member_updates).record_recovery(
+                    &context.storage,
+                    is_recovering,
+                    &mut context.env,
+                )
+            }
+            Step::RepairHistory => self.history_repair.advance(
+                self.confirmation.get_role(&context.env),
+                context,
+                &self.view,
+                self.snapshots.catalog(),
+            ),
+        }
+    }
+}
