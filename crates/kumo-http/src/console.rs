@@ -24,6 +24,7 @@ macro_rules! embed_file {
 const FILES: &[(&str, &str, &str)] = &[
     embed_file!("/", "index.html", "text/html"),
     embed_file!("style.css", "text/css"),
+    embed_file!("alert.js", "text/javascript"),
     embed_file!("api.js", "text/javascript"),
     embed_file!("conflicts.js", "text/javascript"),
     embed_file!("dom.js", "text/javascript"),

@@ -52,6 +52,9 @@
  * @property {string} run_id
  * @property {string | null} name
  * @property {string[]} roles
+ * @property {string | null} site
+ * @property {number | null} rules_version
+ * @property {string | null} leader
  * @property {string} state
  * @property {boolean} quorum
  * @property {number} length
@@ -60,6 +63,7 @@
  * @property {number} own_unconfirmed_count
  * @property {number | null} seconds_since_hub_contact
  * @property {string | null} confirmation_wait
+ * @property {string[]} [resumable_hubs]
  * @property {SiteMerge[]} merges
  * @property {string[]} problems
  * @property {string[]} notices
@@ -128,9 +132,9 @@ export async function getAllItems(path, query = {}, signal) {
   return items;
 }
 
-/** @param {string} path @param {object} body @param {string} idempotencyKey */
-export function postJson(path, body, idempotencyKey) {
-  const headers = { "content-type": "application/json", "idempotency-key": idempotencyKey };
-  const signal = AbortSignal.timeout(WRITE_TIMEOUT_MS);
+/** @param {string} path @param {object} body @param {string} [idempotencyKey] */
+export function postJson(path, body, idempotencyKey, timeoutMs = WRITE_TIMEOUT_MS) {
+  const headers = { "content-type": "application/json", ...(idempotencyKey && { "idempotency-key": idempotencyKey }) };
+  const signal = AbortSignal.timeout(timeoutMs);
   return sendRequest(path, { method: "POST", headers, body: JSON.stringify(body), signal });
 }

@@ -5,7 +5,7 @@
 // A key has no effect on another member, and a wiped or restored node has only its history.
 
 /** @import {HistoryItem, Receipt, Status} from "./api.js" */
-import { ApiError, generateName, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
+import { ApiError, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
 import { recordWrite } from "./receipts.js";
 import { describeNotes } from "./text.js";
 
@@ -17,6 +17,7 @@ import { describeNotes } from "./text.js";
 
 const ATTEMPTS_KEY = "kumo.attempts";
 const RESULTS_KEY = "kumo.results";
+const LATE_ATTEMPTS_KEY = "kumo.lateAttempts";
 
 /** From the last status response. @type {NodeState | undefined} */
 let currentNode;
@@ -87,10 +88,29 @@ export function describeAttempt({ description, body }) {
 
 export function clearResults() {
   localStorage.removeItem(RESULTS_KEY);
+  localStorage.removeItem(LATE_ATTEMPTS_KEY);
 }
 
-export function selectIdempotencyKey() {
-  return listAttempts().find(isOfCurrentNode)?.key ?? generateName();
+/** Returns the saved attempts that only the banner has reported. The user may have missed that. @returns {Attempt[]} */
+export function listLateAttempts() {
+  return JSON.parse(localStorage.getItem(LATE_ATTEMPTS_KEY) ?? "[]");
+}
+
+/** Reports that `attempt`, whose dialog is closed, is saved. @param {Attempt} attempt */
+export function addLateAttempt(attempt) {
+  addResult(`Saved once: ${describeAttempt(attempt)}.`);
+  localStorage.setItem(LATE_ATTEMPTS_KEY, JSON.stringify([...listLateAttempts(), attempt]));
+}
+
+/** @param {Attempt} attempt */
+export function removeLateAttempt(attempt) {
+  localStorage.setItem(LATE_ATTEMPTS_KEY, JSON.stringify(listLateAttempts().filter(({ key }) => key !== attempt.key)));
+}
+
+/** Withdraws "Saved once" for an earlier write that equals the new write `attempt`. @param {Attempt} attempt */
+export function removeSavedOnceResult(attempt) {
+  const results = listResults().filter((message) => message !== `Saved once: ${describeAttempt(attempt)}.`);
+  localStorage.setItem(RESULTS_KEY, JSON.stringify(results));
 }
 
 /** @param {(attempt: Attempt) => boolean} predicate */
@@ -99,7 +119,7 @@ function removeAttempts(predicate) {
 }
 
 /** @param {Attempt} first @param {Attempt} second */
-function isSameRequest(first, second) {
+export function isSameRequest(first, second) {
   return (
     first.key === second.key && first.path === second.path && JSON.stringify(first.body) === JSON.stringify(second.body)
   );
@@ -159,11 +179,6 @@ async function describeDoubt(attempt, receipt) {
   return `No record: ${describeAttempt(attempt)}. If this device was wiped or restored meanwhile, check History after its next merge. Otherwise that attempt had no effect.`;
 }
 
-/** Whether `attempt` equals one of another dialog whose result is unknown. @param {Attempt} attempt */
-export function isRetryOfOtherDialog(attempt) {
-  return listAttempts().some((other) => other.dialogId !== attempt.dialogId && isSameRequest(other, attempt));
-}
-
 /** Whether `error` proves that its own request was not saved. @param {unknown} error @returns {error is ApiError} */
 export function isRefusal(error) {
   return error instanceof ApiError && error.status < 500 && !error.isPossiblySaved;
@@ -198,7 +213,7 @@ async function postAttempt(attempt, dialogId) {
       else if (other.dialogId === dialogId) continue;
       else if (other.description !== attempt.description) addResult(`Not saved: ${earlier}.`);
       else addResult(`Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`);
-    } else if (other.dialogId !== dialogId) addResult(`Saved once: ${earlier}.`);
+    } else if (other.dialogId !== dialogId) addLateAttempt(other);
   }
   removeAttempts(({ key }) => key === attempt.key);
   return true;

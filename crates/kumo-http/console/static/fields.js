@@ -13,7 +13,7 @@ import { parseQuantity } from "./text.js";
  * @property {boolean} [isOptional]
  * @property {number} [minimum] Makes it an integer field.
  * @property {NameKind} [nameKind] The value is completed from, and checked against, the known names.
- * @property {"site" | "item"} [filterName] The filter whose text, when the dialog opens, is the initial value.
+ * @property {"site"} [filterName] The filter whose text, when the dialog opens, is the initial value.
  */
 
 /** @type {Field} */
@@ -23,7 +23,7 @@ export const NOTE_FIELD = { name: "note", label: "Note", isOptional: true };
 /** @type {Field} */
 export const SITE_FIELD = { name: "site", label: "Site", nameKind: "site", filterName: "site" };
 /** @type {Field} */
-export const ITEM_FIELD = { name: "item", label: "Item", filterName: "item" };
+export const ITEM_FIELD = { name: "item", label: "Item", nameKind: "item" };
 /** @type {Field} */
 export const LOT_FIELD = { name: "lot", label: "Lot", isOptional: true };
 

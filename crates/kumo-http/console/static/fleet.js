@@ -1,6 +1,6 @@
 // The fleet page, and the progress of merges.
 
-/** @import {FleetMember, Merge, SiteMerge, Transfer} from "./api.js" */
+/** @import {FleetMember, Merge, SiteMerge, Status, Transfer} from "./api.js" */
 import { getAllItems } from "./api.js";
 import { addDetail, createElement, createTable, createWarning } from "./dom.js";
 import { describeAge, describeTime, isolateName } from "./text.js";
@@ -42,10 +42,16 @@ export function renderMerges(merges) {
     .map((merge) => createMergeSummary(`Merge of ${isolateName(merge.site ?? merge.name ?? "this device")}`, merge));
 }
 
-/** @param {FleetMember} member */
-function describeContact({ connected, last_contact_ms: time, seconds_since_contact: seconds }) {
+/** @param {FleetMember} member @param {Status} status */
+function describeContact({ name, roles, connected, last_contact_ms: time, seconds_since_contact: seconds }, status) {
   if (connected) return "In contact";
-  if (time === null || seconds === null) return "Unknown";
+  const isOnDevice = !status.roles.includes("confirmer");
+  if (isOnDevice && status.quorum && roles.includes("confirmer")) {
+    return name === status.leader
+      ? addDetail("In contact", "Through other nodes.")
+      : addDetail("No direct link", "A majority of the hubs is reachable.");
+  }
+  if (time === null || seconds === null) return isOnDevice ? "No direct link" : "Unknown";
   return addDetail(createWarning(`Lost ${describeAge(seconds)}`), describeTime(time));
 }
 
@@ -66,10 +72,10 @@ export async function renderFleet({ site, search, after, limit }, status) {
     key: member.name,
     cells: [
       addDetail(member.name, member.roles.join(", ")),
-      member.site ?? "Unknown",
-      member.version ?? "Unknown",
-      describeContact(member),
-      member.unconfirmed_count?.toLocaleString() ?? "Unknown",
+      member.site ?? "",
+      member.version ?? "",
+      describeContact(member, status),
+      member.unconfirmed_count?.toLocaleString() ?? "",
       member.merge ? createMergeSummary("Merging", member.merge) : "",
     ],
   }));

@@ -1,6 +1,7 @@
 // The header and the notice, which show the node's status.
 
 /** @import {Status} from "./api.js" */
+import { showHubAlert } from "./alert.js";
 import { ApiError, hasToken } from "./api.js";
 import { getElement } from "./dom.js";
 import { renderMerges } from "./fleet.js";
@@ -38,6 +39,7 @@ export function showStatus(status) {
     `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device`,
   );
   patchChildren(getElement("merges"), renderMerges(status.merges));
+  showHubAlert(status);
   const wait = status.confirmation_wait;
   statusNotices = [
     status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.",

@@ -15,6 +15,7 @@ import {
 } from "./dom.js";
 import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD } from "./fields.js";
 import { createStockCardButton } from "./history.js";
+import { setKnownNames } from "./names.js";
 import { describeItem, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
 import { checkEarlyReceipts, checkOpenHandoffs, isSimilarShipment } from "./waybills.js";
@@ -83,6 +84,10 @@ function createStockActions({ site, item, lot }, latest) {
 export async function renderStock(query) {
   const { rows, next } = await readBothViews("/v1/stock", { ...query, ...STOCK_QUERY }, (/** @type {Stock} */ row) =>
     getStockKey(row),
+  );
+  setKnownNames(
+    "item",
+    rows.map(({ value }) => value.item),
   );
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
@@ -257,9 +262,9 @@ export async function renderHandoffs(query) {
         { name: "handoff", label: "Waybill" },
         { name: "from", label: "From site", nameKind: "site" },
         { ...SITE_FIELD, name: "to", label: "To site" },
-        { name: "item", label: "Item" },
+        ITEM_FIELD,
         LOT_FIELD,
-        { ...QUANTITY_FIELD, label: "Quantity that arrived" },
+        { ...QUANTITY_FIELD, label: "Quantity that arrived", minimum: 0 },
       ],
       findWarning: checkOpenHandoffs,
       className: "primary",

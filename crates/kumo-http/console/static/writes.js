@@ -5,6 +5,7 @@
 /** @import {Field} from "./fields.js" */
 import { ApiError, generateName } from "./api.js";
 import {
+  addLateAttempt,
   addResult,
   clearResults,
   describeAttempt,
@@ -13,18 +14,20 @@ import {
   isFinalRefusal,
   isOfCurrentNode,
   isRefusal,
-  isRetryOfOtherDialog,
+  isSameRequest,
   listAttempts,
+  listLateAttempts,
   listResults,
   refreshCurrentNode,
+  removeLateAttempt,
+  removeSavedOnceResult,
   SupersededError,
-  selectIdempotencyKey,
   sendAttempt,
   UnknownResultError,
 } from "./attempts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, readFields } from "./fields.js";
-import { isNameInUse, refreshNames, suggestNames } from "./names.js";
+import { isPlausibleName, refreshNames, suggestNames } from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
 import { describeOperation, describeReason, isolateName } from "./text.js";
 
@@ -102,6 +105,8 @@ class WriteDialog {
   #id = generateName();
   /** The attempts that ended without a definite result. All have one key. @type {Attempt[]} */
   #attempts = [];
+  /** The attempts whose result was unknown when the dialog opened. The user may be entering one again. */
+  #inheritedAttempts = listAttempts();
   /** Whether the user has closed the dialog since the last Save. */
   #isDismissed = false;
   /** @type {string | undefined} */
@@ -111,6 +116,8 @@ class WriteDialog {
   #alert = createElement("div", { role: "alert" });
   #saveButton = createElement("button", { className: "primary" }, "Save");
   #cancelButton = createButton("Cancel", () => this.#dialog.close());
+  /** While this is the form's default button, Enter submits nothing. */
+  #disabledDefaultButton = createElement("button", { hidden: true, disabled: true });
   #form = createElement("form");
   #dialog = createDialog(this.#form);
   #write;
@@ -122,6 +129,7 @@ class WriteDialog {
     this.#form.append(createElement("h2", {}, write.title), ...write.fields.map(createField), this.#alert, actions);
     this.#form.oninput = () => {
       this.#dialog.ariaDisabled = null;
+      this.#disabledDefaultButton.remove();
       // A question is about the previous values.
       if (this.#attempts.length === 0 || this.#alert.querySelector("button")) this.#alert.replaceChildren();
     };
@@ -154,6 +162,7 @@ class WriteDialog {
     this.#isDismissed = false;
     this.#alert.replaceChildren();
     this.#setLabels("Save", "Cancel");
+    this.#disabledDefaultButton.remove();
     setBusy(true);
     suspendButtons(
       getElement("page"),
@@ -166,14 +175,16 @@ class WriteDialog {
     /** @type {Attempt | undefined} */
     let attempt;
     try {
-      if (!(await this.#checkNames(values)) || !(await this.#checkWarning(values))) return;
+      if (!this.#checkRoute(values) || !(await this.#checkNames(values)) || !(await this.#checkWarning(values))) return;
       if (!(await this.#checkNode()) || this.#isDismissed) return;
-      const key = this.#attempts[0]?.key ?? selectIdempotencyKey();
-      attempt = { ...this.#write.buildRequest(values, key), key, dialogId: this.#id, node: getCurrentNode() };
-      const mayBeSecondWrite = this.#write.fields.length > 0 && isRetryOfOtherDialog(attempt);
-      await sendAttempt(attempt, this.#attempts);
-      if (this.#isDismissed) addResult(`Saved once: ${describeAttempt(attempt)}.`);
-      else if (mayBeSecondWrite) return this.#offerSecondWrite(attempt);
+      const unknownAttempts = [...this.#inheritedAttempts, ...listAttempts()].filter(isOfCurrentNode);
+      const repeatedAttempt = this.#findRepeatedAttempt(values, unknownAttempts);
+      const key = (this.#attempts[0] ?? repeatedAttempt ?? unknownAttempts[0])?.key ?? generateName();
+      attempt = this.#buildAttempt(values, key);
+      await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts]);
+      if (this.#isDismissed) addLateAttempt(attempt);
+      else if (repeatedAttempt?.key !== key) removeSavedOnceResult(attempt);
+      else if (this.#write.fields.length > 0) return this.#offerSecondWrite(attempt);
     } catch (error) {
       const message = this.#recordFailure(error, attempt);
       if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError) this.showDialog(message);
@@ -183,6 +194,29 @@ class WriteDialog {
     }
     this.#dialog.remove();
     await refreshPage();
+  }
+
+  /** @param {Record<string, any>} values @param {string} key @returns {Attempt} */
+  #buildAttempt(values, key) {
+    return { ...this.#write.buildRequest(values, key), key, dialogId: this.#id, node: getCurrentNode() };
+  }
+
+  /** Returns the attempt of another dialog that `values` equal. @param {Record<string, any>} values @param {Attempt[]} unknownAttempts */
+  #findRepeatedAttempt(values, unknownAttempts) {
+    // A write without fields cannot apply twice in succession, so its repetition is intended.
+    const lateAttempts = this.#write.fields.length > 0 ? listLateAttempts().filter(isOfCurrentNode) : [];
+    return [...unknownAttempts, ...lateAttempts].find(
+      (other) => other.dialogId !== this.#id && isSameRequest(other, this.#buildAttempt(values, other.key)),
+    );
+  }
+
+  /** Makes the next Save a new write, which a repeated Enter must not trigger. @param {Attempt | undefined} savedAttempt */
+  #startSecondWrite(savedAttempt) {
+    this.#attempts = [];
+    this.#inheritedAttempts = [];
+    if (savedAttempt) removeLateAttempt(savedAttempt);
+    this.#form.prepend(this.#disabledDefaultButton);
+    this.#form.querySelector("input")?.focus();
   }
 
   /** Returns whether the dialog's earlier attempts were sent to the member that answers now. */
@@ -195,8 +229,8 @@ class WriteDialog {
 
   /** Only the user knows whether `attempt` was a retry or a second, equal write. @param {Attempt} attempt */
   #offerSecondWrite(attempt) {
-    this.#attempts = [];
-    this.#setLabels("Save a second one", "Close");
+    this.#startSecondWrite(attempt);
+    this.#setLabels("Save a second one", "Close", this.#cancelButton);
     this.showDialog(
       `This equals an interrupted write, so the two are saved as one: ${describeAttempt(attempt)}. If you entered it again as a retry, press Close.`,
     );
@@ -204,9 +238,20 @@ class WriteDialog {
   }
 
   /** @param {string} saveLabel @param {string} cancelLabel */
-  #setLabels(saveLabel, cancelLabel) {
+  #setLabels(saveLabel, cancelLabel, primaryButton = this.#saveButton) {
+    for (const button of [this.#saveButton, this.#cancelButton]) {
+      button.classList.toggle("primary", button === primaryButton);
+    }
     this.#saveButton.textContent = saveLabel;
     this.#cancelButton.textContent = cancelLabel;
+  }
+
+  /** Returns whether the goods, if any, go to another site. @param {Record<string, any>} values */
+  #checkRoute(values) {
+    const { from, to } = this.#write.buildRequest(values, "").body;
+    if (from === undefined || from.normalize() !== to?.normalize()) return true;
+    this.showDialog(`Not saved: “${isolateName(from)}” is both the source and the destination.`);
+    return false;
   }
 
   /** Asks the user to confirm the write's warning, and returns whether there is no new one. @param {Record<string, any>} values */
@@ -221,11 +266,11 @@ class WriteDialog {
     return false;
   }
 
-  /** Asks about the first unknown site or member, and returns whether there is none. @param {Record<string, any>} values */
+  /** Asks about the first unknown site, member or item, and returns whether there is none. @param {Record<string, any>} values */
   async #checkNames(values) {
     for (const { name, nameKind } of this.#write.fields) {
       const value = values[name];
-      if (!nameKind || !value || this.#acceptedNames.has(value) || (await isNameInUse(nameKind, value))) continue;
+      if (!nameKind || !value || this.#acceptedNames.has(value) || (await isPlausibleName(nameKind, value))) continue;
       const createChoice = (/** @type {string} */ label, /** @type {string} */ choice) =>
         createButton(label, () => {
           /** @type {HTMLInputElement} */ (this.#form.elements.namedItem(name)).value = choice;
@@ -254,7 +299,7 @@ class WriteDialog {
       if (saved?.dialogId === this.#id) {
         return `An earlier attempt was saved instead: ${describeAttempt(saved)}. Cancel, and check the figures.`;
       }
-      this.#attempts = [];
+      this.#startSecondWrite(saved);
       const result = doubt?.message ?? "This one is not saved. If you need both, press Save again.";
       return `Another write was saved${saved ? `: ${describeAttempt(saved)}` : ""}. ${result}`;
     }

@@ -1,0 +1,51 @@
+// The alert for hubs that wait, after a power cut, until an admin vouches for their disks.
+
+/** @import {Status} from "./api.js" */
+import { postJson } from "./api.js";
+import { createButton, createElement, getElement } from "./dom.js";
+import { describeReadFailure } from "./history.js";
+import { patchChildren, suspendButtons } from "./redraw.js";
+import { isolateName } from "./text.js";
+
+/** The node waits up to 10 s for the hubs. */
+const RESUME_TIMEOUT_MS = 30_000;
+let failure = "";
+/** The hubs that the alert names. */
+let shownNames = "";
+
+/** @param {string[]} hubs */
+async function resumeConfirmation(hubs) {
+  failure = "";
+  await postJson("/v1/confirmer/trust-hubs", { hubs }, undefined, RESUME_TIMEOUT_MS).catch((error) => {
+    failure = `Confirmation has not resumed: ${describeReadFailure(error)}`;
+  });
+}
+
+/** @param {Status} status */
+export function showHubAlert({ resumable_hubs: hubs = [], roles }) {
+  const container = getElement("hub-alert");
+  const names = hubs.map((name) => isolateName(name)).join(", ");
+  // A tap that was aimed at the page, or at an alert about other hubs, must not vouch for these.
+  if (names !== shownNames) suspendButtons(container);
+  shownNames = names;
+  document.title = hubs.length > 0 ? "Confirmation has stopped · kumo" : "kumo";
+  if (hubs.length === 0) {
+    failure = "";
+    return container.replaceChildren();
+  }
+  const action = roles.includes("admin")
+    ? createButton("No disk was restored or replaced: resume", () =>
+        suspendButtons(container, resumeConfirmation(hubs)),
+      )
+    : createElement("p", {}, "Ask an admin to open their console.");
+  patchChildren(container, [
+    createElement("h2", {}, "Confirmation has stopped"),
+    createElement(
+      "p",
+      {},
+      `These hubs have rebooted, and cannot tell that from a restore: ${names}. Resuming on a restored disk can lose confirmed writes. New writes are still saved.`,
+    ),
+    action,
+    createElement("p", {}, failure),
+  ]);
+}
