@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod body;
 mod bundle;
+mod client_stream;
 mod conflict_groups;
 mod console;
 mod entry_json;
@@ -116,6 +117,7 @@ pub fn build_router(node: Node, token: String) -> Router {
     let state = ApiState::new(node, token);
     Router::from(list_routes())
         // A key may contain slashes, which an OpenAPI path cannot express.
+        .route("/v1/kv/{key}/", get(ledger::get_value))
         .route("/v1/kv/{key}/{*rest}", get(ledger::get_value))
         .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {

@@ -184,7 +184,13 @@ impl<S: Send + Sync> FromRequestParts<S> for PathParameter {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         match Path::<Vec<String>>::from_request_parts(parts, state).await {
-            Ok(Path(segments)) => Ok(Self(segments.join("/").nfc().collect())),
+            Ok(Path(mut segments)) => {
+                // A wildcard matches no empty text.
+                if segments.len() == 1 && parts.uri.path().ends_with('/') {
+                    segments.push(String::new());
+                }
+                Ok(Self(segments.join("/").nfc().collect()))
+            }
             Err(rejection) => Err(ApiError::bad_request(rejection.body_text())),
         }
     }

@@ -1,8 +1,8 @@
 //! Accepts connections, within the limits on their number and on the time that a client may stall.
 
 use std::collections::VecDeque;
-use std::ops::{Deref, DerefMut};
-use std::pin::{Pin, pin};
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -13,11 +13,12 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 
+use super::client_stream::ClientStream;
 use super::limits::{
     BODY_IDLE_TIMEOUT, CONNECTION_IDLE_TIMEOUT, LINGER_TIMEOUT, MAX_CONNECTIONS, MAX_HEADER_BYTES,
     MAX_UNAUTHENTICATED_CONNECTIONS, RESPONSE_IDLE_TIMEOUT, UNAUTHENTICATED_TIMEOUT,
@@ -98,34 +99,39 @@ async fn serve_connection(
         ConnectionAuthentication(sender.clone()),
         TowerToHyperService::new(router),
     );
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(RESPONSE_IDLE_TIMEOUT));
+    let stream = &ClientStream::new(stream);
     let service = service_fn(move |mut request| {
         authentication.record_request();
         request.extensions_mut().insert(authentication.clone());
-        router.call(request)
+        let response = router.call(request);
+        async move {
+            tokio::select! {
+                biased;
+                Ok(response) = response => Ok(response),
+                () = stream.wait_for_disconnection() => Err(io::Error::from(io::ErrorKind::ConnectionReset)),
+            }
+        }
     });
-    let mut stream = TimeoutWriter::new(stream);
-    stream.set_timeout(Some(RESPONSE_IDLE_TIMEOUT));
-    let (stream_sender, returned_stream) = oneshot::channel();
-    let stream = Pin::new(StreamGuard(Some((Box::pin(stream), stream_sender))));
     let serve = async {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
+            .half_close(true)
             .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
             .max_buf_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        if shutdown.watch(connection).await.is_ok()
-            && let Ok(mut stream) = returned_stream.await
-        {
-            let _ = timeout(LINGER_TIMEOUT, discard_input(&mut stream)).await;
+            .serve_connection(TokioIo::new(stream.clone()), service);
+        if shutdown.watch(connection).await.is_ok() {
+            let _ = timeout(LINGER_TIMEOUT, discard_input(&mut stream.clone())).await;
         }
     };
     let wait_for_token = async {
         let wait = async {
             while !*has_token.borrow()
-                && matches!(
+                && (matches!(
                     timeout(UNAUTHENTICATED_TIMEOUT, has_token.changed()).await,
                     Ok(Ok(()))
-                )
+                ) || stream.is_sending())
             {}
         };
         eviction.run_until_cancelled(wait).await;
@@ -134,31 +140,6 @@ async fn serve_connection(
     tokio::select! {
         () = serve => {}
         false = wait_for_token => {}
-    }
-}
-
-/// Sends its stream back when hyper drops it, instead of closing it.
-struct StreamGuard<S>(Option<(S, oneshot::Sender<S>)>);
-
-impl<S> Deref for StreamGuard<S> {
-    type Target = S;
-
-    fn deref(&self) -> &S {
-        &self.0.as_ref().expect("only drop takes the stream").0
-    }
-}
-
-impl<S> DerefMut for StreamGuard<S> {
-    fn deref_mut(&mut self) -> &mut S {
-        &mut self.0.as_mut().expect("only drop takes the stream").0
-    }
-}
-
-impl<S> Drop for StreamGuard<S> {
-    fn drop(&mut self) {
-        if let Some((stream, sender)) = self.0.take() {
-            let _ = sender.send(stream);
-        }
     }
 }
 
@@ -210,6 +191,67 @@ mod tests {
             evict
         );
         start.elapsed()
+    }
+
+    /// Returns a client that has sent a request, whose response has `byte_count` bytes and takes `delay`.
+    async fn start_request(
+        delay: Duration,
+        byte_count: usize,
+    ) -> (DuplexStream, tokio::task::JoinHandle<()>) {
+        let respond = move || async move {
+            tokio::time::sleep(delay).await;
+            vec![b'x'; byte_count]
+        };
+        let (mut client, stream) = tokio::io::duplex(4096);
+        client
+            .write_all(b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n")
+            .await
+            .unwrap();
+        let server = tokio::spawn(async move {
+            let (router, shutdown) = (
+                Router::new().route("/", get(respond)),
+                GracefulShutdown::new(),
+            );
+            serve_connection(stream, router, shutdown.watcher(), CancellationToken::new()).await;
+        });
+        (client, server)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_half_closes_receives_its_response() {
+        for delay_ms in [1, 200, 19_000] {
+            let (mut client, _) = start_request(Duration::from_millis(delay_ms), 3).await;
+            client.shutdown().await.unwrap();
+            let mut response = String::new();
+            client.read_to_string(&mut response).await.unwrap();
+            assert!(
+                response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("\nxxx"),
+                "{response:?}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_disconnection_cancels_the_request() {
+        let (start, (client, server)) = (
+            Instant::now(),
+            start_request(Duration::from_secs(10), 3).await,
+        );
+        drop(client);
+        server.await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_client_without_the_token_receives_its_whole_response() {
+        const BODY_BYTES: usize = 200_000;
+        let (mut client, _) = start_request(Duration::ZERO, BODY_BYTES).await;
+        let mut received_bytes = 0;
+        while let count @ 1.. = client.read(&mut [0; 2048]).await.unwrap() {
+            received_bytes += count;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!(received_bytes > BODY_BYTES, "{received_bytes}");
     }
 
     /// Accepts idle connections while its channel has room for the client's end of each.

@@ -199,3 +199,12 @@ fn status_and_metrics_describe_the_node() {
     let line = format!("\nkumo_confirmed_length {}\n", status["confirmed_length"]);
     assert!(metrics.as_str().unwrap().contains(&line), "{metrics}");
 }
+
+#[test]
+fn a_key_with_slashes_is_found_without_percent_encoding() {
+    let hub = TestNode::start_founder();
+    for key in ["forms", "forms/", "forms//", "/a", "a//b", "a/b/"] {
+        hub.write(json!({"type": "kv.put", "key": key, "value": key}));
+        assert_eq!(hub.get(&format!("/v1/kv/{key}")).expect_ok()["value"], key);
+    }
+}
