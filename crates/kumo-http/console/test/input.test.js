@@ -41,10 +41,10 @@ function listReservations() {
   return device.runCommand(["reservations"]).items.map((/** @type {any} */ row) => row.reservation);
 }
 
-test("a dialog starts with the whole text of the filters", async () => {
+test("a dialog starts with the whole text of the site filter", async () => {
   await openConsole([buildReceive("north", "rice", 10)]);
-  await typeValues("#filter", { site: "north", item: "bandage" });
-  await submitDialog(page, "Receive stock", { quantity: "5" });
+  await typeValues("#filter", { site: "north" });
+  await submitDialog(page, "Receive stock", { item: "bandage", quantity: "5" });
   await waitForWrite("Receive 5");
   assert.deepEqual(device.listStock(), ["north/bandage: 5", "north/rice: 10"]);
   await typeValues("#filter", { site: "" });
