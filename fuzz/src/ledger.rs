@@ -21,10 +21,7 @@ pub fn check_ledger_json(input: &[u8]) {
             Err(error) => assert!(error.to_string().len() < 2000),
             Ok(bytes) => {
                 let (writer, id) = create_writer(0, index);
-                let context = Context {
-                    id,
-                    writer: &writer,
-                };
+                let context = Context::new(id, &writer);
                 let bytes = replay.prepare_operation(&context, &bytes);
                 let outcome = replay.apply_operation(&context, &bytes, true);
                 assert_ne!(outcome, Outcome::Rejected(Reason::MALFORMED));
@@ -79,13 +76,7 @@ pub fn check_ledger_operations(input: &[u8]) {
             .attach_request(bytes, request, &writer)
             .filter(|_| has_bit(step::KEYED));
         let bytes = keyed.as_deref().unwrap_or(bytes);
-        let prepared = offline_replay.prepare_operation(
-            &Context {
-                id,
-                writer: &writer,
-            },
-            bytes,
-        );
+        let prepared = offline_replay.prepare_operation(&Context::new(id, &writer), bytes);
         let bytes = if has_bit(step::PREPARED) {
             &prepared
         } else {
@@ -95,10 +86,7 @@ pub fn check_ledger_operations(input: &[u8]) {
         if is_raised {
             writer.rules_version = Ledger.rules_version();
         }
-        let context = Context {
-            id,
-            writer: &writer,
-        };
+        let context = Context::new(id, &writer);
         Ledger.may_use_escrow(bytes);
         Ledger.is_guaranteed(bytes, &context, &replay).unwrap();
         let outcome = replay.apply_operation(&context, bytes, !has_bit(step::UNCHECKED));
@@ -146,10 +134,7 @@ pub(crate) fn generate_ledger_steps(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
             |(index, (opcode, bytes))| {
                 let (mut writer, id) = create_writer(0, index);
                 writer.is_revoked = *opcode == step::REVOKED;
-                let context = Context {
-                    id,
-                    writer: &writer,
-                };
+                let context = Context::new(id, &writer);
                 let bytes = replay.prepare_operation(&context, bytes);
                 replay.apply_operation(&context, &bytes, true);
                 encode_step(*opcode, &bytes)
@@ -161,11 +146,12 @@ pub(crate) fn generate_ledger_steps(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
 
 fn create_writer(selector: u8, index: u64) -> (Writer, EntryId) {
     let writer = Writer {
-        key: PublicKey::default(),
-        name: (selector % 3).to_string(),
         is_admin: selector % 3 == 2,
-        is_revoked: false,
-        rules_version: Ledger.rules_version(),
+        ..Writer::new(
+            PublicKey::default(),
+            (selector % 3).to_string(),
+            Ledger.rules_version(),
+        )
     };
     (
         writer,

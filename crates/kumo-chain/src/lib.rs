@@ -8,6 +8,7 @@
 mod certificate;
 mod checkpoint;
 mod membership;
+mod period;
 mod role;
 mod snapshot;
 mod state;
@@ -18,6 +19,7 @@ pub use membership::{
     Change, ChangeError, MAX_CHANGES, MAX_CONFIRMERS, MAX_NAME_BYTES, Member, Membership,
     decode_changes, iter_effective_changes, mark_checked_promotion,
 };
+pub use period::Periods;
 pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,

@@ -52,6 +52,9 @@ pub struct HistoryItem {
     /// The operation or the membership change, as it was written.
     #[schema(required, value_type = Option<Object>)]
     operation: Option<Box<RawValue>>,
+    /// What an operation records of its write's idempotency key.
+    #[schema(value_type = Option<Object>)]
+    request: Option<kumo_log::Request>,
     /// The outcome that the writer of an operation saw.
     #[schema(required)]
     writer_outcome: Option<OutcomeName>,
@@ -125,14 +128,18 @@ impl<'a> EntryWriter<'a> {
     }
 }
 
-/// Writes the members `kind`, `weight`, `operation` and `writer_outcome`.
+/// Writes the members `request`, `kind`, `weight`, `operation` and `writer_outcome`.
 fn write_payload(output: &mut Vec<u8>, payload: Payload<'_>) {
     let mut operation = Value::Null;
     match payload {
         Payload::Operation {
             bytes,
             writer_applied,
+            request,
         } => {
+            if let Some(request) = request {
+                write_text(output, r#","request":"#, json!(request).to_string());
+            }
             output.extend_from_slice(br#","kind":"operation","operation":"#);
             kumo_ledger::write_operation_json(bytes, output);
             let outcome = if writer_applied {

@@ -6,13 +6,14 @@
 //! head_count        varint
 //! heads             16-byte log id and varint length, each
 //! kind              1 byte
+//! request           varint counters and an id, if the kind has a request
 //! body              the remaining bytes
 //! ```
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, Hash, Head, LogId, Signature,
+    DecodeError, Hash, Head, LogId, Request, RequestFields, Signature,
     codec::{
         self, check_limit, read_array, read_byte, read_valid_varint, read_varint, write_varint,
     },
@@ -24,6 +25,9 @@ pub const MAX_ENTRY_BYTES: usize = crate::MAX_RUN_BYTES;
 pub const MAX_HEADS: usize = 16_384;
 /// New entries' timestamps are multiples of this. Milliseconds would add 10 random bits to each entry.
 pub const TIMESTAMP_UNIT_MS: i64 = 1_000;
+
+/// Each form of a request has two kinds from this one on, like kinds 0 and 1.
+pub(crate) const FIRST_KEYED_KIND: u8 = 16;
 
 /// An entry, borrowed from its canonical bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,17 +67,22 @@ impl<'a> Entry<'a> {
         })
     }
 
-    /// Reads only the payload of bytes that [`Entry::parse`] accepts.
+    /// Reads bytes that [`Entry::parse`] accepts, and omits the heads.
     #[inline(always)]
-    pub fn parse_payload(mut bytes: &'a [u8]) -> Result<Payload<'a>, DecodeError> {
+    pub fn parse_content(mut bytes: &'a [u8]) -> Result<EntryFields<'a>, DecodeError> {
         let input = &mut bytes;
-        read_valid_varint(input)?;
-        read_valid_varint(input)?;
+        let timestamp_ms = codec::decode_zigzag(read_valid_varint(input)?);
+        let checkpoint_count = read_valid_varint(input)?;
         for _ in 0..read_varint(input)? {
             read_array::<16>(input)?;
             read_valid_varint(input)?;
         }
-        Payload::from_parts(read_byte(input)?, bytes)
+        Ok(EntryFields {
+            timestamp_ms,
+            checkpoint_count,
+            heads: &[],
+            payload: Payload::from_parts(read_byte(input)?, bytes)?,
+        })
     }
 
     /// Reads only the timestamp and the heads of bytes that [`Entry::parse`] accepts, in one pass.
@@ -87,7 +96,7 @@ impl<'a> Entry<'a> {
 }
 
 /// The parts of an entry that is about to be encoded.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EntryFields<'a> {
     /// See [`Entry::timestamp_ms`].
     pub timestamp_ms: i64,
@@ -110,9 +119,8 @@ impl EntryFields<'_> {
             output.extend_from_slice(&head.log.0);
             write_varint(output, head.length);
         }
-        let (kind, body) = self.payload.to_parts();
-        output.push(kind);
-        output.extend_from_slice(body);
+        output.push(self.payload.to_parts().0);
+        self.payload.write_content(output);
     }
 }
 
@@ -159,6 +167,8 @@ pub enum Payload<'a> {
         bytes: &'a [u8],
         /// Whether the writer's view applied it.
         writer_applied: bool,
+        /// Present if the write had an idempotency key.
+        request: Option<Request>,
     },
     /// An encoded list of membership changes. Needs the admin role.
     Membership(&'a [u8]),
@@ -171,13 +181,18 @@ pub enum Payload<'a> {
 }
 
 impl<'a> Payload<'a> {
-    /// Builds a payload from its kind byte and body.
-    #[inline]
-    pub fn from_parts(kind: u8, body: &'a [u8]) -> Result<Self, DecodeError> {
+    /// Builds a payload from its kind byte and the bytes after that.
+    #[inline(always)]
+    pub fn from_parts(kind: u8, mut body: &'a [u8]) -> Result<Self, DecodeError> {
+        let request = match RequestFields::from_kind(kind) {
+            Some(fields) => Some(fields.read(&mut body)?.into()),
+            None => None,
+        };
         match kind {
-            0 | 1 => Ok(Self::Operation {
+            _ if kind < 2 || request.is_some() => Ok(Self::Operation {
                 bytes: body,
-                writer_applied: kind == 0,
+                writer_applied: kind & 1 == 0,
+                request,
             }),
             2 => Ok(Self::Membership(body)),
             3 => Ok(Self::Anchor(body)),
@@ -187,14 +202,39 @@ impl<'a> Payload<'a> {
         }
     }
 
-    /// The kind byte and the body.
+    /// The request of an operation.
+    #[inline(always)]
+    pub fn request(&self) -> Option<Request> {
+        match *self {
+            Self::Operation { request, .. } => request,
+            _ => None,
+        }
+    }
+
+    /// Appends the bytes after the kind byte to `output`.
+    #[inline]
+    pub fn write_content(&self, output: &mut Vec<u8>) {
+        if let Some(request) = self.request() {
+            RequestFields::from(request).write(output);
+        }
+        output.extend_from_slice(self.to_parts().1);
+    }
+
+    /// The kind byte and the body, which excludes the request.
     #[inline]
     pub fn to_parts(&self) -> (u8, &'a [u8]) {
         match *self {
             Self::Operation {
                 bytes,
                 writer_applied,
-            } => (u8::from(!writer_applied), bytes),
+                request,
+            } => {
+                let get_kind = |request| FIRST_KEYED_KIND + 2 * RequestFields::from(request).form;
+                (
+                    request.map_or(0, get_kind) + u8::from(!writer_applied),
+                    bytes,
+                )
+            }
             Self::Membership(body) => (2, body),
             Self::Anchor(body) => (3, body),
             Self::ForkProof(body) => (4, body),
@@ -256,7 +296,13 @@ mod tests {
         assert_eq!((entry.timestamp_ms, entry.checkpoint_count), (-5, 9));
         assert_eq!(entry.heads.collect::<Vec<_>>(), heads);
         assert_eq!(entry.payload, Payload::Empty);
-        assert_eq!(Entry::parse_payload(&bytes), Ok(Payload::Empty));
+        assert_eq!(
+            Entry::parse_content(&bytes),
+            Ok(EntryFields {
+                heads: &[],
+                ..fields
+            })
+        );
         for length in 0..bytes.len() {
             assert!(Entry::parse(&bytes[..length]).is_err());
         }

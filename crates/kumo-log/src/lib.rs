@@ -13,6 +13,7 @@ mod entry;
 pub mod field;
 mod id;
 pub mod pack;
+mod request;
 mod run;
 mod slice;
 
@@ -23,5 +24,6 @@ pub use entry::{
     TIMESTAMP_UNIT_MS,
 };
 pub use id::{DatabaseId, EntryId, Hash, Head, LogHeader, LogId, ParseIdError};
+pub use request::{Request, RequestFields};
 pub use run::{LogWriter, MAX_RUN_BYTES, Run, RunError, extend_chain};
 pub use slice::{Entries, EntriesBuilder, Slice};

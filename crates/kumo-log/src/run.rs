@@ -255,6 +255,7 @@ mod tests {
             let payload = Payload::Operation {
                 bytes: body,
                 writer_applied: true,
+                request: None,
             };
             builder.push(&EntryFields {
                 timestamp_ms,

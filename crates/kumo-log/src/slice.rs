@@ -57,8 +57,14 @@ impl Entries {
     /// The payload of the entry at `offset`, which is faster than parsing all of it.
     #[inline(always)]
     pub fn get_payload(&self, offset: usize) -> Payload<'_> {
-        let payload = Entry::parse_payload(self.get_bytes(offset));
-        payload.expect("a builder is given valid entries only")
+        self.get_content(offset).payload
+    }
+
+    /// The entry at `offset` without its heads.
+    #[inline(always)]
+    pub fn get_content(&self, offset: usize) -> EntryFields<'_> {
+        let content = Entry::parse_content(self.get_bytes(offset));
+        content.expect("a builder is given valid entries only")
     }
 
     /// The canonical bytes of each entry.

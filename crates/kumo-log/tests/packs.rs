@@ -47,7 +47,7 @@ fn generate_entries(random: &mut ChaCha8Rng, count: usize) -> Entries {
                 length: generate_integer(random),
             })
             .collect();
-        let kind = [0, 0, 0, 0, 0, 1, 2, 3, 4, 5][random.random_range(0..10)];
+        let kind = [0, 0, 0, 0, 0, 1, 2, 3, 4, 5, 16, 19, 20, 23][random.random_range(0..14)];
         builder.push(&EntryFields {
             timestamp_ms: generate_integer(random) as i64,
             checkpoint_count: generate_integer(random),

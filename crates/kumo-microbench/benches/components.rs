@@ -100,19 +100,16 @@ fn benchmark_ledger(criterion: &mut Criterion) {
         });
     });
     let writer = &Writer {
-        key: PublicKey::default(),
-        name: "admin".into(),
         is_admin: true,
-        is_revoked: false,
-        rules_version: Ledger.rules_version(),
+        ..Writer::new(PublicKey::default(), "admin", Ledger.rules_version())
     };
-    let context = Context {
-        id: EntryId {
+    let context = Context::new(
+        EntryId {
             log: LogId::default(),
             index: 0,
         },
         writer,
-    };
+    );
     let rows = &mut ConstantRows(&[0x99, 0x03, 0, 0, 0]);
     group.bench_function("apply", |bencher| {
         bencher.iter(|| {

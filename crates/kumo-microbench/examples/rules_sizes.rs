@@ -39,10 +39,7 @@ fn write_log(
 ) -> anyhow::Result<Vec<Vec<u8>>> {
     let mut operations = Vec::new();
     for (index, line) in (0..).zip(lines) {
-        let context = Context {
-            id: EntryId { log, index },
-            writer,
-        };
+        let context = Context::new(EntryId { log, index }, writer);
         let bytes = replay.prepare_operation(&context, &parse_operation(line?.as_bytes())?);
         replay.apply_operation(&context, &bytes, false);
         operations.push(bytes);
@@ -70,13 +67,7 @@ fn measure_version(arguments: &Arguments, rules_version: u32) -> anyhow::Result<
     let workload = StandardWorkload::new(&arguments.workload)?;
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut write = |replay: &mut Replay<'_>, name: &str, lines| {
-        let writer = Writer {
-            key: PublicKey::default(),
-            name: name.to_owned(),
-            is_admin: false,
-            is_revoked: false,
-            rules_version,
-        };
+        let writer = Writer::new(PublicKey::default(), name, rules_version);
         write_log(replay, &writer, LogId(random.random()), lines)
     };
     let mut setup = workload.open_setup()?;

@@ -101,6 +101,7 @@ pub fn build_slices(operations: &[Vec<u8>], log_count: usize, pacing: Pacing) ->
                 payload: Payload::Operation {
                     bytes,
                     writer_applied: true,
+                    request: None,
                 },
             });
         }

@@ -53,7 +53,7 @@ impl Identity {
         };
         let genesis = create_genesis(
             application.name(),
-            application.rules_version(),
+            application.default_rules_version(),
             vec![member],
         )?;
         Ok(Self::from_genesis(keypair, genesis))
@@ -62,10 +62,19 @@ impl Identity {
     /// Limits the new database of [`Self::generate_founder`] to `count` hubs, which changes its id. A
     /// confirmer set near `count` then resumes without an operator after all of it has rebooted.
     pub fn with_planned_hubs(self, count: NonZeroU8) -> Self {
+        self.edit_genesis(|genesis| genesis.set_planned_confirmer_count(count.get()))
+    }
+
+    /// Starts the new database of [`Self::generate_founder`] with `rules_version`, which changes its id.
+    pub fn with_rules_version(self, rules_version: u32) -> Self {
+        self.edit_genesis(|genesis| genesis.rules_version = rules_version)
+    }
+
+    fn edit_genesis(self, edit: impl FnOnce(&mut Genesis)) -> Self {
         let Some(mut genesis) = self.genesis.clone() else {
             return self;
         };
-        genesis.set_planned_confirmer_count(count.get());
+        edit(&mut genesis);
         Self::from_genesis(self.keypair, genesis)
     }
 

@@ -121,6 +121,7 @@ impl Workload {
         let payload = Payload::Operation {
             bytes: &bytes,
             writer_applied: true,
+            request: None,
         };
         let log_index = self.random.random_range(1..self.logs.len());
         self.append(log_index, &[self.logs[head_log_index].head], payload)

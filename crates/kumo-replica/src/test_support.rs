@@ -42,6 +42,7 @@ pub fn append_run(log: &mut LogWriter, heads: &[Head], bytes: &[u8]) -> Run {
     let payload = Payload::Operation {
         bytes,
         writer_applied: true,
+        request: None,
     };
     builder.push(&EntryFields {
         timestamp_ms: 0,

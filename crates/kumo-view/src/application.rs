@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use kumo_chain::{Membership, Role};
-use kumo_log::{EntryId, PublicKey};
+use kumo_chain::{Membership, Periods, Role};
+use kumo_log::{EntryFields, EntryId, PublicKey};
 
-use crate::{Outcome, Reason, ViewError};
+use crate::{Outcome, Preparation, Reason, ViewError, WriterView};
 
 /// An application's keys start with a byte below this one. The others belong to the engine.
 pub const FIRST_RESERVED_KEY_BYTE: u8 = 0xf0;
@@ -24,6 +24,11 @@ pub trait Application: Send + Sync + 'static {
     /// The newest version of the rules that this code implements. The engine stops applying at a
     /// checkpoint that pins a newer one.
     fn rules_version(&self) -> u32;
+
+    /// The version with which a new database starts, unless its founder chooses one.
+    fn default_rules_version(&self) -> u32 {
+        self.rules_version()
+    }
 
     /// Every reason that [`apply`](Self::apply) gives, other than [`Reason::MALFORMED`].
     fn reasons(&self) -> &'static [Reason];
@@ -70,9 +75,8 @@ pub trait Application: Send + Sync + 'static {
     ) {
     }
 
-    /// Runs before [`prepare`](Self::prepare) if the write has an idempotency key. Returns other bytes for the
-    /// operation if they carry `request`, so that [`apply`](Self::apply) can reject a retry by a node that has
-    /// lost the key as [`Reason::DUPLICATE`].
+    /// Runs before [`prepare`](Self::prepare) if the write has a client's idempotency key, and may return other bytes
+    /// that carry `request`. The engine rejects retries by itself, so only released rules that record requests need this.
     fn attach_request(
         &self,
         _operation: &[u8],
@@ -102,6 +106,48 @@ pub trait Application: Send + Sync + 'static {
         _transaction: &mut dyn Transaction,
     ) -> Option<Vec<u8>> {
         None
+    }
+
+    /// Replaces [`prepare`](Self::prepare) in an application that needs the writer's whole `view`, or explains a refusal.
+    fn prepare_entry(
+        &self,
+        operation: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+        _view: WriterView<'_>,
+    ) -> Result<Preparation, ViewError> {
+        Ok(Preparation {
+            operation: self.prepare(operation, context, transaction),
+            refusal: None,
+        })
+    }
+
+    /// Hashes fields of `operation` that [`normalize_operation`](Self::normalize_operation) and
+    /// [`prepare`](Self::prepare) never change. A client's idempotency key then adds 4 bytes to the entry instead of 6.
+    fn hash_client_fields(&self, _operation: &[u8]) -> Option<u64> {
+        None
+    }
+
+    /// The first bytes of the keys for which [`is_expired`](Self::is_expired) may be true.
+    fn list_expiring_prefixes(&self, _rules_version: u32) -> &'static [u8] {
+        &[]
+    }
+
+    /// Whether the engine deletes a row in `period`. It sweeps the rows over the first checkpoints of each period, so
+    /// operations may still meet an expired one.
+    fn is_expired(&self, _key: &[u8], _value: &[u8], _rules_version: u32, _period: i64) -> bool {
+        false
+    }
+
+    /// Converts the rows after the checkpoint that raises the rules' version. `rows` does not show the writes, which
+    /// may include those of [`Conflict`](crate::Conflict) rows. Only an error of `rows` may be returned.
+    fn migrate_rows(
+        &self,
+        _raise: Raise,
+        _rows: &dyn Rows,
+        _write_row: &mut RowWriter<'_>,
+    ) -> Result<(), ViewError> {
+        Ok(())
     }
 
     /// Returns why a write with a precheck refuses the prepared `operation`, although it applies. `read_row` sees
@@ -153,6 +199,20 @@ pub trait Application: Send + Sync + 'static {
 /// Returns the value of a key.
 pub type RowReader<'a> = dyn Fn(&[u8]) -> Result<Option<Vec<u8>>, ViewError> + 'a;
 
+/// Sets the value of a key, or deletes its row.
+pub type RowWriter<'a> = dyn FnMut(&[u8], Option<&[u8]>) + 'a;
+
+/// A change of the rules' version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Raise {
+    /// The version that wrote the rows.
+    pub old_version: u32,
+    /// The version of the next entries, which are in its period 0.
+    pub new_version: u32,
+    /// The last period of `old_version`.
+    pub last_period: i64,
+}
+
 /// One operation of a write that has an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestPart {
@@ -169,9 +229,58 @@ pub struct Context<'a> {
     pub id: EntryId,
     /// The entry's writer.
     pub writer: &'a Writer,
+    /// The writer's wall clock, in milliseconds since 1970. It may be wrong.
+    pub timestamp_ms: i64,
+    /// The number of checkpoints in the writer's view.
+    pub checkpoint_count: u64,
+    /// Whether the entry may be a retry of a request that the view no longer remembers.
+    pub may_be_duplicate: bool,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// Describes an entry that was written in the current period, at time 0.
+    pub fn new(id: EntryId, writer: &'a Writer) -> Self {
+        Self {
+            id,
+            writer,
+            timestamp_ms: 0,
+            checkpoint_count: writer.periods.min_current_count(),
+            may_be_duplicate: false,
+        }
+    }
+
+    /// Describes the entry with `fields`.
+    #[inline]
+    pub fn from_entry(id: EntryId, writer: &'a Writer, fields: &EntryFields<'_>) -> Self {
+        Self {
+            id,
+            writer,
+            timestamp_ms: fields.timestamp_ms,
+            checkpoint_count: fields.checkpoint_count,
+            may_be_duplicate: false,
+        }
+    }
+
+    /// The period at the entry's position. Each rules version starts with period 0.
+    #[inline]
+    pub fn period(&self) -> i64 {
+        self.writer.periods.current()
+    }
+
+    /// The period in which the entry was written, or -1 if that was under earlier rules. Its writer had seen every
+    /// entry of the periods before it.
+    #[inline]
+    pub fn writer_period(&self) -> i64 {
+        self.writer.periods.find_period(self.checkpoint_count)
+    }
+
+    /// Whether the entry was written under earlier rules or before the previous period, or its writer may have seen
+    /// entries that a waiver, a fork or a merged chain has left out of the order.
+    #[inline]
+    pub fn is_outdated(&self) -> bool {
+        self.writer.periods.is_outdated(self.checkpoint_count)
+    }
+
     /// The version of the rules that is in force at the entry's position. An entry that was written
     /// before the version was raised can be ordered after that, so each version must accept the
     /// operations of the earlier ones.
@@ -191,13 +300,30 @@ pub struct Writer {
     pub name: String,
     /// Whether the member is an admin.
     pub is_admin: bool,
+    /// Whether the member is a confirmer.
+    pub is_confirmer: bool,
     /// Whether the member has lost the writer role. The engine rejects its operations by itself.
     pub is_revoked: bool,
     /// The version of the rules that its entry is executed with.
     pub rules_version: u32,
+    /// The periods up to its entry's position.
+    pub periods: Periods,
 }
 
 impl Writer {
+    /// Describes a member that has only the writer role, in period 0.
+    pub fn new(key: PublicKey, name: impl Into<String>, rules_version: u32) -> Self {
+        Self {
+            key,
+            name: name.into(),
+            is_admin: false,
+            is_confirmer: false,
+            is_revoked: false,
+            rules_version,
+            periods: Periods::default(),
+        }
+    }
+
     /// Describes `key` for an entry that is ordered after exactly `checkpoint_count` checkpoints.
     pub fn from_membership(membership: &Membership, key: PublicKey, checkpoint_count: u64) -> Self {
         let roles = membership.get_roles_at(&key, checkpoint_count);
@@ -206,8 +332,10 @@ impl Writer {
             key,
             name: member.map_or_else(String::new, |member| member.name.clone()),
             is_admin: roles.contains(Role::Admin),
+            is_confirmer: roles.contains(Role::Confirmer),
             is_revoked: !roles.contains(Role::Writer),
             rules_version: membership.get_rules_version_at(checkpoint_count),
+            periods: membership.get_periods_at(checkpoint_count),
         }
     }
 }
@@ -322,6 +450,11 @@ pub trait Rows {
         end: Option<&[u8]>,
         visit: &mut RowVisitor<'_>,
     ) -> Result<(), ViewError>;
+
+    /// The version of the rules whose format the rows have, if their source knows it.
+    fn find_rules_version(&self) -> Option<u32> {
+        None
+    }
 }
 
 /// Whether an application may set a row with `key`.

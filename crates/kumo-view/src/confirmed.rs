@@ -200,6 +200,11 @@ impl ConfirmedView {
         for &item in items {
             self.point.digest.push_entry(batch.compute_hash(item));
         }
+        self.adopt_changes(changes);
+    }
+
+    /// Applies `changes` that the cache has not seen.
+    pub fn adopt_changes(&mut self, changes: RowChanges) {
         let table = self.executor.table_mut();
         let is_cached = changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
         self.uncached_rows.take_if(|_| !is_cached);

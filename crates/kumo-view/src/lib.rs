@@ -25,21 +25,24 @@ mod history;
 mod legacy;
 mod outcome;
 mod overlay;
+mod preparation;
 mod published;
 mod reader;
 mod receipt_index;
 pub mod reference;
+mod requests;
 mod revocation;
 mod rows;
 mod snapshot;
 mod store_job;
+mod transition;
 mod visibility;
 mod worker;
 mod write;
 
 pub use application::{
-    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, RequestPart,
-    RowReader, RowVisitor, Rows, Slot, Transaction, Writer,
+    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, Raise, RequestPart,
+    RowReader, RowVisitor, RowWriter, Rows, Slot, Transaction, Writer,
 };
 pub use config::{RebaseStrategy, ViewConfig, ViewStores};
 pub use confirmed::ConfirmedPoint;
@@ -50,12 +53,15 @@ pub use error::ViewError;
 pub use events::{Event, EventPage};
 pub use handle::{ViewHandle, ViewStatus};
 pub use history::CheckpointSource;
+pub use kumo_chain::Periods;
 pub use legacy::{
     LegacyInput, LegacyRows, LegacyState, LegacyTable, PREVIEW_RULES_VERSION, find_legacy_end,
 };
 pub use outcome::{Outcome, OutcomeCode, Reason};
+pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
+pub use requests::REQUEST_WINDOW_LENGTH;
 pub use revocation::Revocation;
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,

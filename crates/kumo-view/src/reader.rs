@@ -9,7 +9,8 @@ use kumo_chain::ChainState;
 use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey, codec};
 
 use crate::{
-    Application, Context, Digest, Outcome, OutcomeCode, RowVisitor, Rows, ViewError, Writer,
+    Application, Context, Digest, OrderedOperation, Outcome, OutcomeCode, RowVisitor, Rows,
+    ViewError, Writer,
     displacement::{Displacement, find_displacement},
     execution::OrderedBatch,
     handle::Shared,
@@ -355,6 +356,30 @@ impl ViewReader {
         Ok(items)
     }
 
+    /// The operation `id`, or `None` if this view has no such operation.
+    pub fn read_operation(&self, id: EntryId) -> Result<Option<OrderedOperation>, ViewError> {
+        let outcomes = self.read_outcomes(id.log, id.index..id.index.saturating_add(1))?;
+        let Some(ConfirmedOutcome { position, .. }) = outcomes.first() else {
+            return Ok(None);
+        };
+        Ok(self.read_history(*position, 1)?.first().and_then(|item| {
+            let Entry {
+                payload: Payload::Operation { bytes, .. },
+                checkpoint_count,
+                ..
+            } = item.entry()
+            else {
+                return None;
+            };
+            Some(OrderedOperation {
+                bytes: bytes.to_vec(),
+                writer: item.writer,
+                checkpoint_count,
+                outcome: item.outcome,
+            })
+        }))
+    }
+
     /// Appends the entries at `positions` that are in the same checkpoint as the first.
     fn read_confirmed_items(
         &self,
@@ -460,7 +485,8 @@ impl ViewReader {
         ) else {
             return Ok(false);
         };
-        let Payload::Operation { bytes, .. } = slice.entries.get(0).payload else {
+        let content = slice.entries.get_content(0);
+        let Payload::Operation { bytes, .. } = content.payload else {
             return Ok(false);
         };
         let (chain, key) = (self.chain(), header.writer);
@@ -470,8 +496,8 @@ impl ViewReader {
         }
         let writer = &Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
         let confirmed = &self.published.base.confirmed_rows;
-        self.application()
-            .is_guaranteed(bytes, &Context { id, writer }, confirmed)
+        let context = Context::from_entry(id, writer, &content);
+        self.application().is_guaranteed(bytes, &context, confirmed)
     }
 
     /// Makes the worker rebuild the view if `result` says that its store is corrupt.
@@ -481,6 +507,10 @@ impl ViewReader {
 }
 
 impl Rows for ViewReader {
+    fn find_rules_version(&self) -> Option<u32> {
+        Some(self.rules_version())
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         self.check_restriction(u64::MAX)?;
         self.report_damage(self.rows.get_view_row(key))

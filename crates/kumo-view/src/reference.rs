@@ -5,11 +5,15 @@ use std::{
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
-use kumo_log::{Entry, EntryId, Payload};
+use kumo_chain::Membership;
+use kumo_log::{Entry, EntryId, Payload, PublicKey, Request};
 
 use crate::{
-    AdditiveHash, Application, Conflict, Context, Digest, KeyList, Outcome, Reason, RowVisitor,
-    Rows, Slot, Transaction, ViewError, Writer, application::is_application_key,
+    AdditiveHash, Application, Conflict, Context, Digest, KeyList, Outcome, Preparation, Raise,
+    Reason, RowVisitor, RowWriter, Rows, Slot, Transaction, ViewError, Writer, WriterView,
+    application::is_application_key,
+    requests::{self, Attempt, RequestCheck},
+    transition::{Transition, migrate_rows},
 };
 
 /// The rows that result from applying entries one by one.
@@ -18,6 +22,8 @@ pub struct Replay<'a> {
     application: &'a dyn Application,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     length: u64,
+    /// The version of the last entry or checkpoint.
+    rules_version: Option<u32>,
     rejections: std::collections::BTreeMap<EntryId, Reason>,
     applied_ids: std::collections::BTreeSet<EntryId>,
     order_hash: AdditiveHash,
@@ -30,10 +36,17 @@ impl<'a> Replay<'a> {
             application,
             rows: BTreeMap::new(),
             length: 0,
+            rules_version: None,
             rejections: Default::default(),
             applied_ids: Default::default(),
             order_hash: AdditiveHash::default(),
         }
+    }
+
+    /// Sets what [`Rows::find_rules_version`] returns until the next entry.
+    pub fn with_rules_version(mut self, rules_version: u32) -> Self {
+        self.rules_version = Some(rules_version);
+        self
     }
 
     /// Has the operation `id` rejected for `reason`, as a [`Revocation`](crate::Revocation) can.
@@ -54,14 +67,20 @@ impl<'a> Replay<'a> {
         writer: &Writer,
         bytes: &[u8],
     ) -> Result<Outcome, ViewError> {
-        let payload = Entry::parse(bytes)?.payload;
+        let entry = Entry::parse_content(bytes)?;
         self.order_hash += AdditiveHash::from_entry(self.length, id, bytes);
         self.length += 1;
-        Ok(match payload {
+        Ok(match entry.payload {
             Payload::Operation {
                 bytes,
                 writer_applied,
-            } => self.apply_operation(&Context { id, writer }, bytes, writer_applied),
+                request,
+            } => self.apply_request(
+                &Context::from_entry(id, writer, &entry),
+                request,
+                bytes,
+                writer_applied,
+            ),
             _ => Outcome::Applied,
         })
     }
@@ -73,12 +92,56 @@ impl<'a> Replay<'a> {
         operation: &[u8],
         writer_applied: bool,
     ) -> Outcome {
+        self.apply_request(context, None, operation, writer_applied)
+    }
+
+    /// Like [`apply_operation`](Self::apply_operation), for an entry that may have a `request`.
+    pub fn apply_request(
+        &mut self,
+        context: &Context<'_>,
+        request: Option<Request>,
+        operation: &[u8],
+        writer_applied: bool,
+    ) -> Outcome {
+        self.rules_version = Some(context.rules_version());
+        let Some(request) = request else {
+            return self
+                .execute_operation(context, operation, writer_applied, None)
+                .0;
+        };
+        let (log, mut keys) = (context.id.log, KeyList::default());
+        requests::declare_keys(&context.writer.key, log, request, &mut keys);
+        let check = RequestCheck::new(self.application, log, request, operation, keys.len());
+        let attempt =
+            check.classify_attempt(context, &mut BufferedTransaction::new(&self.rows, &keys));
+        let context = &Context {
+            may_be_duplicate: attempt == Attempt::Undecidable,
+            ..*context
+        };
+        let duplicate = (attempt == Attempt::Duplicate).then_some(Reason::DUPLICATE);
+        let (outcome, is_conflict) =
+            self.execute_operation(context, operation, writer_applied, duplicate);
+        let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
+        let mut transaction = BufferedTransaction::new(&self.rows, &keys);
+        check.record_attempt(context, is_counted, &mut transaction, &mut Vec::new());
+        self.write_rows(transaction.writes);
+        outcome
+    }
+
+    /// Returns the outcome, and whether the entry is a conflict.
+    fn execute_operation(
+        &mut self,
+        context: &Context<'_>,
+        operation: &[u8],
+        writer_applied: bool,
+        duplicate: Option<Reason>,
+    ) -> (Outcome, bool) {
         let mut transaction = self.begin_transaction(operation);
         transaction.is_rejected_by_writer = !writer_applied;
         let outcome = if context.writer.is_revoked {
             Outcome::Rejected(Reason::WRITER_REVOKED)
-        } else if let Some(reason) = self.rejections.get(&context.id) {
-            Outcome::Rejected(*reason)
+        } else if let Some(reason) = self.rejections.get(&context.id).copied().or(duplicate) {
+            Outcome::Rejected(reason)
         } else {
             self.application.apply(operation, context, &mut transaction)
         };
@@ -87,34 +150,22 @@ impl<'a> Replay<'a> {
             false => outcome,
         };
         if !outcome.is_applied() && self.applied_ids.contains(&context.id) {
-            return Outcome::Applied;
+            return (Outcome::Applied, false);
         }
         let mut conflict = None;
-        if let Outcome::Rejected(reason) = outcome {
+        if let Some(reason) = duplicate.or(outcome.reason()) {
             transaction = self.begin_transaction(operation);
+            let application = self.application;
             if !writer_applied {
-                (self.application).record_expected_rejection(
-                    operation,
-                    reason,
-                    context,
-                    &mut transaction,
-                );
-            } else if (self.application).record_rejection(
-                operation,
-                reason,
-                context,
-                &mut transaction,
-            ) {
+                application.record_expected_rejection(operation, reason, context, &mut transaction);
+            } else if application.record_rejection(operation, reason, context, &mut transaction)
+                && duplicate.is_none()
+            {
                 conflict = Some(Conflict::new(context, operation, reason));
             }
         }
         if !transaction.is_malformed {
-            for (key, value) in transaction.writes {
-                match value {
-                    Some(value) => self.rows.insert(key, value),
-                    None => self.rows.remove(&key),
-                };
-            }
+            self.write_rows(transaction.writes);
         }
         if let Some(conflict) = conflict {
             let mut value = Vec::new();
@@ -122,16 +173,98 @@ impl<'a> Replay<'a> {
             let key = Conflict::encode_key(context.id);
             self.rows.insert(key.to_vec(), value);
         }
-        outcome
+        (outcome, conflict.is_some())
     }
 
-    /// Returns the bytes that a writer with these rows would sign for `operation`.
+    /// Migrates and sweeps the rows as a view does after `checkpoint_count` checkpoints, of which the last has
+    /// `entry_count` entries.
+    pub fn finish_checkpoint(
+        &mut self,
+        membership: &Membership,
+        checkpoint_count: u64,
+        entry_count: u64,
+    ) {
+        self.apply_transition(&Transition::new(membership, checkpoint_count, entry_count));
+    }
+
+    /// Converts the rows as a view does after a raise.
+    pub fn migrate_rows(&mut self, raise: Raise) {
+        self.rules_version = Some(raise.old_version);
+        self.rewrite_rows(|replay, write_row| {
+            migrate_rows(replay.application, raise, replay, write_row)
+        });
+        self.rules_version = Some(raise.new_version);
+    }
+
+    /// Deletes every row that is expired for the entries of `writer`. A view takes one checkpoint for each 32,768 rows.
+    pub fn collect_garbage(&mut self, writer: &Writer) {
+        self.apply_transition(&Transition {
+            raise: None,
+            starts_period: true,
+            rules_version: writer.rules_version,
+            periods: writer.periods.clone(),
+            max_swept_rows: u64::MAX,
+        });
+    }
+
+    fn apply_transition(&mut self, transition: &Transition) {
+        if let Some(raise) = transition.raise {
+            self.migrate_rows(raise);
+        }
+        self.rules_version = Some(transition.rules_version);
+        self.rewrite_rows(|replay, write_row| {
+            transition.sweep_rows(replay.application, replay, write_row)
+        });
+    }
+
+    fn rewrite_rows(
+        &mut self,
+        rewrite: impl FnOnce(&Self, &mut RowWriter<'_>) -> Result<(), ViewError>,
+    ) {
+        let mut writes = Writes::new();
+        rewrite(self, &mut |key, value| {
+            writes.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+        })
+        .expect("rows in memory can be read");
+        self.write_rows(writes);
+    }
+
+    fn write_rows(&mut self, writes: Writes) {
+        for (key, value) in writes {
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+    }
+
+    /// The `observed_count` of the next tag of `member`.
+    pub fn count_requests(&self, member: &PublicKey) -> u64 {
+        let value = self.rows.get(&requests::encode_count_key(member)[..]);
+        requests::decode_request_count(value.map(Vec::as_slice))
+    }
+
+    /// Returns the bytes that a writer would sign for `operation`, if it has these rows as confirmed ones and no history.
     pub fn prepare_operation(&self, context: &Context<'_>, operation: &[u8]) -> Vec<u8> {
+        let view = WriterView {
+            latest: self,
+            confirmed: self,
+            read_operation: &|_| Ok(None),
+        };
+        let preparation = self.prepare_entry(context, operation, view);
+        (preparation.expect("rows in memory can be read").operation)
+            .unwrap_or_else(|| operation.to_vec())
+    }
+
+    /// Runs [`Application::prepare_entry`] with a transaction on these rows.
+    pub fn prepare_entry(
+        &self,
+        context: &Context<'_>,
+        operation: &[u8],
+        view: WriterView<'_>,
+    ) -> Result<Preparation, ViewError> {
         let mut transaction = self.begin_transaction(operation);
-        let prepared = self
-            .application
-            .prepare(operation, context, &mut transaction);
-        prepared.unwrap_or_else(|| operation.to_vec())
+        (self.application).prepare_entry(operation, context, &mut transaction, view)
     }
 
     /// Every row, conflicts included.
@@ -153,17 +286,15 @@ impl<'a> Replay<'a> {
     fn begin_transaction(&self, operation: &[u8]) -> BufferedTransaction<'_> {
         let mut keys = KeyList::default();
         self.application.declare_keys(operation, &mut keys);
-        BufferedTransaction {
-            rows: &self.rows,
-            keys: keys.iter().map(<[u8]>::to_vec).collect(),
-            writes: BTreeMap::new(),
-            is_malformed: false,
-            is_rejected_by_writer: false,
-        }
+        BufferedTransaction::new(&self.rows, &keys)
     }
 }
 
 impl Rows for Replay<'_> {
+    fn find_rules_version(&self) -> Option<u32> {
+        self.rules_version
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         Ok(self.rows.get(key).cloned())
     }
@@ -181,12 +312,26 @@ impl Rows for Replay<'_> {
     }
 }
 
+type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
 struct BufferedTransaction<'a> {
     rows: &'a BTreeMap<Vec<u8>, Vec<u8>>,
     keys: Vec<Vec<u8>>,
-    writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    writes: Writes,
     is_malformed: bool,
     is_rejected_by_writer: bool,
+}
+
+impl<'a> BufferedTransaction<'a> {
+    fn new(rows: &'a BTreeMap<Vec<u8>, Vec<u8>>, keys: &KeyList) -> Self {
+        Self {
+            rows,
+            keys: keys.iter().map(<[u8]>::to_vec).collect(),
+            writes: Writes::new(),
+            is_malformed: false,
+            is_rejected_by_writer: false,
+        }
+    }
 }
 
 impl Transaction for BufferedTransaction<'_> {

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use kumo_log::{EntryId, Head, LogHeader, Payload, Slice};
+use kumo_log::{EntryFields, EntryId, Head, LogHeader, Payload, Request, Slice};
 use parking_lot::MutexGuard;
 
 use crate::{
-    Context, Event, Outcome, OutcomeCode, Reason, Rows, ViewError, Writer,
+    Context, Event, Outcome, OutcomeCode, Preparation, Reason, Refusal, Rows, ViewError, ViewKind,
+    ViewReader, Writer, WriterView,
     digest::EntryHash,
     execution::{ChangeTracker, DeclaredSlots, Executor},
     handle::Shared,
     published::{LocalWrite, Published},
+    requests,
     rows::RowStack,
 };
 
@@ -26,6 +28,8 @@ pub struct Evaluation {
     pub prepared: Option<Vec<u8>>,
     /// The outcome that the writer sees.
     pub outcome: Outcome,
+    /// Why a precheck refuses the operation, if the application says so.
+    pub refusal: Option<Refusal>,
 }
 
 /// Evaluates new entries of one log on the published view, which does not change meanwhile.
@@ -33,6 +37,9 @@ pub struct Evaluation {
 /// Dropping the guard without a commit changes nothing. After an error, it must be dropped.
 pub struct WriteGuard<'a> {
     shared: &'a Shared,
+    /// The latest and the confirmed view before the write.
+    readers: [ViewReader; 2],
+    timestamp_ms: i64,
     _lock: MutexGuard<'a, ()>,
     published: Arc<Published>,
     rows: RowStack,
@@ -48,7 +55,7 @@ pub struct WriteGuard<'a> {
 }
 
 impl<'a> WriteGuard<'a> {
-    pub(crate) fn begin(shared: &'a Shared, header: LogHeader, index: u64) -> Option<Self> {
+    pub(crate) fn begin(shared: &'a Arc<Shared>, header: LogHeader, index: u64) -> Option<Self> {
         let lock = shared.write_lock.lock();
         let published = shared.get_published()?;
         let chain = published.chain();
@@ -64,6 +71,9 @@ impl<'a> WriteGuard<'a> {
         executor.revocation.clone_from(&published.base.revocation);
         Some(Self {
             shared,
+            readers: [ViewKind::Latest, ViewKind::Confirmed]
+                .map(|kind| ViewReader::new(shared.clone(), published.clone(), kind)),
+            timestamp_ms: 0,
             _lock: lock,
             rows: published.build_latest_stack(),
             header,
@@ -103,8 +113,9 @@ impl<'a> WriteGuard<'a> {
         &mut self,
         operations: impl IntoIterator<Item = &'b [u8]>,
     ) -> Result<(), ViewError> {
+        let (writer, log) = (&self.header.writer, self.first.log);
         self.executor.declare_slots(
-            operations.into_iter().map(wrap_operation),
+            (operations.into_iter()).map(|bytes| (writer, log, wrap_operation(bytes, None))),
             &mut self.declared,
         );
         let result = (self.executor.table).load_new_slots(&self.rows, MAX_TABLE_VALUE_BYTES, false);
@@ -126,20 +137,44 @@ impl<'a> WriteGuard<'a> {
     /// Prepares and applies the operation of the next entry. That entry's `writer_applied` must be whether
     /// the outcome is applied.
     pub fn evaluate(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {
-        let result = self.execute_operation(operation);
+        self.evaluate_request(operation, None)
+    }
+
+    /// Like [`evaluate`](Self::evaluate), for an entry that will have `request`.
+    pub fn evaluate_request(
+        &mut self,
+        operation: &[u8],
+        request: Option<Request>,
+    ) -> Result<Evaluation, ViewError> {
+        let result = self.execute_operation(operation, request);
         self.shared.report_damage(&self.published, result)
+    }
+
+    /// Sets the timestamp of the next entries, which is 0 at first.
+    pub fn set_timestamp_ms(&mut self, timestamp_ms: i64) {
+        self.timestamp_ms = timestamp_ms;
+    }
+
+    /// The `observed_count` of the next entry's tag.
+    pub fn count_requests(&self) -> Result<u64, ViewError> {
+        let result = self.read_row(&requests::encode_count_key(&self.header.writer));
+        let value = self.shared.report_damage(&self.published, result)?;
+        Ok(requests::decode_request_count(value.as_deref()))
+    }
+
+    /// Reads a row after the evaluated entries.
+    fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        let table = &self.executor.table;
+        let slot = table.find_slot(key);
+        match slot.filter(|&slot| !table.get_value(slot).is_uncached()) {
+            Some(slot) => Ok(table.read_slot(slot).map(<[u8]>::to_vec)),
+            None => Rows::get(&self.rows, key),
+        }
     }
 
     /// Returns why a precheck refuses `operation`, which was evaluated last and applied, in its prepared form.
     pub fn find_refusal(&self, operation: &[u8]) -> Result<Option<Reason>, ViewError> {
-        let table = &self.executor.table;
-        let read_row = |key: &[u8]| {
-            let slot = table.find_slot(key);
-            match slot.filter(|&slot| !table.get_value(slot).is_uncached()) {
-                Some(slot) => Ok(table.read_slot(slot).map(<[u8]>::to_vec)),
-                None => Rows::get(&self.rows, key),
-            }
-        };
+        let read_row = |key: &[u8]| self.read_row(key);
         let result = self.shared.application.find_refusal(operation, &read_row);
         self.shared.report_damage(&self.published, result)
     }
@@ -148,7 +183,8 @@ impl<'a> WriteGuard<'a> {
     /// evaluated last, with `outcome`, and is in its prepared form.
     pub fn check_row_limit(&self, operation: &[u8], outcome: Outcome) -> Result<(), ViewError> {
         let application = &self.shared.application;
-        let result = application.may_exceed_row_limit(operation, outcome, &self.writer, &self.rows);
+        let result =
+            application.may_exceed_row_limit(operation, outcome, &self.writer, &self.readers[0]);
         match self.shared.report_damage(&self.published, result)? {
             true => Err(ViewError::RowsTooLarge),
             false => Ok(()),
@@ -209,37 +245,58 @@ impl<'a> WriteGuard<'a> {
         self.executor = self.executor.clone_empty();
     }
 
-    fn execute_operation(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {
+    fn execute_operation(
+        &mut self,
+        operation: &[u8],
+        request: Option<Request>,
+    ) -> Result<Evaluation, ViewError> {
         if self.executor.table.value_bytes() > MAX_TABLE_VALUE_BYTES {
             self.clear_table();
         }
         let max_bytes = self.executor.table.value_bytes() + MAX_OPERATION_VALUE_BYTES;
         self.executor.max_value_bytes = max_bytes;
         let is_member = |name: &str| self.chain().membership().find_member(name).is_some();
-        let normalized =
-            (self.shared.application).normalize_operation(operation, &self.rows, &is_member)?;
+        let normalized = (self.shared.application).normalize_operation(
+            operation,
+            &self.readers[0],
+            &is_member,
+        )?;
         let operation = normalized.as_deref().unwrap_or(operation);
-        self.load_slots(operation)?;
+        self.load_slots(operation, request)?;
         let id = EntryId {
             index: self.first.index + self.outcomes.len() as u64,
             ..self.first
         };
+        let fields = EntryFields {
+            timestamp_ms: self.timestamp_ms,
+            checkpoint_count: self.checkpoint_count(),
+            heads: &[],
+            payload: Payload::Empty,
+        };
         let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
-        let prepared = self.executor.prepare_operation(
-            &Context { id, writer },
-            operation,
+        let [latest, confirmed] = &self.readers;
+        let view = WriterView {
+            latest,
+            confirmed,
+            read_operation: &|id| latest.read_operation(id),
+        };
+        let context = Context::from_entry(id, writer, &fields);
+        let Preparation {
+            operation: prepared,
+            refusal,
+        } = (self.executor).prepare_operation(&context, operation, declared, &self.rows, view)?;
+        if let Some(prepared) = &prepared {
+            self.load_slots(prepared, request)?;
+        }
+        let operation = prepared.as_deref().unwrap_or(operation);
+        let payload = wrap_operation(operation, request);
+        let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
+        let code = self.executor.execute_entry(
+            &Context::from_entry(id, writer, &fields),
+            payload,
             declared,
             &self.rows,
         )?;
-        if let Some(prepared) = &prepared {
-            self.load_slots(prepared)?;
-        }
-        let operation = prepared.as_deref().unwrap_or(operation);
-        let payload = wrap_operation(operation);
-        let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
-        let code =
-            self.executor
-                .execute_entry(&Context { id, writer }, payload, declared, &self.rows)?;
         if self.executor.table.value_bytes() > max_bytes {
             return Err(ViewError::RowsTooLarge);
         }
@@ -251,14 +308,19 @@ impl<'a> WriteGuard<'a> {
         let outcome = code.decode(&*self.shared.application);
         Ok(Evaluation {
             prepared: prepared.or(normalized),
+            refusal,
             outcome,
         })
     }
 
-    fn load_slots(&mut self, operation: &[u8]) -> Result<(), ViewError> {
+    fn load_slots(&mut self, operation: &[u8], request: Option<Request>) -> Result<(), ViewError> {
         self.declared.clear();
-        self.executor
-            .declare_slots([wrap_operation(operation)].into_iter(), &mut self.declared);
+        let entry = (
+            &self.header.writer,
+            self.first.log,
+            wrap_operation(operation, request),
+        );
+        (self.executor).declare_slots([entry].into_iter(), &mut self.declared);
         (self.executor.table)
             .load_new_slots(&self.rows, MAX_OPERATION_VALUE_BYTES, false)?
             .map(drop)
@@ -267,9 +329,10 @@ impl<'a> WriteGuard<'a> {
 }
 
 /// An operation that its writer's own view rejects is not a conflict.
-fn wrap_operation(bytes: &[u8]) -> Payload<'_> {
+fn wrap_operation(bytes: &[u8], request: Option<Request>) -> Payload<'_> {
     Payload::Operation {
         bytes,
         writer_applied: false,
+        request,
     }
 }

@@ -8,6 +8,7 @@ use kumo_chain::MAX_CONFIRMERS;
 use kumo_ledger::Ledger;
 use kumo_log::DatabaseId;
 use kumo_node::{DataDirectory, Identity};
+use kumo_view::Application;
 use serde_json::json;
 
 use super::serve::NetworkArguments;
@@ -31,6 +32,11 @@ pub struct InitArguments {
     #[arg(long, value_name = "COUNT", conflicts_with = "database",
         value_parser = clap::value_parser!(u8).range(1..=MAX_CONFIRMERS as i64))]
     planned_hubs: Option<u8>,
+    /// The version of the ledger's rules with which the new database starts.
+    #[arg(long, value_name = "VERSION", conflicts_with = "database",
+        default_value_t = Ledger.default_rules_version(),
+        value_parser = clap::value_parser!(u32).range(1..=i64::from(Ledger.rules_version())))]
+    rules_version: u32,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -41,7 +47,8 @@ pub fn initialize_node(arguments: InitArguments, is_json: bool) -> Result<()> {
         None => {
             let name = arguments.name.unwrap_or_default();
             let name = kumo_ledger::names::clean_name(&name);
-            let identity = Identity::generate_founder(&name, &Ledger)?;
+            let identity = Identity::generate_founder(&name, &Ledger)?
+                .with_rules_version(arguments.rules_version);
             match arguments.planned_hubs {
                 Some(count) => identity.with_planned_hubs(NonZeroU8::try_from(count)?),
                 None => identity,

@@ -62,6 +62,7 @@ impl StolenKey {
             payload: Payload::Operation {
                 bytes,
                 writer_applied: true,
+                request: None,
             },
         });
         let batch = Batch::encode(log.append(&builder.finish()));

@@ -159,16 +159,10 @@ impl HistoryChecker {
         }
         // The ledger identifies writers by name, and `hub-00` is the only admin of a launched cluster.
         let writer = Writer {
-            key: PublicKey([0; 32]),
             is_admin: writer == "hub-00",
-            is_revoked: false,
-            rules_version: self.rules_version,
-            name: writer,
+            ..Writer::new(PublicKey([0; 32]), writer, self.rules_version)
         };
-        let context = Context {
-            id,
-            writer: &writer,
-        };
+        let context = Context::new(id, &writer);
         let outcome =
             self.replay
                 .apply_operation(&context, &operation.bytes, operation.is_applied_by_writer);

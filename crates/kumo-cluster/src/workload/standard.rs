@@ -449,20 +449,14 @@ mod tests {
         let workload = StandardWorkload::new(&args).unwrap();
         let mut replay = Replay::new(&Ledger);
         let mut count_rejected = |name: String, lines: OperationLines| {
-            let writer = Writer {
-                key: PublicKey([0; 32]),
-                name,
-                is_admin: false,
-                is_revoked: false,
-                rules_version: Ledger.rules_version(),
-            };
-            let context = Context {
-                id: EntryId {
+            let writer = Writer::new(PublicKey([0; 32]), name, Ledger.rules_version());
+            let context = Context::new(
+                EntryId {
                     log: LogId([0; 16]),
                     index: 0,
                 },
-                writer: &writer,
-            };
+                &writer,
+            );
             let operations = lines.map(|line| parse_operation(line.unwrap().as_bytes()).unwrap());
             operations
                 .filter(|bytes| !replay.apply_operation(&context, bytes, false).is_applied())

@@ -6,6 +6,7 @@
 mod directory;
 mod heads;
 mod payload;
+mod requests;
 mod schedule;
 mod subjects;
 

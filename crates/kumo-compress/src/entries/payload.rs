@@ -4,9 +4,10 @@
 
 use kumo_log::codec::{check_limit, write_varint};
 use kumo_log::field::{FIRST_BYTES_TAG, Value, read_field};
-use kumo_log::{DecodeError, Payload};
+use kumo_log::{DecodeError, Payload, RequestFields};
 
 use super::directory::Slot;
+use super::requests::RequestModel;
 use super::subjects::{SubjectKey, Subjects, Usage};
 use crate::model::{
     CodedValue, Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, hash_parts,
@@ -81,6 +82,7 @@ fn get_cache_index(slot: Slot, tag: u8) -> usize {
 
 pub struct PayloadModel {
     subjects: Subjects,
+    requests: RequestModel,
     /// A direct-mapped cache, by log and tag.
     last_fields: Vec<LastField>,
     /// A direct-mapped cache, by log: the id of its last shape.
@@ -95,6 +97,7 @@ impl Default for PayloadModel {
     fn default() -> Self {
         Self {
             subjects: Subjects::default(),
+            requests: RequestModel::default(),
             last_fields: vec![LastField::default(); 1 << CACHE_INDEX_BITS],
             last_shapes: vec![0; 1 << CACHE_INDEX_BITS],
             input_shape: Vec::new(),
@@ -117,13 +120,17 @@ impl PayloadModel {
         if model.clear_if_full() || self.subjects.is_full() {
             self.subjects = Subjects::default();
         }
-        let (kind, mut body) = payload.to_parts();
-        self.code_shape(model, slot, kind, body)?;
+        let (_, mut body) = payload.to_parts();
+        self.code_shape(model, slot, payload)?;
         let kind = *self
             .shape
             .first()
             .ok_or(DecodeError::Invalid("empty shape"))?;
         self.body.clear();
+        if let Some(empty) = RequestFields::from_kind(kind & !OPAQUE_FLAG) {
+            let input = payload.request().map_or(empty, RequestFields::from);
+            (self.requests.code_request(model, slot, input)).write(&mut self.body);
+        }
         if kind & OPAQUE_FLAG != 0 {
             let (column, scope) = (Domain::Shape.hash_member(kind.into()), u64::from(slot) + 1);
             let origin = Origin {
@@ -171,14 +178,15 @@ impl PayloadModel {
         &mut self,
         model: &mut Model,
         slot: Slot,
-        kind: u8,
-        mut body: &[u8],
+        payload: Payload<'_>,
     ) -> Result<(), DecodeError> {
+        let (kind, mut body) = payload.to_parts();
+        let is_operation = matches!(payload, Payload::Operation { .. });
         self.input_shape.clear();
         self.input_shape.push(kind);
         while !body.is_empty() {
             match read_field(&mut body) {
-                Ok((tag, _)) if kind <= 1 && self.input_shape.len() <= MAX_FIELD_COUNT => {
+                Ok((tag, _)) if is_operation && self.input_shape.len() <= MAX_FIELD_COUNT => {
                     self.input_shape.push(tag)
                 }
                 _ => {

@@ -46,6 +46,7 @@ pub enum Domain {
     Piece,
     Key,
     Segment,
+    Request,
 }
 
 impl Domain {

@@ -300,11 +300,14 @@ impl Predictor {
         let shift = (u64::from(symbol) / half)
             .saturating_sub(1)
             .min(64 - SIGNIFICANT_BITS);
-        (0..shift)
-            .rev()
-            .fold(u64::from(symbol) - shift * half, |prefix, position| {
-                prefix << 1 | u64::from(self.coder.code_bit(value >> position & 1 != 0, 1 << 15))
-            })
+        self.code_bits(u64::from(symbol) - shift * half, shift, value)
+    }
+
+    /// Codes the low `bit_count` bits of `value` as random ones, and returns `prefix` followed by them.
+    pub fn code_bits(&mut self, prefix: u64, bit_count: u64, value: u64) -> u64 {
+        (0..bit_count).rev().fold(prefix, |prefix, position| {
+            prefix << 1 | u64::from(self.coder.code_bit(value >> position & 1 != 0, 1 << 15))
+        })
     }
 
     #[inline(always)]

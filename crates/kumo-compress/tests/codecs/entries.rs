@@ -62,7 +62,10 @@ fn generate_runs(random: &mut ChaCha8Rng, writers: &mut [LogWriter], entry_count
             _ => index * 1000 + random.random_range(-3000..3000),
         };
         let (heads, body) = (generate_heads(random, writers), generate_record(random));
-        let kind = random.random_range(0..30_u8).saturating_sub(24);
+        let kind = match random.random_range(0..30_u8) {
+            keyed_kind @ 16..24 => keyed_kind,
+            value => value.saturating_sub(24),
+        };
         let payload = Payload::from_parts(kind, &body).unwrap_or(Payload::Empty);
         let entry = build_entry(timestamp_ms, generate_integer(random), &heads, payload);
         writers[random.random_range(0..writers.len())]
@@ -151,6 +154,7 @@ fn a_stream_round_trips_beyond_the_limits_of_its_tables() {
             Payload::Operation {
                 bytes: &bytes,
                 writer_applied: true,
+                request: None,
             },
         );
         Slice {

@@ -61,6 +61,7 @@ fn build_batches() -> Vec<Vec<Run>> {
         let payload = Payload::Operation {
             bytes: &bytes,
             writer_applied: true,
+            request: None,
         };
         writers[writer_index]
             .append(&build_entry(

@@ -211,15 +211,14 @@ impl CardSearch {
             name: get_writer_name(reader, &entry.writer),
             // The view has checked the writer's roles.
             is_admin: true,
+            is_confirmer: false,
             is_revoked: false,
+            periods: Default::default(),
             rules_version: 1 + raise_positions
                 .partition_point(|&position| position <= entry.position)
                 as u32,
         };
-        let context = Context {
-            id: entry.id,
-            writer,
-        };
+        let context = Context::new(entry.id, writer);
         if !entry.is_applied {
             if let Some(reason) = reader
                 .get_receipt(entry.id)?

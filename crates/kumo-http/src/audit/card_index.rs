@@ -45,6 +45,7 @@ impl CardEntry {
         let Payload::Operation {
             bytes,
             writer_applied,
+            ..
         } = item.entry().payload
         else {
             return None;

@@ -103,11 +103,9 @@ impl Device {
 
     fn build_writer(&self, name: &str) -> Rc<Writer> {
         Rc::new(Writer {
-            key: PublicKey::default(),
-            name: name.to_owned(),
             is_admin: name == "hub",
             is_revoked: self.revoked_name == Some(name),
-            rules_version: self.rules_version,
+            ..Writer::new(PublicKey::default(), name, self.rules_version)
         })
     }
 
@@ -124,7 +122,7 @@ impl Device {
         if writer.is_revoked {
             return Err("not_writer");
         }
-        let context = Context { id, writer };
+        let context = Context::new(id, writer);
         let keyed_bytes = options.idempotency_key.and_then(|key| {
             Ledger.attach_request(
                 bytes,
@@ -193,10 +191,7 @@ impl Device {
         let mut replay = Replay::new(&Ledger);
         for (entry, writer, _) in confirmed {
             replay.apply_operation(
-                &Context {
-                    id: entry.id,
-                    writer,
-                },
+                &Context::new(entry.id, writer),
                 &entry.bytes,
                 entry.writer_applied,
             );
@@ -209,14 +204,7 @@ impl Device {
         let (entry, writer, _) = tail.last().unwrap();
         !has_rejected_draw
             && Ledger
-                .is_guaranteed(
-                    &entry.bytes,
-                    &Context {
-                        id: entry.id,
-                        writer,
-                    },
-                    &replay,
-                )
+                .is_guaranteed(&entry.bytes, &Context::new(entry.id, writer), &replay)
                 .unwrap()
     }
 
@@ -264,10 +252,7 @@ impl Device {
     }
 
     fn apply_entry(&mut self, entry: Rc<Entry>, writer: Rc<Writer>) {
-        let context = Context {
-            id: entry.id,
-            writer: &writer,
-        };
+        let context = Context::new(entry.id, &writer);
         let outcome = self
             .replay
             .apply_operation(&context, &entry.bytes, entry.writer_applied);
@@ -290,7 +275,11 @@ impl Device {
         let (mut checksum, mut replay) = (Xxh3::new(), Replay::new(&Ledger));
         for (entry, writer, outcome) in &self.order {
             let id = entry.id;
-            replay.apply_operation(&Context { id, writer }, &entry.bytes, entry.writer_applied);
+            replay.apply_operation(
+                &Context::new(id, writer),
+                &entry.bytes,
+                entry.writer_applied,
+            );
             checksum.update(&entry.bytes);
             checksum.update(
                 outcome
@@ -395,7 +384,11 @@ impl Device {
                 }
             }
             let id = entry.id;
-            confirmed.apply_operation(&Context { id, writer }, &entry.bytes, entry.writer_applied);
+            confirmed.apply_operation(
+                &Context::new(id, writer),
+                &entry.bytes,
+                entry.writer_applied,
+            );
         }
         expected.concat().iter().map(|line| line.change).sum()
     }
@@ -422,7 +415,7 @@ impl Device {
         let mut movements = vec![Vec::new(); self.order.len() - start];
         for (index, (entry, writer, outcome)) in self.order[start..].iter().enumerate() {
             let id = entry.id;
-            let context = Context { id, writer };
+            let context = Context::new(id, writer);
             match outcome.reason() {
                 _ if !card.is_relevant(&entry.bytes) => {}
                 Some(_) if !entry.writer_applied => {}

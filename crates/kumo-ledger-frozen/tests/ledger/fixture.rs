@@ -25,10 +25,7 @@ pub struct Signed {
 
 impl Signed {
     pub fn context(&self) -> Context<'_> {
-        Context {
-            id: self.id,
-            writer: &self.writer,
-        }
+        Context::new(self.id, &self.writer)
     }
 }
 
@@ -67,11 +64,9 @@ impl View {
                 index: self.entry_count,
             },
             writer: Writer {
-                key: PublicKey::default(),
-                name: writer.to_owned(),
                 is_admin: writer == "admin",
                 is_revoked: writer == "revoked",
-                rules_version: self.rules_version,
+                ..Writer::new(PublicKey::default(), writer, self.rules_version)
             },
             bytes: parse_operation(operation.to_string().as_bytes()).unwrap(),
         };

@@ -57,11 +57,9 @@ struct Summary {
 fn build_writer(id: EntryId, rules_version: u32, has_removed_writer: bool) -> Writer {
     let name = WRITERS[usize::from(id.log.0[0])];
     Writer {
-        key: PublicKey::default(),
-        name: name.to_owned(),
         is_admin: name == "admin",
         is_revoked: has_removed_writer && name == "removed",
-        rules_version,
+        ..Writer::new(PublicKey::default(), name, rules_version)
     }
 }
 
@@ -171,7 +169,7 @@ impl History {
             index: author.operations.len() as u64,
         };
         let writer = &build_writer(id, author.rules_version, false);
-        let context = Context { id, writer };
+        let context = Context::new(id, writer);
         let bytes = parse_operation(operation.to_string().as_bytes()).unwrap();
         // Few keys, so that some writes are duplicates.
         let request = (author.rules_version >= 3 && random.random_bool(0.2)).then(|| RequestPart {
@@ -219,7 +217,7 @@ impl History {
             let writer = &build_writer(id, self.rules_version, self.has_removed_writer);
             let outcome =
                 self.confirmed
-                    .apply_operation(&Context { id, writer }, &bytes, writer_applied);
+                    .apply_operation(&Context::new(id, writer), &bytes, writer_applied);
             if outcome.is_applied() {
                 summary
                     .applied_types
@@ -246,7 +244,7 @@ impl History {
         {
             let writer = &build_writer(id, self.rules_version, false);
             self.writers[writer_index].replay.apply_operation(
-                &Context { id, writer },
+                &Context::new(id, writer),
                 &bytes,
                 writer_applied,
             );

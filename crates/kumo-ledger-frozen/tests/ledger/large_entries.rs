@@ -60,13 +60,7 @@ fn check_named_byte_limit(rules_version: u32) {
     .unwrap();
     let mut keys = KeyList::default();
     Ledger.declare_keys(&bytes, &mut keys);
-    let writer = &Writer {
-        key: PublicKey::default(),
-        name: "ana".to_owned(),
-        is_admin: false,
-        is_revoked: false,
-        rules_version,
-    };
+    let writer = &Writer::new(PublicKey::default(), "ana", rules_version);
     let id = EntryId {
         log: LogId::default(),
         index: 0,
@@ -75,7 +69,7 @@ fn check_named_byte_limit(rules_version: u32) {
         value: vec![b'1'; MAX_VALUE_BYTES],
         read_count: keys.len(),
     };
-    let outcome = Ledger.apply(&bytes, &Context { id, writer }, &mut transaction);
+    let outcome = Ledger.apply(&bytes, &Context::new(id, writer), &mut transaction);
     assert_eq!(outcome.reason(), Some(kumo_ledger_frozen::reason::OVERFLOW));
     assert_eq!(
         transaction.read_count,
@@ -136,13 +130,7 @@ fn many_decisions_that_their_writer_has_not_measured_may_exceed_the_row_limit() 
                 |index| json!({"type": "conflict.correct", "id": format!("{:032}:{index}", 0)}),
             ));
         let bytes = parse_operation(batch.to_string().as_bytes()).unwrap();
-        let writer = Writer {
-            key: PublicKey::default(),
-            name: "ana".to_owned(),
-            is_admin: false,
-            is_revoked: false,
-            rules_version,
-        };
+        let writer = Writer::new(PublicKey::default(), "ana", rules_version);
         assert_eq!(
             (Ledger.may_exceed_row_limit(&bytes, outcome, &writer, rows)).unwrap(),
             expected,

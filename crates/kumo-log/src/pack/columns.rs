@@ -12,9 +12,10 @@ use super::chunks::{Compression, Content, read_stream};
 use super::field_reader::FieldReader;
 use super::integers::{IntegerReader, IntegerWriter};
 use super::output::{BLOCK_BYTES, Output};
+use super::requests::{RequestReader, RequestWriter};
 use super::values::ValueWriter;
 use crate::{
-    DecodeError, EntriesBuilder, Entry, LogId, MAX_HEADS, Payload, Slice,
+    DecodeError, EntriesBuilder, Entry, LogId, MAX_HEADS, Payload, RequestFields, Slice,
     codec::{check_limit, encode_zigzag},
     field::{self, FIRST_BYTES_TAG, Value},
 };
@@ -183,6 +184,7 @@ struct BodyWriter<'a> {
     shape_ends: Vec<u32>,
     opaque_bodies: ValueWriter<'a>,
     columns: [Option<Box<FieldWriter<'a>>>; TAG_COUNT],
+    requests: Option<RequestWriter>,
     /// The fields of the current entry.
     fields: Vec<(u8, Value<'a>)>,
 }
@@ -194,6 +196,7 @@ impl<'a> BodyWriter<'a> {
             shape_ends: Vec::new(),
             opaque_bodies: ValueWriter::default(),
             columns: [const { None }; TAG_COUNT],
+            requests: None,
             fields: Vec::new(),
         }
     }
@@ -201,6 +204,9 @@ impl<'a> BodyWriter<'a> {
     #[inline]
     fn push(&mut self, payload: &Payload<'a>) {
         let (kind, body) = payload.to_parts();
+        if let Some(request) = payload.request() {
+            self.requests.get_or_insert_default().push(request.into());
+        }
         if matches!(payload, Payload::Operation { .. }) && self.split_fields(body).is_ok() {
             self.shape_bytes.push(kind);
             for &(tag, value) in &self.fields {
@@ -252,6 +258,9 @@ impl<'a> BodyWriter<'a> {
                 FieldWriter::Bytes(column) => column.finish(content),
             }
         }
+        if let Some(requests) = &self.requests {
+            requests.finish(content);
+        }
     }
 }
 
@@ -259,6 +268,7 @@ struct BodyReader<'a> {
     shapes: FieldReader<'a>,
     opaque_bodies: FieldReader<'a>,
     columns: [Option<Box<FieldReader<'a>>>; TAG_COUNT],
+    requests: Option<RequestReader<'a>>,
 }
 
 impl<'a> BodyReader<'a> {
@@ -281,6 +291,9 @@ impl<'a> BodyReader<'a> {
             shapes,
             opaque_bodies,
             columns,
+            requests: (!input.is_empty())
+                .then(|| RequestReader::parse(input))
+                .transpose()?,
         })
     }
 
@@ -291,6 +304,10 @@ impl<'a> BodyReader<'a> {
         let (&kind, tags) = shape.split_first().ok_or(DecodeError::Invalid("shape"))?;
         output.write_byte(kind & !OPAQUE_FLAG)?;
         let body_start = output.length;
+        if let Some(RequestFields { form, .. }) = RequestFields::from_kind(kind & !OPAQUE_FLAG) {
+            let requests = self.requests.as_mut();
+            (requests.ok_or(DecodeError::Invalid("request columns"))?).copy_next(form, output)?;
+        }
         if kind & OPAQUE_FLAG != 0 {
             self.opaque_bodies.copy_next(output)?;
         }

@@ -11,6 +11,7 @@ mod field_reader;
 mod integers;
 mod literals;
 mod output;
+mod requests;
 mod values;
 
 use bytes::Bytes;

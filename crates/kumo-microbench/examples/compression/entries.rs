@@ -121,6 +121,7 @@ fn write_group(
             payload: Payload::Operation {
                 bytes: &bytes,
                 writer_applied,
+                request: None,
             },
         });
         let run = device.log.append(&builder.finish()).remove(0);

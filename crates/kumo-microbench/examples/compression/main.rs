@@ -52,13 +52,7 @@ struct Device {
 impl Device {
     fn new(name: &str) -> Self {
         let keypair = Keypair::from_seed(kumo_log::Hash::compute("device", &[name.as_bytes()]).0);
-        let writer = Writer {
-            key: keypair.public_key(),
-            name: name.to_owned(),
-            is_admin: false,
-            is_revoked: false,
-            rules_version: Ledger.rules_version(),
-        };
+        let writer = Writer::new(keypair.public_key(), name, Ledger.rules_version());
         let log = LogWriter::new(keypair, DATABASE, writer.key.0.as_chunks().0[0]);
         Self {
             writer,
@@ -72,10 +66,7 @@ impl Device {
 
     /// Returns the bytes to sign for the JSON `line`, and whether `view` applied them.
     fn apply_line(&mut self, view: &mut Replay<'_>, line: &str) -> anyhow::Result<(Vec<u8>, bool)> {
-        let context = Context {
-            id: self.next_id,
-            writer: &self.writer,
-        };
+        let context = Context::new(self.next_id, &self.writer);
         self.next_id.index += 1;
         let bytes = view.prepare_operation(&context, &parse_operation(line.as_bytes())?);
         let is_applied = view.apply_operation(&context, &bytes, false).is_applied();

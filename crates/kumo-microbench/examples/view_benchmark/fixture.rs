@@ -98,6 +98,7 @@ impl Fixture {
                     payload: Payload::Operation {
                         bytes: &kumo_ledger::parse_operation(json.as_bytes())?,
                         writer_applied: true,
+                        request: None,
                     },
                 });
             }

@@ -182,6 +182,7 @@ fn append_operations(log: &mut LogWriter, count: usize, checkpoint_count: u64) -
     let payload = Payload::Operation {
         bytes: b"operation",
         writer_applied: true,
+        request: None,
     };
     append_entries(log, count, checkpoint_count, payload)
 }

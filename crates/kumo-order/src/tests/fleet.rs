@@ -24,6 +24,7 @@ use crate::{
 pub const OPERATION: Payload<'static> = Payload::Operation {
     bytes: b"operation",
     writer_applied: true,
+    request: None,
 };
 
 pub struct CountingLoader {

@@ -530,6 +530,7 @@ fn build_entries(
         let payload = Payload::Operation {
             bytes,
             writer_applied: evaluation.outcome.is_applied(),
+            request: None,
         };
         let heads = if index == 0 { heads } else { &[] };
         let start = builder.byte_count();

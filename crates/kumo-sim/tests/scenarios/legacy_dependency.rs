@@ -319,26 +319,24 @@ fn generate_case(seed: u64, has_handoffs: bool) -> Case {
             };
             // An offline writer may have missed a raise.
             let bytes = &writer_view.prepare_operation(
-                &Context {
-                    id,
-                    writer: &build_writer(random.random_range(1..=version)),
-                },
+                &Context::new(id, &build_writer(random.random_range(1..=version))),
                 &parse_operation(json.as_bytes()).unwrap(),
             );
             let writer_applied = random.random_ratio(9, 10);
             builder.confirm_entry(Payload::Operation {
                 bytes,
                 writer_applied,
+                request: None,
             });
             let outcome =
-                without_rows.apply_operation(&Context { id, writer }, bytes, writer_applied);
+                without_rows.apply_operation(&Context::new(id, writer), bytes, writer_applied);
             let writer = &build_writer(if version == 1 {
                 PREVIEW_RULES_VERSION
             } else {
                 version
             });
             let preview_outcome =
-                with_rows.apply_operation(&Context { id, writer }, bytes, writer_applied);
+                with_rows.apply_operation(&Context::new(id, writer), bytes, writer_applied);
             let mut read_keys = std::mem::take(&mut *recorder.0.lock());
             read_keys.retain(|key| key[0] == table.key_prefix);
             if outcome != Outcome::Applied || random.random_ratio(1, 4) {

@@ -177,6 +177,7 @@ pub fn sign_operation(writer: &mut LogWriter, heads: &[Head], bytes: &[u8]) -> B
         payload: Payload::Operation {
             bytes,
             writer_applied: false,
+            request: None,
         },
     });
     Batch::encode(writer.append(&builder.finish()))

@@ -74,6 +74,7 @@ fn sign_entry(writer: &mut LogWriter, index: u64) -> Run {
         payload: Payload::Operation {
             bytes: &index.to_le_bytes(),
             writer_applied: true,
+            request: None,
         },
     });
     writer.append(&builder.finish()).remove(0)

@@ -1,6 +1,6 @@
 //! A range of the order, with everything that executing it needs.
 
-use kumo_log::{EntryId, Payload, Slice};
+use kumo_log::{EntryFields, EntryId, Payload, Slice};
 use kumo_order::EntryLocation;
 
 use crate::{Context, Writer, digest::EntryHash};
@@ -61,19 +61,31 @@ impl<W> OrderedBatch<W> {
     }
 
     #[inline(always)]
-    pub fn get_payload(&self, EntryLocation { slice, offset }: EntryLocation) -> Payload<'_> {
+    pub fn get_payload(&self, item: EntryLocation) -> Payload<'_> {
+        self.get_content(item).payload
+    }
+
+    #[inline(always)]
+    pub fn get_content(&self, EntryLocation { slice, offset }: EntryLocation) -> EntryFields<'_> {
         self.slices[slice as usize]
             .entries
-            .get_payload(offset as usize)
+            .get_content(offset as usize)
     }
 }
 
 impl OrderedBatch {
     #[inline(always)]
     pub fn get_context(&self, item: EntryLocation) -> Context<'_> {
-        Context {
-            id: self.get_id(item),
-            writer: &self.writers[item.slice as usize],
-        }
+        self.get_inputs(item).0
+    }
+
+    /// The context and the payload of an entry.
+    #[inline(always)]
+    pub fn get_inputs(&self, item: EntryLocation) -> (Context<'_>, Payload<'_>) {
+        let (writer, content) = (&self.writers[item.slice as usize], self.get_content(item));
+        (
+            Context::from_entry(self.get_id(item), writer, &content),
+            content.payload,
+        )
     }
 }

@@ -53,7 +53,8 @@ impl BatchExecutor {
         for chunk in items.chunks(CHUNK_ENTRY_COUNT) {
             let payloads = chunk.iter().map(|&item| {
                 digest.push_entry(batch.compute_hash(item));
-                batch.get_payload(item)
+                let writer = &batch.writers[item.slice as usize];
+                (&writer.key, batch.get_id(item).log, batch.get_payload(item))
             });
             executor.declare_slots(payloads, &mut declared);
         }
@@ -81,7 +82,7 @@ impl BatchExecutor {
                 executor.table.prefetch_groups(get_group(1), get_group(2));
             }
             let slots = declared.iter_slots(offset);
-            let (context, payload) = (batch.get_context(item), batch.get_payload(item));
+            let (context, payload) = batch.get_inputs(item);
             outcomes.push(executor.execute_entry(&context, payload, slots, base)?);
             executor.record_changes(&mut self.tracker);
         }

@@ -1,19 +1,19 @@
 //! Runs one entry against a slot table.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
-
-use kumo_log::Payload;
-
-use super::{ChangeTracker, KeyKind, SlotId, SlotTable, Value};
-use crate::{
-    Application, Conflict, Context, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Rows,
-    Slot, Transaction, ViewError, rows::RowStack,
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
 };
 
-/// A transaction frees the values that it has replaced once it has written this much.
-const MIN_COMPACTION_BYTES: usize = 64 << 10;
-/// A transaction searches this many accesses linearly, and indexes the later ones.
-const MAX_SCANNED_ACCESS_COUNT: usize = 256;
+use kumo_log::{LogId, Payload, PublicKey};
+
+use super::{ChangeTracker, KeyKind, SlotId, SlotTable, Value, transaction::SlotTransaction};
+use crate::{
+    Application, Conflict, Context, KeyList, Outcome, OutcomeCode, Preparation, Reason, ViewError,
+    WriterView,
+    requests::{self, Attempt, RequestCheck},
+    rows::RowStack,
+};
 
 /// A slot that an entry used, and its value before the entry.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +75,7 @@ pub(crate) struct Executor {
     application: Arc<dyn Application>,
     keys: KeyList,
     accesses: Vec<Access>,
-    conflict_value: Vec<u8>,
+    value_buffer: Vec<u8>,
 }
 
 impl Executor {
@@ -88,7 +88,7 @@ impl Executor {
             application,
             keys: KeyList::default(),
             accesses: Vec::new(),
-            conflict_value: Vec::new(),
+            value_buffer: Vec::new(),
         }
     }
 
@@ -104,17 +104,20 @@ impl Executor {
         &*self.application
     }
 
-    /// Interns the keys that each of `payloads` declares, and appends their slots to `declared`.
+    /// Interns the keys that each of `payloads` declares, given with its writer and log, and appends their slots to `declared`.
     #[inline]
     pub fn declare_slots<'a>(
         &mut self,
-        payloads: impl Iterator<Item = Payload<'a>>,
+        payloads: impl Iterator<Item = (&'a PublicKey, LogId, Payload<'a>)>,
         declared: &mut DeclaredSlots,
     ) {
         self.keys.clear();
-        for payload in payloads {
+        for (writer, log, payload) in payloads {
             if let Payload::Operation { bytes, .. } = payload {
                 self.application.declare_keys(bytes, &mut self.keys);
+            }
+            if let Some(request) = payload.request() {
+                requests::declare_keys(writer, log, request, &mut self.keys);
             }
             declared
                 .ends
@@ -145,112 +148,146 @@ impl Executor {
         base: &RowStack,
     ) -> Result<OutcomeCode, ViewError> {
         self.begin_accesses(declared);
-        let (operation, writer_applied) = match payload {
+        let (bytes, writer_applied, request) = match payload {
             Payload::Operation {
                 bytes,
                 writer_applied,
-            } => (bytes, writer_applied),
+                request,
+            } => (bytes, writer_applied, request),
             Payload::Membership(_) | Payload::ForkProof(_) => {
                 return Ok(OutcomeCode::PENDING_CHANGE);
             }
             Payload::Anchor(_) | Payload::Empty => return Ok(OutcomeCode::APPLIED),
         };
-        let mut transaction = SlotTransaction::new(
-            &mut self.table,
-            &mut self.accesses,
-            base,
-            self.max_value_bytes,
-            self.max_cached_bytes,
-        );
+        let check = request.map(|request| {
+            RequestCheck::new(
+                &*self.application,
+                context.id.log,
+                request,
+                bytes,
+                self.accesses.len(),
+            )
+        });
+        let (is_revoked, rejection) = self.check_revocation(context);
+        let (application, mut transaction, _) = self.begin_transaction(base);
         transaction.is_rejected_by_writer = !writer_applied;
-        let is_revoked = context.writer.is_revoked
-            && (self.revocation.as_ref())
-                .is_none_or(|revocation| !revocation.is_earlier_entry(context.id));
-        let rejection = (self.revocation.as_ref())
-            .filter(|_| context.writer.is_revoked)
-            .and_then(|revocation| revocation.rejections.get(&context.id))
-            .and_then(|code| code.decode(&*self.application).reason());
-        let outcome = match is_revoked.then_some(Reason::WRITER_REVOKED).or(rejection) {
-            Some(reason) => Outcome::Rejected(reason),
-            None => self.application.apply(operation, context, &mut transaction),
+        let attempt =
+            (check.as_ref()).map(|check| check.classify_attempt(context, &mut transaction));
+        let context = &Context {
+            may_be_duplicate: attempt == Some(Attempt::Undecidable),
+            ..*context
         };
-        let outcome = transaction.finish(outcome)?;
+        let duplicate = (attempt == Some(Attempt::Duplicate)).then_some(Reason::DUPLICATE);
+        let outcome = match (is_revoked.then_some(Reason::WRITER_REVOKED))
+            .or(rejection)
+            .or(duplicate)
+        {
+            Some(reason) => Outcome::Rejected(reason),
+            None => application.apply(bytes, context, &mut transaction),
+        };
+        let mut outcome = transaction.finish(outcome)?;
+        let mut is_conflict = false;
         if !outcome.is_applied() {
             self.roll_back();
-            // The confirmed order applied it, after entries that a removed node may not receive.
-            if let Some(revocation) = &self.revocation
-                && context.writer.is_revoked
-                && rejection.is_none()
-                && revocation.has_outcome(context.id)
-            {
-                (revocation.has_overridden_rejection)
-                    .store(true, std::sync::atomic::Ordering::SeqCst);
-                return Ok(OutcomeCode::APPLIED);
+            if rejection.is_none() && self.override_rejection(context) {
+                outcome = OutcomeCode::APPLIED;
+            } else {
+                let reason = duplicate.or(outcome.decode(self.application()).reason());
+                let reason = reason.expect("the entry is rejected");
+                is_conflict =
+                    self.record_rejection(context, bytes, reason, writer_applied, base)?
+                        && duplicate.is_none();
+                if is_conflict {
+                    self.insert_conflict(&Conflict::new(context, bytes, reason));
+                }
             }
-            self.record_rejection(context, operation, outcome, writer_applied, base)?;
+        }
+        if let Some(check) = check {
+            let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
+            let (_, mut transaction, buffer) = self.begin_transaction(base);
+            transaction.writable_kind = KeyKind::Request;
+            check.record_attempt(context, is_counted, &mut transaction, buffer);
+            transaction.finish(Outcome::Applied)?;
         }
         Ok(outcome)
     }
 
+    /// Whether the entry follows its writer's loss of the role, and the reason for which the confirmed order has
+    /// rejected it otherwise.
+    #[inline]
+    fn check_revocation(&self, context: &Context<'_>) -> (bool, Option<Reason>) {
+        let is_revoked = context.writer.is_revoked;
+        let Some(revocation) = self.revocation.as_ref().filter(|_| is_revoked) else {
+            return (is_revoked, None);
+        };
+        let rejection = (revocation.rejections.get(&context.id))
+            .and_then(|code| code.decode(&*self.application).reason());
+        (!revocation.is_earlier_entry(context.id), rejection)
+    }
+
+    /// Returns whether the confirmed order applied the entry, after entries that a removed node may not receive.
+    fn override_rejection(&self, context: &Context<'_>) -> bool {
+        (self.revocation.as_ref())
+            .filter(|revocation| context.writer.is_revoked && revocation.has_outcome(context.id))
+            .inspect(|revocation| {
+                (revocation.has_overridden_rejection).store(true, Ordering::SeqCst)
+            })
+            .is_some()
+    }
+
+    /// Returns whether the application takes the rejection for a conflict.
     #[inline(never)]
     fn record_rejection(
         &mut self,
         context: &Context<'_>,
         operation: &[u8],
-        outcome: OutcomeCode,
+        reason: Reason,
         writer_applied: bool,
         base: &RowStack,
-    ) -> Result<(), ViewError> {
-        let reason = outcome.decode(self.application()).reason();
-        let reason = reason.expect("the entry is rejected");
-        let mut transaction = SlotTransaction::new(
-            &mut self.table,
-            &mut self.accesses,
-            base,
-            self.max_value_bytes,
-            self.max_cached_bytes,
-        );
+    ) -> Result<bool, ViewError> {
+        let (application, mut transaction, _) = self.begin_transaction(base);
         if !writer_applied {
-            (self.application).record_expected_rejection(
-                operation,
-                reason,
-                context,
-                &mut transaction,
-            );
+            application.record_expected_rejection(operation, reason, context, &mut transaction);
         }
         let is_conflict = writer_applied
-            && (self.application).record_rejection(operation, reason, context, &mut transaction);
+            && application.record_rejection(operation, reason, context, &mut transaction);
         if !transaction.finish(Outcome::Applied)?.is_applied() {
             self.roll_back();
         }
-        if is_conflict {
-            self.insert_conflict(&Conflict::new(context, operation, reason));
-        }
-        Ok(())
+        Ok(is_conflict)
     }
 
-    /// Runs [`Application::prepare`] on an operation whose `declared` slots are loaded.
+    /// Runs [`Application::prepare_entry`] on an operation whose `declared` slots are loaded.
     pub fn prepare_operation(
         &mut self,
         context: &Context<'_>,
         operation: &[u8],
         declared: impl Iterator<Item = SlotId>,
         base: &RowStack,
-    ) -> Result<Option<Vec<u8>>, ViewError> {
+        view: WriterView<'_>,
+    ) -> Result<Preparation, ViewError> {
         self.begin_accesses(declared);
-        let mut transaction = SlotTransaction::new(
+        let (application, mut transaction, _) = self.begin_transaction(base);
+        let preparation = application.prepare_entry(operation, context, &mut transaction, view);
+        transaction.finish(Outcome::Applied)?;
+        self.roll_back();
+        preparation
+    }
+
+    /// Also returns the application, and a buffer for one value.
+    #[inline]
+    fn begin_transaction<'a>(
+        &'a mut self,
+        base: &'a RowStack,
+    ) -> (&'a dyn Application, SlotTransaction<'a>, &'a mut Vec<u8>) {
+        let transaction = SlotTransaction::new(
             &mut self.table,
             &mut self.accesses,
             base,
             self.max_value_bytes,
             self.max_cached_bytes,
         );
-        let prepared = self
-            .application
-            .prepare(operation, context, &mut transaction);
-        transaction.finish(Outcome::Applied)?;
-        self.roll_back();
-        Ok(prepared)
+        (&*self.application, transaction, &mut self.value_buffer)
     }
 
     #[inline]
@@ -274,171 +311,9 @@ impl Executor {
         let slot = self.table.intern_loaded_key(&key, || None::<&[u8]>);
         let before = self.table.get_value(slot);
         self.accesses.push(Access { slot, before });
-        self.conflict_value.clear();
-        conflict.write_value(&mut self.conflict_value);
-        let value = self.table.store_value(Some(&self.conflict_value));
+        self.value_buffer.clear();
+        conflict.write_value(&mut self.value_buffer);
+        let value = self.table.store_value(Some(&self.value_buffer));
         self.table.set_value(slot, value);
-    }
-}
-
-/// Writes go straight to the table; `accesses` has what a rollback needs.
-struct SlotTransaction<'a> {
-    table: &'a mut SlotTable,
-    accesses: &'a mut Vec<Access>,
-    /// The first index of each slot in `accesses[MAX_SCANNED_ACCESS_COUNT..indexed_end]`.
-    access_indexes: BTreeMap<SlotId, usize>,
-    indexed_end: usize,
-    base: &'a RowStack,
-    /// The table's value bytes before the transaction, and those at which it is compacted next.
-    start_bytes: usize,
-    compaction_bytes: usize,
-    max_value_bytes: usize,
-    max_cached_bytes: usize,
-    /// The uncached value that was read last.
-    uncached_value: Option<Vec<u8>>,
-    failure: Option<Box<ViewError>>,
-    is_malformed: bool,
-    is_escrowed: bool,
-    is_rejected_by_writer: bool,
-}
-
-impl<'a> SlotTransaction<'a> {
-    #[inline]
-    fn new(
-        table: &'a mut SlotTable,
-        accesses: &'a mut Vec<Access>,
-        base: &'a RowStack,
-        max_value_bytes: usize,
-        max_cached_bytes: usize,
-    ) -> Self {
-        Self {
-            start_bytes: table.value_bytes(),
-            compaction_bytes: table.value_bytes() + MIN_COMPACTION_BYTES,
-            table,
-            accesses,
-            access_indexes: BTreeMap::new(),
-            indexed_end: MAX_SCANNED_ACCESS_COUNT,
-            base,
-            max_value_bytes,
-            max_cached_bytes,
-            uncached_value: None,
-            failure: None,
-            is_malformed: false,
-            is_escrowed: false,
-            is_rejected_by_writer: false,
-        }
-    }
-
-    #[inline]
-    fn finish(self, outcome: Outcome) -> Result<OutcomeCode, ViewError> {
-        if let Some(failure) = self.failure {
-            return Err(*failure);
-        }
-        Ok(match outcome {
-            _ if self.is_malformed => OutcomeCode::from_reason(Reason::MALFORMED),
-            Outcome::Rejected(reason) => OutcomeCode::from_reason(reason),
-            Outcome::Applied if self.is_escrowed => OutcomeCode::APPLIED_FROM_ESCROW,
-            Outcome::Applied => OutcomeCode::APPLIED,
-        })
-    }
-
-    #[cold]
-    fn read_uncached_value(&mut self, slot: SlotId) -> Option<&[u8]> {
-        let key = self.table.get_key(slot);
-        let result = self.base.get(key);
-        self.uncached_value = result
-            .map_err(|error| self.failure = Some(Box::new(error)))
-            .ok()?;
-        debug_assert_eq!(
-            (self.uncached_value.as_ref()).map(|value| crate::AdditiveHash::from_row(key, value)),
-            self.table.get_uncached_hash(self.table.get_value(slot))
-        );
-        self.uncached_value.as_deref()
-    }
-
-    fn find_access(&mut self, slot: SlotId) -> Option<usize> {
-        while let Some(access) = self.accesses.get(self.indexed_end) {
-            self.access_indexes
-                .entry(access.slot)
-                .or_insert(self.indexed_end);
-            self.indexed_end += 1;
-        }
-        let mut scanned = self.accesses.iter().take(MAX_SCANNED_ACCESS_COUNT);
-        scanned
-            .position(|access| access.slot == slot)
-            .or_else(|| self.access_indexes.get(&slot).copied())
-    }
-
-    /// The table's slot for `slot`, if `is_permitted` accepts the kind of its key.
-    #[inline]
-    fn check_slot(&mut self, slot: Slot, is_permitted: impl Fn(KeyKind) -> bool) -> Option<SlotId> {
-        let slot = self.accesses.get(slot.0).map(|access| access.slot);
-        let slot = slot.filter(|&slot| is_permitted(self.table.get_key_kind(slot)));
-        self.is_malformed |= slot.is_none();
-        slot
-    }
-}
-
-impl Transaction for SlotTransaction<'_> {
-    fn is_rejected_by_writer(&self) -> bool {
-        self.is_rejected_by_writer
-    }
-
-    fn resolve_key(&mut self, key: &[u8]) -> Slot {
-        let added_bytes = self.table.value_bytes() - self.start_bytes;
-        let max_bytes = self.max_cached_bytes.saturating_sub(added_bytes);
-        let result = match self.table.value_bytes() > self.max_value_bytes {
-            true => Err(ViewError::RowsTooLarge),
-            false => self.table.resolve_key(key, self.base, max_bytes),
-        };
-        let slot = match result {
-            Ok(slot) => slot,
-            Err(error) => {
-                self.failure = Some(Box::new(error));
-                return Slot(usize::MAX);
-            }
-        };
-        let known = self.find_access(slot);
-        Slot(known.unwrap_or_else(|| {
-            let before = self.table.get_value(slot);
-            self.accesses.push(Access { slot, before });
-            self.accesses.len() - 1
-        }))
-    }
-
-    fn get(&mut self, slot: Slot) -> Option<&[u8]> {
-        let access = self.accesses.get(slot.0);
-        self.is_malformed |= access.is_none();
-        let slot = access?.slot;
-        if self.table.get_value(slot).is_uncached() {
-            return self.read_uncached_value(slot);
-        }
-        self.table.read_slot(slot)
-    }
-
-    fn put(&mut self, slot: Slot, value: &[u8]) {
-        let is_permitted = |kind| kind == KeyKind::Application && value.len() <= MAX_VALUE_BYTES;
-        if let Some(slot) = self.check_slot(slot, is_permitted) {
-            let value = self.table.store_value(Some(value));
-            self.table.set_value(slot, value);
-            if self.table.value_bytes() > self.compaction_bytes {
-                self.table.compact_values(self.start_bytes, self.accesses);
-                let live_bytes =
-                    self.table.value_bytes() - self.start_bytes + size_of_val(&self.accesses[..]);
-                self.compaction_bytes =
-                    self.table.value_bytes() + live_bytes.max(MIN_COMPACTION_BYTES);
-            }
-        }
-    }
-
-    fn delete(&mut self, slot: Slot) {
-        let is_permitted = |kind| kind != KeyKind::Invalid;
-        if let Some(slot) = self.check_slot(slot, is_permitted) {
-            self.table.set_value(slot, Value::ABSENT);
-        }
-    }
-
-    fn mark_escrowed(&mut self) {
-        self.is_escrowed = true;
     }
 }

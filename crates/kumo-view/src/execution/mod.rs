@@ -9,6 +9,7 @@ mod limit;
 mod prefetch;
 mod sort;
 mod table;
+mod transaction;
 
 pub(crate) use batch::OrderedBatch;
 pub(crate) use batch_executor::BatchExecutor;

@@ -6,12 +6,14 @@ use std::{
     ops::Range,
 };
 
+use kumo_store::view_store::MAX_KEY_BYTES;
 use prefetch_index::prefetch_index;
 
 use super::{Access, PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes};
 use crate::{
-    AdditiveHash, Conflict, KeyList, Rows, ViewError, application::is_application_key,
-    rows::RowStack,
+    AdditiveHash, Conflict, KeyList, Rows, ViewError,
+    application::is_application_key,
+    rows::{FINGERPRINT_PREFIX, RowStack, SEQUENCE_PREFIX},
 };
 
 /// The index of a slot in its [`SlotTable`].
@@ -102,6 +104,8 @@ pub(crate) enum KeyKind {
     Application,
     /// The row may be deleted, but not set.
     Conflict,
+    /// Only the engine writes the row.
+    Request,
     /// No view has the row. All such keys share the slot of the empty key.
     Invalid,
 }
@@ -113,6 +117,10 @@ impl KeyKind {
             Self::Application
         } else if Conflict::is_key(key) {
             Self::Conflict
+        } else if matches!(key, [SEQUENCE_PREFIX..=FINGERPRINT_PREFIX, ..])
+            && key.len() <= MAX_KEY_BYTES
+        {
+            Self::Request
         } else {
             Self::Invalid
         }

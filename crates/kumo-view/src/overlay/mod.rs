@@ -33,7 +33,7 @@ use crate::{
     confirmed::ConfirmedView,
     execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch},
     revocation::ActiveRevocation,
-    rows::RowStack,
+    rows::{Layer, RowStack, SWEEP_CURSOR_KEY},
 };
 
 pub(crate) struct Overlay {
@@ -211,8 +211,8 @@ impl Overlay {
             self.outcomes = OutcomeList::new(start);
             self.outcomes.extend(&outcomes);
             self.outcomes.escrow_rejections = inputs.escrow_rejections.into_iter().collect();
-            let writers = inputs.writers.into_iter();
-            self.writers = writers.map(|writer| (writer.key, writer)).collect();
+            let keys = inputs.writers.into_iter().map(|writer| writer.key);
+            self.writers = keys.map(|key| (key, describe_writer(chain, key))).collect();
         }
         Ok(())
     }
@@ -304,6 +304,37 @@ impl Overlay {
         Ok((outcomes, executed_count))
     }
 
+    /// Discards every entry and record, but keeps their outcomes, so that changed ones are reported.
+    pub fn discard_executions(&mut self, confirmed: &ConfirmedView) -> Result<(), ViewError> {
+        let position = confirmed.point().digest.length;
+        self.discard_from(position, position)?;
+        self.free_records(position);
+        self.writers.clear();
+        if self.changes.is_incomplete {
+            self.changes.record_undo(position);
+        }
+        Ok(())
+    }
+
+    /// Undoes every entry if one may have used a row that `layer` changes in `confirmed`. Of the entries in memory,
+    /// only those that did are executed again.
+    pub fn replace_confirmed_rows(
+        &mut self,
+        layer: &Layer,
+        confirmed: &ConfirmedView,
+    ) -> Result<(), ViewError> {
+        let mut keys = layer.iter().map(|(key, _)| key);
+        if self.is_spilled() || self.unrecorded.is_some() {
+            if keys.any(|key| key != SWEEP_CURSOR_KEY) {
+                self.reset(confirmed);
+            }
+        } else if keys.any(|key| self.window.table().find_slot(key).is_some()) {
+            self.discard_from(self.window.start(), self.window.start())?;
+            self.window.replace_base_rows(layer);
+        }
+        Ok(())
+    }
+
     /// Undoes the entries from `position` on, and any earlier ones in the same spilled segment or unrecorded prefix.
     pub fn undo_to(&mut self, position: u64, confirmed_length: u64) -> Result<(), ViewError> {
         if position < self.end().max(self.changes.discarded_end) {
@@ -368,8 +399,7 @@ impl Overlay {
         let revoked_key = self.revocation.as_ref().map(|revocation| revocation.writer);
         let mut get_writer = |key| {
             let describe = || {
-                let mut writer =
-                    Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+                let mut writer = describe_writer(chain, key);
                 writer.is_revoked |= revoked_key == Some(key);
                 writer
             };
@@ -563,5 +593,9 @@ impl Overlay {
 }
 
 fn is_current(writer: &Writer, chain: &ChainState) -> bool {
-    *writer == Writer::from_membership(chain.membership(), writer.key, chain.checkpoint_count())
+    *writer == describe_writer(chain, writer.key)
+}
+
+fn describe_writer(chain: &ChainState, key: PublicKey) -> Writer {
+    Writer::from_membership(chain.membership(), key, chain.checkpoint_count())
 }

@@ -24,7 +24,7 @@ use crate::{
     rows::{Layer, METADATA_KEY, RowStack, SEGMENT_PREFIX},
 };
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 /// Undoing more segments waits for the disk, because the rows of each stay in memory until then.
 const MAX_QUEUED_UNDO_COUNT: usize = 4;
 

@@ -10,8 +10,15 @@ mod stack;
 pub(crate) use layer::{Layer, LayerList};
 pub(crate) use stack::RowStack;
 
+/// The key of the row with the key at which the sweep for expired rows continues.
+pub(crate) const SWEEP_CURSOR_KEY: &[u8] = &[0xf1];
+/// The first bytes of the keys of the [`requests`](crate::requests) tables.
+pub(crate) const SEQUENCE_PREFIX: u8 = 0xf2;
+pub(crate) const LATE_USE_PREFIX: u8 = 0xf3;
+pub(crate) const REQUEST_COUNT_PREFIX: u8 = 0xf4;
+pub(crate) const FINGERPRINT_PREFIX: u8 = 0xf5;
 /// The keys of a view, conflicts included, sort before this one. The others are local to a node.
-pub(crate) const VIEW_KEY_END: &[u8] = &[crate::FIRST_RESERVED_KEY_BYTE + 1];
+pub(crate) const VIEW_KEY_END: &[u8] = &[RECEIPT_PREFIX];
 /// The first byte of the keys of receipt rows.
 pub(crate) const RECEIPT_PREFIX: u8 = 0xf8;
 /// The first byte of the keys of spilled segments.

@@ -8,9 +8,11 @@ use kumo_order::TailSnapshot;
 
 use super::{Step, ViewWorker};
 use crate::{
-    LegacyInput, LegacyRows, OutcomeCode, PREVIEW_RULES_VERSION, Reason, ViewError,
+    LegacyInput, LegacyRows, OutcomeCode, PREVIEW_RULES_VERSION, Reason, Rows, ViewError,
     execution::{ExecutionLimit, OrderedBatch},
     find_legacy_end,
+    rows::SWEEP_CURSOR_KEY,
+    transition::Transition,
 };
 
 /// No further checkpoint is added to a batch whose entries have this size.
@@ -28,6 +30,8 @@ struct CheckpointBatch {
     checkpoint_count: u64,
     last_hash: Hash,
     is_capture_due: bool,
+    /// What follows the last checkpoint, if that may change rows or contexts.
+    transition: Option<Transition>,
 }
 
 impl ViewWorker {
@@ -148,6 +152,7 @@ impl ViewWorker {
         let legacy_end = find_legacy_end(chain).filter(|count| *count > first_index);
         let end = legacy_end.map_or(end, |count| end.min(count));
         let (mut batch, mut byte_count) = (CheckpointBatch::default(), 0);
+        let is_sweeping = (self.confirmed.build_stack().get(SWEEP_CURSOR_KEY)?).is_some();
         for index in first_index..end {
             let (checkpoint, slices) = self.shared.history.load_checkpoint(index)?;
             let entry_count = slices
@@ -170,7 +175,10 @@ impl ViewWorker {
             let observer = self.shared.observer.get();
             batch.is_capture_due = observer
                 .is_some_and(|observer| observer.is_capture_due(&checkpoint, previous_length));
-            let is_full = batch.entries.order.len() >= self.config.step_entry_count
+            let transition = Transition::new(chain.membership(), index + 1, entry_count as u64);
+            batch.transition = (is_sweeping || transition.changes_context()).then_some(transition);
+            let is_full = batch.transition.is_some()
+                || batch.entries.order.len() >= self.config.step_entry_count
                 || byte_count >= MAX_BATCH_BYTES;
             if batch.checkpoint_count == chain.checkpoint_count() {
                 batch.last_hash = chain.last_hash();
@@ -221,6 +229,9 @@ impl ViewWorker {
             .finish_batch(entries, &outcomes, batch.checkpoint_count, batch.last_hash);
         if let Some(reads) = legacy_reads {
             self.record_legacy_reads(reads, chain)?;
+        }
+        if let Some(transition) = &batch.transition {
+            self.apply_transition(transition)?;
         }
         self.needs_reload = false;
         self.status.entries_applied += executed_count;

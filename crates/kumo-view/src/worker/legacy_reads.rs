@@ -124,6 +124,6 @@ impl ViewWorker {
         };
         let item = batch.order[(position - batch.start) as usize];
         Ok(batch.get_context(item).rules_version() == 1
-            && matches!(batch.get_payload(item), Payload::Operation { bytes, writer_applied: true } if (table.may_have_row)(bytes)))
+            && matches!(batch.get_payload(item), Payload::Operation { bytes, writer_applied: true, .. } if (table.may_have_row)(bytes)))
     }
 }

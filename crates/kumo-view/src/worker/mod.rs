@@ -10,6 +10,7 @@ mod maintenance;
 mod scheduler;
 mod tail;
 mod target;
+mod transition;
 
 use std::{sync::Arc, time::Duration};
 

@@ -269,6 +269,7 @@ impl World {
         let payloads = operations.iter().map(|bytes| Payload::Operation {
             bytes: bytes.as_ref(),
             writer_applied: true,
+            request: None,
         });
         self.append_entries(member, timestamp_ms, &payloads.collect::<Vec<_>>())
     }
@@ -308,6 +309,7 @@ impl World {
             .map(|(bytes, evaluation)| Payload::Operation {
                 bytes: evaluation.prepared.as_deref().unwrap_or(bytes.as_ref()),
                 writer_applied: evaluation.outcome.is_applied(),
+                request: None,
             });
         let (count, heads) = (guard.checkpoint_count(), guard.compute_heads());
         let slice = self.sign_entries(

@@ -130,6 +130,7 @@ fn append_staged_write(world: &mut World, staged_writes: &mut StagedWrites, time
         payload: Payload::Operation {
             bytes: &[ADD, 1, 2],
             writer_applied: true,
+            request: None,
         },
     });
     let runs = world.writers[LOCAL_MEMBER].append(&builder.finish());

@@ -44,13 +44,11 @@ impl Crew {
                 kumo_node::generate_random_bytes(),
             );
             Device {
-                writer: Writer {
-                    key: node.keypair.public_key(),
-                    name: node.name.clone(),
-                    is_admin: false,
-                    is_revoked: false,
-                    rules_version: genesis.rules_version,
-                },
+                writer: Writer::new(
+                    node.keypair.public_key(),
+                    node.name.clone(),
+                    genesis.rules_version,
+                ),
                 next_id: EntryId {
                     log: log.header().log_id(&database),
                     index: 0,
@@ -78,10 +76,7 @@ impl Crew {
             log,
             next_id,
         } = &mut self.devices[device_index];
-        let context = Context {
-            id: *next_id,
-            writer,
-        };
+        let context = Context::new(*next_id, writer);
         let bytes = kumo_ledger::parse_operation(operation.as_bytes())?;
         let bytes = &self.view.prepare_operation(&context, &bytes);
         let writer_applied = self
@@ -111,6 +106,7 @@ impl Crew {
             Payload::Operation {
                 bytes,
                 writer_applied,
+                request: None,
             },
         );
         Ok(log.append(&entry).swap_remove(0))

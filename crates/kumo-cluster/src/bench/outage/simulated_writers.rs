@@ -108,6 +108,7 @@ impl Write {
             payload: Payload::Operation {
                 bytes: &kumo_ledger::parse_operation(self.operation.as_bytes())?,
                 writer_applied: true,
+                request: None,
             },
         });
         let runs = self.writer.append(&builder.finish());

@@ -61,17 +61,12 @@ impl Model {
         let bytes = kumo_ledger::parse_recorded_operation(json.get().as_bytes());
         // The ledger identifies writers by name.
         let writer = &Writer {
-            key: PublicKey([0; 32]),
-            name: entry.writer.clone(),
             is_admin: self.has_role(&entry.writer, "admin"),
             is_revoked: is_revoked || !self.has_role(&entry.writer, "writer"),
-            rules_version: self.rules_version,
+            ..Writer::new(PublicKey([0; 32]), entry.writer.clone(), self.rules_version)
         };
         let outcome = self.replay.apply_operation(
-            &Context {
-                id: entry.id,
-                writer,
-            },
+            &Context::new(entry.id, writer),
             &bytes.unwrap_or_default(),
             entry.writer_outcome == Some(Outcome::Applied),
         );

@@ -41,7 +41,10 @@ impl Window {
                 !self.logs[get_log_index(item) as usize].has_record(batch.get_id(**item).index)
             }));
             declared.clear();
-            let payloads = missing.iter().map(|&item| batch.get_payload(item));
+            let payloads = missing.iter().map(|&item: &EntryLocation| {
+                let writer = &batch.writers[item.slice as usize];
+                (writer, batch.get_id(item).log, batch.get_payload(item))
+            });
             self.executor.declare_slots(payloads, &mut declared);
             for (offset, item) in missing.iter().enumerate() {
                 let slots = declared.iter_slots(offset);
@@ -179,8 +182,7 @@ impl Window {
         item: EntryLocation,
         slots: impl ExactSizeIterator<Item = SlotId>,
     ) {
-        let (payload_kind, payload_start, payload_length) =
-            self.store_payload(batch.get_payload(item));
+        let (payload_start, payload_length) = self.store_content(&batch.get_content(item));
         let (log, id) = (&mut self.logs[log_index as usize], batch.get_id(item));
         if log.records.is_empty() {
             log.first = id;
@@ -192,7 +194,6 @@ impl Window {
             declared_count: slots.len() as u32,
             payload_start,
             payload_length,
-            payload_kind,
             outcome: None,
         });
         let (before, after) = (Value::ABSENT, Value::ABSENT);
@@ -232,7 +233,7 @@ impl Window {
     }
 
     fn may_use_escrow(&self, record: &Record) -> bool {
-        let payload = record.read_payload(&self.payloads);
+        let payload = record.read_content(&self.payloads).payload;
         matches!(payload, Payload::Operation { bytes, .. } if self.executor.application().may_use_escrow(bytes))
     }
 
@@ -254,17 +255,12 @@ impl Window {
         let declared = declared
             .take(record.declared_count as usize)
             .map(|version| version.slot);
-        let (context, payload) = (
-            Context {
-                id,
-                writer: &log.writer,
-            },
-            record.read_payload(&self.payloads),
-        );
+        let content = record.read_content(&self.payloads);
+        let context = Context::from_entry(id, &log.writer, &content);
         let value_bytes = self.executor.table.value_bytes();
         let outcome = self
             .executor
-            .execute_entry(&context, payload, declared, base)?;
+            .execute_entry(&context, content.payload, declared, base)?;
         let (table, accesses) = (&self.executor.table, self.executor.accesses());
         if record.outcome.is_some() {
             self.garbage_bytes += table.value_bytes() - value_bytes;

@@ -43,7 +43,7 @@ impl Window {
             }
             next.slots.add_loaded_slots(table);
             next.write_versions(first_version as usize..next.versions.len());
-            let (_, payload_start, _) = next.store_payload(record.read_payload(&self.payloads));
+            let (payload_start, _) = next.store_content(&record.read_content(&self.payloads));
             let log = &mut next.logs[log_index as usize];
             log.records.push_back(Record {
                 first_version,

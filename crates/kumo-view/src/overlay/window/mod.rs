@@ -10,7 +10,7 @@ mod slots;
 use std::{collections::VecDeque, ops::Range};
 
 use hashbrown::HashMap;
-use kumo_log::{EntryId, LogId, Payload};
+use kumo_log::{Entry, EntryFields, EntryId, LogId};
 
 pub(super) use self::apply::ApplyOutput;
 use self::slots::WindowSlots;
@@ -42,7 +42,6 @@ struct Record {
     declared_count: u32,
     payload_start: u32,
     payload_length: u32,
-    payload_kind: u8,
     /// `None` until the entry is executed.
     outcome: Option<OutcomeCode>,
 }
@@ -54,9 +53,9 @@ impl Record {
     }
 
     #[inline]
-    fn read_payload<'a>(&self, payloads: &'a [u8]) -> Payload<'a> {
-        let body = &payloads[self.payload_start as usize..][..self.payload_length as usize];
-        Payload::from_parts(self.payload_kind, body).expect("a record has a valid payload")
+    fn read_content<'a>(&self, payloads: &'a [u8]) -> EntryFields<'a> {
+        let bytes = &payloads[self.payload_start as usize..][..self.payload_length as usize];
+        Entry::parse_content(bytes).expect("a record has a valid entry")
     }
 }
 
@@ -246,11 +245,16 @@ impl Window {
             self.drop_confirmed_records(batch, outcomes, changes);
         }
         if self.has_records() {
-            self.slots
-                .replace_base_rows(&mut self.executor.table, layer);
+            self.replace_base_rows(layer);
         } else {
             *self = self.clone_empty(self.start);
         }
+    }
+
+    /// Applies the changes `layer` to the base. Every entry must be undone.
+    pub fn replace_base_rows(&mut self, layer: &Layer) {
+        assert!(self.order.is_empty(), "the window has applied entries");
+        (self.slots).replace_base_rows(&mut self.executor.table, layer);
     }
 
     /// Returns the layers that turn the base into the current rows, and their change to the view's hash.
@@ -320,15 +324,12 @@ impl Window {
         })
     }
 
-    /// Copies `payload` into the window, and returns its kind, start and length.
+    /// Copies an entry without heads into the window, and returns its start and length.
     #[inline]
-    fn store_payload(&mut self, payload: Payload<'_>) -> (u8, u32, u32) {
-        let (kind, body) = payload.to_parts();
+    fn store_content(&mut self, content: &EntryFields<'_>) -> (u32, u32) {
         let start =
             u32::try_from(self.payloads.len()).expect("a window's payloads are below 4 GiB");
-        if matches!(payload, Payload::Operation { .. }) {
-            self.payloads.extend_from_slice(body);
-        }
-        (kind, start, self.payloads.len() as u32 - start)
+        content.write(&mut self.payloads);
+        (start, self.payloads.len() as u32 - start)
     }
 }

@@ -1,0 +1,47 @@
+//! What the writer's node shows to an application before it signs an operation, and what it gets back.
+
+use kumo_log::{EntryId, PublicKey};
+
+use crate::{Outcome, Reason, Rows, ViewError};
+
+/// The writer's view before a write. Only the transaction shows the write's earlier operations.
+#[derive(Clone, Copy)]
+pub struct WriterView<'a> {
+    /// The latest rows.
+    pub latest: &'a dyn Rows,
+    /// The confirmed rows.
+    pub confirmed: &'a dyn Rows,
+    /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.
+    pub read_operation: &'a dyn Fn(EntryId) -> Result<Option<OrderedOperation>, ViewError>,
+}
+
+/// An operation of the order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OrderedOperation {
+    /// The application's encoding.
+    pub bytes: Vec<u8>,
+    /// The member that wrote it.
+    pub writer: PublicKey,
+    /// The number of checkpoints in its writer's view.
+    pub checkpoint_count: u64,
+    /// What the view did with it.
+    pub outcome: Outcome,
+}
+
+/// The result of [`Application::prepare_entry`](crate::Application::prepare_entry).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Preparation {
+    /// The bytes to sign instead of the operation.
+    pub operation: Option<Vec<u8>>,
+    /// Makes a write with a precheck save nothing, unless the operation is a duplicate.
+    pub refusal: Option<Refusal>,
+}
+
+/// Why a precheck refuses an operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// The error's code.
+    pub reason: Reason,
+    /// The explanation for the user.
+    pub message: String,
+}

@@ -1,0 +1,86 @@
+//! Keys that a node issued. The view keeps their used sequence numbers until the end of the next period.
+
+use kumo_chain::Periods;
+use kumo_log::{PublicKey, codec::write_varint};
+
+use super::{Attempt, BLOCK_LENGTH, encode_member_key, ranges, read_integer};
+use crate::{
+    Context, KeyList, Slot, Transaction,
+    rows::{LATE_USE_PREFIX, SEQUENCE_PREFIX},
+};
+
+pub(super) struct IssuedRequest {
+    pub series: u64,
+    pub sequence: u64,
+    /// The checkpoint count at which the key was issued, if this is a **late use**: one outside the series' log.
+    pub issue_count: Option<u64>,
+}
+
+impl IssuedRequest {
+    #[inline]
+    pub fn declare_key(&self, member: &PublicKey, keys: &mut KeyList) {
+        keys.push_with(|key| {
+            key.extend_from_slice(&encode_member_key(SEQUENCE_PREFIX, member));
+            key.extend_from_slice(&self.series.to_le_bytes());
+            write_varint(key, self.sequence / BLOCK_LENGTH);
+        });
+    }
+
+    #[inline]
+    pub fn classify_attempt(
+        &self,
+        context: &Context<'_>,
+        rows: &mut impl Transaction,
+        declared_count: usize,
+    ) -> Attempt {
+        if let Some(mut block) = rows.get(Slot(declared_count - 1)) {
+            read_integer(&mut block);
+            if ranges::contains_value(block, self.sequence % BLOCK_LENGTH) {
+                return Attempt::Duplicate;
+            }
+        }
+        // No other attempt is ordered before this period.
+        let periods = &context.writer.periods;
+        let first_period = periods.find_index(self.issue_count.unwrap_or(context.checkpoint_count));
+        if !is_period_expired(first_period, periods) {
+            return Attempt::First;
+        }
+        // A log uses each of its numbers once, so only a late use can precede an old backlog's.
+        let slot = rows.resolve_key(&encode_member_key(LATE_USE_PREFIX, &context.writer.key));
+        let late_period = rows.get(slot).map(|mut value| read_integer(&mut value));
+        match self.issue_count.is_some() || late_period >= Some(first_period) {
+            true => Attempt::Undecidable,
+            false => Attempt::First,
+        }
+    }
+
+    #[inline]
+    pub fn record_use(
+        &self,
+        context: &Context<'_>,
+        rows: &mut impl Transaction,
+        declared_count: usize,
+        value: &mut Vec<u8>,
+    ) {
+        write_varint(value, context.writer.periods.index());
+        if self.issue_count.is_some() {
+            let slot = rows.resolve_key(&encode_member_key(LATE_USE_PREFIX, &context.writer.key));
+            rows.put(slot, value);
+        }
+        let slot = Slot(declared_count - 1);
+        let mut block = rows.get(slot).unwrap_or_default();
+        read_integer(&mut block);
+        ranges::insert_value(block, self.sequence % BLOCK_LENGTH, value);
+        rows.put(slot, value);
+    }
+}
+
+/// Whether a row of sequence numbers with `value` was last written before the previous period.
+pub(crate) fn is_block_expired(mut value: &[u8], periods: &Periods) -> bool {
+    is_period_expired(read_integer(&mut value), periods)
+}
+
+#[inline]
+fn is_period_expired(index: u64, periods: &Periods) -> bool {
+    index + 1 < periods.index()
+}

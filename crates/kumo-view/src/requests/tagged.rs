@@ -1,0 +1,182 @@
+//! Keys that a client chose. The view keeps a fingerprint of each member's newest requests.
+//!
+//! A request is **complete** if its writer saw all earlier ones of its member. Only complete requests displace
+//! fingerprints, so an entry that missed a displaced request has also missed a whole window.
+
+use kumo_log::{
+    PublicKey,
+    codec::{self, write_varint},
+};
+
+use super::{Attempt, BLOCK_LENGTH, encode_member_key, ranges, read_integer};
+use crate::{
+    KeyList, Slot, Transaction,
+    rows::{FINGERPRINT_PREFIX, REQUEST_COUNT_PREFIX},
+};
+
+/// A view remembers a request with a client's key until its member has made this many more.
+pub const REQUEST_WINDOW_LENGTH: u64 = 256;
+/// A member's fingerprints are in this many rows, so that a request copies only a few.
+const BUCKET_COUNT: u32 = 32;
+/// A larger row loses its oldest fingerprint. That takes about 90,000 consecutive incomplete requests.
+const MAX_BUCKET_BYTES: usize = 32 << 10;
+
+pub(super) struct TaggedRequest {
+    /// The entry's tag, plus the number of its block in the write.
+    tag: u32,
+    /// Its lowest bit says whether the others are from a hash of the operation.
+    extension: u16,
+    /// The operation's index in its block.
+    offset: u64,
+    observed_count: u64,
+}
+
+/// One block of a request's operations.
+struct Fingerprint<'a> {
+    tag: u32,
+    extension: u16,
+    /// The number of complete requests at its last attempt.
+    complete_count: u64,
+    /// The [`ranges`] of the offsets that have been counted.
+    offsets: &'a [u8],
+}
+
+impl TaggedRequest {
+    pub fn from_short_tag(tag: u32, operation_hash: u64, observed_count: u64) -> Self {
+        Self {
+            tag,
+            extension: operation_hash as u16 | 1,
+            offset: 0,
+            observed_count,
+        }
+    }
+
+    pub fn from_long_tag(tag: u64, index: u64, observed_count: u64) -> Self {
+        Self {
+            tag: tag.wrapping_add(index / BLOCK_LENGTH) as u32,
+            extension: (tag >> 32) as u16 & !1,
+            offset: index % BLOCK_LENGTH,
+            observed_count,
+        }
+    }
+
+    pub fn declare_keys(&self, member: &PublicKey, keys: &mut KeyList) {
+        keys.push(&encode_count_key(member));
+        keys.push_with(|key| {
+            key.extend_from_slice(&encode_member_key(FINGERPRINT_PREFIX, member));
+            key.push((self.tag % BUCKET_COUNT) as u8);
+        });
+    }
+
+    pub fn classify_attempt(&self, rows: &mut impl Transaction, declared_count: usize) -> Attempt {
+        let request_count = decode_request_count(rows.get(Slot(declared_count - 2)));
+        let mut attempt = match request_count.abs_diff(self.observed_count) {
+            ..=REQUEST_WINDOW_LENGTH => Attempt::First,
+            _ => Attempt::Undecidable,
+        };
+        for other in iter_fingerprints(rows.get(Slot(declared_count - 1))) {
+            if self.matches_fingerprint(&other) {
+                if ranges::contains_value(other.offsets, self.offset) {
+                    return Attempt::Duplicate;
+                }
+            } else if other.tag == self.tag {
+                // Another rules version may hash the same request differently.
+                attempt = Attempt::Undecidable;
+            }
+        }
+        attempt
+    }
+
+    pub fn record_attempt(
+        &self,
+        is_counted: bool,
+        rows: &mut impl Transaction,
+        declared_count: usize,
+        value: &mut Vec<u8>,
+    ) {
+        let (count_slot, bucket_slot) = (Slot(declared_count - 2), Slot(declared_count - 1));
+        let mut counts = rows.get(count_slot).unwrap_or_default();
+        let (request_count, mut complete_count) =
+            (read_integer(&mut counts), read_integer(&mut counts));
+        if self.offset == 0 {
+            complete_count += u64::from(request_count == self.observed_count);
+            write_varint(value, request_count + 1);
+            write_varint(value, complete_count);
+            rows.put(count_slot, value);
+            value.clear();
+        }
+        if !is_counted {
+            return;
+        }
+        let (mut old_offsets, mut offsets) = (&[][..], Vec::new());
+        let bucket = rows.get(bucket_slot);
+        let is_full = bucket.is_some_and(|bucket| bucket.len() > MAX_BUCKET_BYTES);
+        for other in iter_fingerprints(bucket).skip(is_full.into()) {
+            if self.matches_fingerprint(&other) {
+                old_offsets = other.offsets;
+            } else if complete_count < other.complete_count + REQUEST_WINDOW_LENGTH {
+                other.write(value);
+            }
+        }
+        ranges::insert_value(old_offsets, self.offset, &mut offsets);
+        let fingerprint = Fingerprint {
+            tag: self.tag,
+            extension: self.extension,
+            complete_count,
+            offsets: &offsets,
+        };
+        fingerprint.write(value);
+        rows.put(bucket_slot, value);
+    }
+
+    /// A short and a long tag of one request share only `tag`.
+    fn matches_fingerprint(&self, other: &Fingerprint<'_>) -> bool {
+        let difference = other.extension ^ self.extension;
+        other.tag == self.tag && (difference == 0 || difference & 1 == 1)
+    }
+}
+
+/// The offsets of a request with one operation, which a fingerprint omits.
+const SINGLE_OFFSET: &[u8] = &[0, 1];
+
+impl Fingerprint<'_> {
+    fn write(&self, output: &mut Vec<u8>) {
+        let has_offsets = self.offsets != SINGLE_OFFSET;
+        output.extend_from_slice(&self.tag.to_le_bytes());
+        output.extend_from_slice(&self.extension.to_le_bytes());
+        write_varint(output, self.complete_count << 1 | u64::from(has_offsets));
+        if has_offsets {
+            write_varint(output, self.offsets.len() as u64);
+            output.extend_from_slice(self.offsets);
+        }
+    }
+}
+
+fn iter_fingerprints(bucket: Option<&[u8]>) -> impl Iterator<Item = Fingerprint<'_>> {
+    let mut bucket = bucket.unwrap_or_default();
+    std::iter::from_fn(move || {
+        let input = &mut bucket;
+        let tag = u32::from_le_bytes(codec::read_array(input).ok()?);
+        let extension = u16::from_le_bytes(codec::read_array(input).ok()?);
+        let header = read_integer(input);
+        let offsets = match (header & 1 == 1).then(|| read_integer(input)) {
+            Some(length) => codec::read_bytes(input, length).ok()?,
+            None => SINGLE_OFFSET,
+        };
+        Some(Fingerprint {
+            tag,
+            extension,
+            complete_count: header >> 1,
+            offsets,
+        })
+    })
+}
+
+/// The key of the row that counts the tagged requests of `member`.
+pub(crate) fn encode_count_key(member: &PublicKey) -> [u8; 9] {
+    encode_member_key(REQUEST_COUNT_PREFIX, member)
+}
+
+pub(crate) fn decode_request_count(value: Option<&[u8]>) -> u64 {
+    read_integer(&mut value.unwrap_or_default())
+}
