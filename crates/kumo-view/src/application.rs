@@ -13,6 +13,9 @@ pub const FIRST_RESERVED_KEY_BYTE: u8 = 0xf0;
 /// The longest value of a row.
 pub const MAX_VALUE_BYTES: usize = 8 << 20;
 
+/// The most bytes of values that one operation may write, in all its calls of [`Transaction::put`].
+pub const MAX_WRITTEN_BYTES: usize = 32 << 20;
+
 /// Deterministic rules that fold operations into ordered rows.
 ///
 /// No method may use a clock, floating point, randomness or hash iteration order, and none may panic:
@@ -258,6 +261,15 @@ impl<'a> Context<'a> {
             timestamp_ms: fields.timestamp_ms,
             checkpoint_count: fields.checkpoint_count,
             may_be_duplicate: false,
+        }
+    }
+
+    /// [`MAX_WRITTEN_BYTES`], except under the first protocol version, whose outcomes are released.
+    #[inline]
+    pub(crate) fn max_written_bytes(&self) -> usize {
+        match self.writer.periods.is_enabled() {
+            true => MAX_WRITTEN_BYTES,
+            false => usize::MAX,
         }
     }
 

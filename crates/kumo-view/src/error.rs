@@ -31,8 +31,11 @@ pub enum ViewError {
     #[error("cannot load entries: {0}")]
     Load(String),
     /// A local operation uses more rows than a node should hold in memory together.
-    #[error("the operation reads or writes more than {} MiB of stored values, or may do so after a merge; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20)]
+    #[error("the operation uses more than {} MiB of stored values or writes more than {} MiB, or may do so after a merge; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20, crate::MAX_WRITTEN_BYTES >> 20)]
     RowsTooLarge,
+    /// The unconfirmed entries exceed their memory budget, because writing them to disk fails for this cause.
+    #[error("unconfirmed entries fill their memory budget, and cannot be moved to disk: {0}")]
+    MemoryFull(String),
     /// The result may depend on [legacy rows](crate::LegacyRows) that this node lacks.
     #[error(
         "the result may depend on rows that the 0.2.0 preview stored and this node lacks; follow `kumo status`"

@@ -45,6 +45,8 @@ pub struct ViewStatus {
     pub legacy_change_checkpoint_count: u64,
     /// The memory of the unconfirmed entries' records.
     pub overlay_bytes: usize,
+    /// Whether that exceeds its budget.
+    pub is_overlay_full: bool,
     /// Whether unconfirmed entries are spilled to disk.
     pub is_spilled: bool,
     /// Whether a deep reorder is waiting for more late entries.

@@ -41,8 +41,8 @@ mod worker;
 mod write;
 
 pub use application::{
-    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, Raise, RequestPart,
-    RowReader, RowVisitor, RowWriter, Rows, Slot, Transaction, Writer,
+    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, MAX_WRITTEN_BYTES,
+    Raise, RequestPart, RowReader, RowVisitor, RowWriter, Rows, Slot, Transaction, Writer,
 };
 pub use config::{RebaseStrategy, ViewConfig, ViewStores};
 pub use confirmed::ConfirmedPoint;

@@ -18,6 +18,8 @@ impl Reason {
     pub const INVALID_CHANGE: Self = Self::from_parts(5, "invalid_change");
     /// An earlier entry of the order is the same part of the same request.
     pub const DUPLICATE: Self = Self::from_parts(6, "duplicate");
+    /// The operation writes more than [`MAX_WRITTEN_BYTES`](crate::MAX_WRITTEN_BYTES).
+    pub const TOO_LARGE: Self = Self::from_parts(7, "too_large");
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
 
@@ -107,6 +109,7 @@ impl OutcomeCode {
             Reason::MALFORMED,
             Reason::INVALID_CHANGE,
             Reason::DUPLICATE,
+            Reason::TOO_LARGE,
         ];
         let mut reasons = built_in.iter().chain(application.reasons());
         let reason = reasons.find(|reason| reason.code == self.0).copied();

@@ -112,8 +112,10 @@ impl<'a> Replay<'a> {
         let (log, mut keys) = (context.id.log, KeyList::default());
         requests::declare_keys(&context.writer.key, log, request, &mut keys);
         let check = RequestCheck::new(self.application, log, request, operation, keys.len());
-        let attempt =
-            check.classify_attempt(context, &mut BufferedTransaction::new(&self.rows, &keys));
+        let attempt = check.classify_attempt(
+            context,
+            &mut BufferedTransaction::new(context, &self.rows, &keys),
+        );
         let context = &Context {
             may_be_duplicate: attempt == Attempt::Undecidable,
             ..*context
@@ -122,7 +124,8 @@ impl<'a> Replay<'a> {
         let (outcome, is_conflict) =
             self.execute_operation(context, operation, writer_applied, duplicate);
         let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
-        let mut transaction = BufferedTransaction::new(&self.rows, &keys);
+        let mut transaction = BufferedTransaction::new(context, &self.rows, &keys);
+        transaction.may_write_requests = true;
         check.record_attempt(context, is_counted, &mut transaction, &mut Vec::new());
         self.write_rows(transaction.writes);
         outcome
@@ -136,7 +139,7 @@ impl<'a> Replay<'a> {
         writer_applied: bool,
         duplicate: Option<Reason>,
     ) -> (Outcome, bool) {
-        let mut transaction = self.begin_transaction(operation);
+        let mut transaction = self.begin_transaction(context, operation);
         transaction.is_rejected_by_writer = !writer_applied;
         let outcome = if context.writer.is_revoked {
             Outcome::Rejected(Reason::WRITER_REVOKED)
@@ -147,6 +150,7 @@ impl<'a> Replay<'a> {
         };
         let outcome = match transaction.is_malformed {
             true => Outcome::Rejected(Reason::MALFORMED),
+            false if transaction.remaining_bytes.is_none() => Outcome::Rejected(Reason::TOO_LARGE),
             false => outcome,
         };
         if !outcome.is_applied() && self.applied_ids.contains(&context.id) {
@@ -154,7 +158,7 @@ impl<'a> Replay<'a> {
         }
         let mut conflict = None;
         if let Some(reason) = duplicate.or(outcome.reason()) {
-            transaction = self.begin_transaction(operation);
+            transaction = self.begin_transaction(context, operation);
             let application = self.application;
             if !writer_applied {
                 application.record_expected_rejection(operation, reason, context, &mut transaction);
@@ -164,7 +168,7 @@ impl<'a> Replay<'a> {
                 conflict = Some(Conflict::new(context, operation, reason));
             }
         }
-        if !transaction.is_malformed {
+        if !transaction.is_malformed && transaction.remaining_bytes.is_some() {
             self.write_rows(transaction.writes);
         }
         if let Some(conflict) = conflict {
@@ -263,7 +267,7 @@ impl<'a> Replay<'a> {
         operation: &[u8],
         view: WriterView<'_>,
     ) -> Result<Preparation, ViewError> {
-        let mut transaction = self.begin_transaction(operation);
+        let mut transaction = self.begin_transaction(context, operation);
         (self.application).prepare_entry(operation, context, &mut transaction, view)
     }
 
@@ -283,10 +287,14 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn begin_transaction(&self, operation: &[u8]) -> BufferedTransaction<'_> {
+    fn begin_transaction(
+        &self,
+        context: &Context<'_>,
+        operation: &[u8],
+    ) -> BufferedTransaction<'_> {
         let mut keys = KeyList::default();
         self.application.declare_keys(operation, &mut keys);
-        BufferedTransaction::new(&self.rows, &keys)
+        BufferedTransaction::new(context, &self.rows, &keys)
     }
 }
 
@@ -318,16 +326,20 @@ struct BufferedTransaction<'a> {
     rows: &'a BTreeMap<Vec<u8>, Vec<u8>>,
     keys: Vec<Vec<u8>>,
     writes: Writes,
+    remaining_bytes: Option<usize>,
+    may_write_requests: bool,
     is_malformed: bool,
     is_rejected_by_writer: bool,
 }
 
 impl<'a> BufferedTransaction<'a> {
-    fn new(rows: &'a BTreeMap<Vec<u8>, Vec<u8>>, keys: &KeyList) -> Self {
+    fn new(context: &Context<'_>, rows: &'a BTreeMap<Vec<u8>, Vec<u8>>, keys: &KeyList) -> Self {
         Self {
             rows,
             keys: keys.iter().map(<[u8]>::to_vec).collect(),
             writes: Writes::new(),
+            remaining_bytes: Some(context.max_written_bytes()),
+            may_write_requests: false,
             is_malformed: false,
             is_rejected_by_writer: false,
         }
@@ -350,9 +362,16 @@ impl Transaction for BufferedTransaction<'_> {
     }
 
     fn put(&mut self, slot: Slot, value: &[u8]) {
+        self.remaining_bytes =
+            (self.remaining_bytes).and_then(|count| count.checked_sub(value.len()));
         match self.keys.get(slot.0) {
-            Some(key) if is_application_key(key) && value.len() <= crate::MAX_VALUE_BYTES => {
-                self.writes.insert(key.clone(), Some(value.to_vec()));
+            Some(key)
+                if (is_application_key(key) || self.may_write_requests)
+                    && value.len() <= crate::MAX_VALUE_BYTES =>
+            {
+                if self.remaining_bytes.is_some() {
+                    self.writes.insert(key.clone(), Some(value.to_vec()));
+                }
             }
             _ => self.is_malformed = true,
         }

@@ -108,6 +108,19 @@ impl<'a> WriteGuard<'a> {
         (self.published.tail).compute_writer_heads(Some(self.header.writer), Some(self.first.log))
     }
 
+    /// Fails if the unconfirmed entries exceed their memory budget, and cannot be moved to disk.
+    pub fn check_memory_budget(&self) -> Result<(), ViewError> {
+        let status = self.shared.status.lock();
+        match status
+            .write_error
+            .as_ref()
+            .filter(|_| status.is_overlay_full)
+        {
+            Some(cause) => Err(ViewError::MemoryFull(cause.clone())),
+            None => Ok(()),
+        }
+    }
+
     /// Reads the keys of `operations` in one sorted pass, which makes evaluating many of them faster.
     pub fn prefetch<'b>(
         &mut self,
@@ -297,7 +310,9 @@ impl<'a> WriteGuard<'a> {
             declared,
             &self.rows,
         )?;
-        if self.executor.table.value_bytes() > max_bytes {
+        if self.executor.table.value_bytes() > max_bytes
+            || code == OutcomeCode::from_reason(Reason::TOO_LARGE)
+        {
             return Err(ViewError::RowsTooLarge);
         }
         self.executor.record_changes(&mut self.tracker);

@@ -169,7 +169,7 @@ impl Executor {
             )
         });
         let (is_revoked, rejection) = self.check_revocation(context);
-        let (application, mut transaction, _) = self.begin_transaction(base);
+        let (application, mut transaction, _) = self.begin_transaction(context, base);
         transaction.is_rejected_by_writer = !writer_applied;
         let attempt =
             (check.as_ref()).map(|check| check.classify_attempt(context, &mut transaction));
@@ -204,7 +204,7 @@ impl Executor {
         }
         if let Some(check) = check {
             let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
-            let (_, mut transaction, buffer) = self.begin_transaction(base);
+            let (_, mut transaction, buffer) = self.begin_transaction(context, base);
             transaction.writable_kind = KeyKind::Request;
             check.record_attempt(context, is_counted, &mut transaction, buffer);
             transaction.finish(Outcome::Applied)?;
@@ -245,7 +245,7 @@ impl Executor {
         writer_applied: bool,
         base: &RowStack,
     ) -> Result<bool, ViewError> {
-        let (application, mut transaction, _) = self.begin_transaction(base);
+        let (application, mut transaction, _) = self.begin_transaction(context, base);
         if !writer_applied {
             application.record_expected_rejection(operation, reason, context, &mut transaction);
         }
@@ -267,7 +267,7 @@ impl Executor {
         view: WriterView<'_>,
     ) -> Result<Preparation, ViewError> {
         self.begin_accesses(declared);
-        let (application, mut transaction, _) = self.begin_transaction(base);
+        let (application, mut transaction, _) = self.begin_transaction(context, base);
         let preparation = application.prepare_entry(operation, context, &mut transaction, view);
         transaction.finish(Outcome::Applied)?;
         self.roll_back();
@@ -278,6 +278,7 @@ impl Executor {
     #[inline]
     fn begin_transaction<'a>(
         &'a mut self,
+        context: &Context<'_>,
         base: &'a RowStack,
     ) -> (&'a dyn Application, SlotTransaction<'a>, &'a mut Vec<u8>) {
         let transaction = SlotTransaction::new(
@@ -286,6 +287,7 @@ impl Executor {
             base,
             self.max_value_bytes,
             self.max_cached_bytes,
+            context.max_written_bytes(),
         );
         (&*self.application, transaction, &mut self.value_buffer)
     }

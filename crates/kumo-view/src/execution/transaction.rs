@@ -31,6 +31,8 @@ pub(super) struct SlotTransaction<'a> {
     failure: Option<Box<ViewError>>,
     is_malformed: bool,
     is_escrowed: bool,
+    /// How many more bytes of values may be written. `None` rejects the entry.
+    remaining_bytes: Option<usize>,
     pub is_rejected_by_writer: bool,
     /// The kind of the keys whose rows may be set.
     pub writable_kind: KeyKind,
@@ -44,6 +46,7 @@ impl<'a> SlotTransaction<'a> {
         base: &'a RowStack,
         max_value_bytes: usize,
         max_cached_bytes: usize,
+        max_written_bytes: usize,
     ) -> Self {
         Self {
             start_bytes: table.value_bytes(),
@@ -57,6 +60,7 @@ impl<'a> SlotTransaction<'a> {
             max_cached_bytes,
             uncached_value: None,
             failure: None,
+            remaining_bytes: Some(max_written_bytes),
             is_malformed: false,
             is_escrowed: false,
             is_rejected_by_writer: false,
@@ -71,6 +75,7 @@ impl<'a> SlotTransaction<'a> {
         }
         Ok(match outcome {
             _ if self.is_malformed => OutcomeCode::from_reason(Reason::MALFORMED),
+            _ if self.remaining_bytes.is_none() => OutcomeCode::from_reason(Reason::TOO_LARGE),
             Outcome::Rejected(reason) => OutcomeCode::from_reason(reason),
             Outcome::Applied if self.is_escrowed => OutcomeCode::APPLIED_FROM_ESCROW,
             Outcome::Applied => OutcomeCode::APPLIED,
@@ -154,7 +159,11 @@ impl Transaction for SlotTransaction<'_> {
     fn put(&mut self, slot: Slot, value: &[u8]) {
         let writable_kind = self.writable_kind;
         let is_permitted = |kind| kind == writable_kind && value.len() <= MAX_VALUE_BYTES;
-        if let Some(slot) = self.check_slot(slot, is_permitted) {
+        self.remaining_bytes =
+            (self.remaining_bytes).and_then(|count| count.checked_sub(value.len()));
+        if let Some(slot) = self.check_slot(slot, is_permitted)
+            && self.remaining_bytes.is_some()
+        {
             let value = self.table.store_value(Some(value));
             self.table.set_value(slot, value);
             if self.table.value_bytes() > self.compaction_bytes {
