@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 /// Identifies an operation or, as a wrapping sum, a set of operations in any order. The empty set is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Option<[u8; 16]>", into = "Option<[u8; 16]>")]
-pub(crate) struct Identity(u128);
+pub struct Identity(u128);
 
 impl Identity {
     pub const ZERO: Self = Self(0);

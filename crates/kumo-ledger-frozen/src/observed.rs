@@ -11,7 +11,7 @@ use crate::{MAX_QUANTITY, tag};
 
 /// A recorded integer. Its tag is [`tag::FIRST_OBSERVATION`] plus its discriminant.
 #[derive(Clone, Copy)]
-pub(crate) enum Fact {
+pub enum Fact {
     /// The count stamp of the row that the operation debits or counts.
     SourceCount,
     /// The count stamp of the row that the operation credits.
@@ -32,7 +32,7 @@ pub(crate) enum Fact {
 }
 
 /// The JSON name of each [`Fact`].
-pub(crate) const FACT_NAMES: [&str; 8] = [
+pub const FACT_NAMES: [&str; 8] = [
     "observed_source_count",
     "observed_destination_count",
     "observed_shortfall",
@@ -45,7 +45,7 @@ pub(crate) const FACT_NAMES: [&str; 8] = [
 
 /// The content of the handoff that an acceptance or a cancellation saw.
 #[derive(Clone, Copy)]
-pub(crate) struct ObservedHandoff<'a> {
+pub struct ObservedHandoff<'a> {
     pub destination: StockKey<'a>,
     pub quantity: u64,
     /// Under version 2, only a cancellation records it.
@@ -63,7 +63,7 @@ impl<'a> ObservedHandoff<'a> {
 
 /// The recorded fields of one operation. An operation that was written under version 1 has none.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Observed<'a> {
+pub struct Observed<'a> {
     /// One bit for each [`Fact`] that is present.
     presence_mask: u8,
     facts: [u64; FACT_NAMES.len()],

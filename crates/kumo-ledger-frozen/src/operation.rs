@@ -17,7 +17,7 @@ use crate::{MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, tag};
 
 /// The bytes are not an operation.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Malformed;
+pub struct Malformed;
 
 impl From<DecodeError> for Malformed {
     fn from(_: DecodeError) -> Self {
@@ -32,7 +32,7 @@ impl From<Malformed> for Reason {
 }
 
 /// Any operation other than a batch, without its note and operator.
-pub(crate) enum Operation<'a> {
+pub enum Operation<'a> {
     Receive(StockKey<'a>, u64),
     Issue(Withdrawal<'a>),
     Move(Transfer<'a>),
@@ -61,14 +61,14 @@ pub(crate) enum Operation<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Withdrawal<'a> {
+pub struct Withdrawal<'a> {
     pub stock: StockKey<'a>,
     pub quantity: u64,
     pub reservation: Option<&'a [u8]>,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Transfer<'a> {
+pub struct Transfer<'a> {
     pub source: Withdrawal<'a>,
     pub to: &'a [u8],
 }
@@ -89,13 +89,13 @@ impl<'a> Transfer<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Acceptance<'a> {
+pub struct Acceptance<'a> {
     /// What the waybill says. An acceptance with a route has a quantity.
     pub route: Option<Route<'a>>,
     pub quantity: Option<u64>,
 }
 
-pub(crate) struct Count<'a> {
+pub struct Count<'a> {
     pub stock: StockKey<'a>,
     pub counted: u64,
     /// The balance that the writer saw. `None` until the client or the writer's node has set it.
@@ -105,25 +105,28 @@ pub(crate) struct Count<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum TaskChange<'a> {
+pub enum TaskChange<'a> {
     Claim,
     Release,
     Complete,
     HandOff(&'a [u8]),
 }
 
-pub(crate) struct Condition<'a> {
+#[derive(Clone, Copy)]
+pub struct Condition<'a> {
     pub key: &'a [u8],
     /// `None` requires the key to be absent.
     pub expected: Option<&'a [u8]>,
 }
 
-pub(crate) struct Mutation<'a> {
+#[derive(Clone, Copy)]
+pub struct Mutation<'a> {
     pub key: &'a [u8],
     pub change: ValueChange<'a>,
 }
 
-pub(crate) enum ValueChange<'a> {
+#[derive(Clone, Copy)]
+pub enum ValueChange<'a> {
     Put(&'a [u8]),
     Delete,
     Add(i64),
@@ -191,7 +194,7 @@ impl<'a> Operation<'a> {
 ///
 /// Without `CHECK_TEXT`, names and values are not checked to be UTF-8 and JSON.
 #[inline(always)]
-pub(crate) fn visit_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
+pub fn visit_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
     bytes: &'a [u8],
     mut visit: impl FnMut(&Operation<'a>, &Observed<'a>) -> Result<(), E>,
 ) -> Result<(), E> {
@@ -203,7 +206,7 @@ pub(crate) fn visit_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
 /// Like [`visit_operations`]. Without `is_version_2`, what rules version 2 added is malformed. `visit` also
 /// gets the range of `bytes` that holds the operation, without its note and operator.
 #[inline(always)]
-pub(crate) fn visit_encoded_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
+pub fn visit_encoded_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
     bytes: &'a [u8],
     is_version_2: bool,
     mut visit: impl FnMut(&Operation<'a>, &Observed<'a>, Range<usize>) -> Result<(), E>,
@@ -237,7 +240,7 @@ pub(crate) fn visit_encoded_operations<'a, const CHECK_TEXT: bool, E: From<Malfo
 }
 
 /// Returns the number of operations in `bytes`, or `None` if they are malformed.
-pub(crate) fn count_operations(bytes: &[u8]) -> Option<usize> {
+pub fn count_operations(bytes: &[u8]) -> Option<usize> {
     let mut count = 0;
     let result = visit_operations::<true, Malformed>(bytes, |_, _| {
         count += 1;
@@ -248,7 +251,7 @@ pub(crate) fn count_operations(bytes: &[u8]) -> Option<usize> {
 
 /// Returns the ids of the `conflict.resolve` operations in `bytes`, if they are a batch.
 #[inline(always)]
-pub(crate) fn list_resolved_ids(bytes: &[u8]) -> Vec<EntryId> {
+pub fn list_resolved_ids(bytes: &[u8]) -> Vec<EntryId> {
     #[inline(never)]
     fn scan_batch(bytes: &[u8]) -> Vec<EntryId> {
         let mut ids = Vec::new();
@@ -268,7 +271,7 @@ pub(crate) fn list_resolved_ids(bytes: &[u8]) -> Vec<EntryId> {
 }
 
 /// Reads fields that must come in a fixed order.
-pub(crate) struct FieldReader<'a, const CHECK_TEXT: bool> {
+pub struct FieldReader<'a, const CHECK_TEXT: bool> {
     pub input: &'a [u8],
 }
 
@@ -373,7 +376,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
         Ok(Transfer { source, to })
     }
 
-    fn read_acceptance(&mut self, is_version_2: bool) -> Result<Acceptance<'a>, Malformed> {
+    pub fn read_acceptance(&mut self, is_version_2: bool) -> Result<Acceptance<'a>, Malformed> {
         let mut route = None;
         if is_version_2 && let Some(from) = self.read_optional_name(tag::SITE)? {
             let destination = self.read_stock_key()?;
@@ -401,14 +404,14 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
         })
     }
 
-    fn read_condition(&mut self) -> Result<Condition<'a>, Malformed> {
+    pub fn read_condition(&mut self) -> Result<Condition<'a>, Malformed> {
         let key = self.read_name(tag::KEY)?;
         let is_absent = self.read_flag(tag::NO_VALUE)?;
         let expected = (!is_absent).then(|| self.read_value()).transpose()?;
         Ok(Condition { key, expected })
     }
 
-    fn read_mutation(&mut self) -> Result<Mutation<'a>, Malformed> {
+    pub fn read_mutation(&mut self) -> Result<Mutation<'a>, Malformed> {
         let key = self.read_name(tag::KEY)?;
         let change = if self.read_flag(tag::NO_VALUE)? {
             ValueChange::Delete
@@ -420,7 +423,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
         Ok(Mutation { key, change })
     }
 
-    fn read_list<T>(
+    pub fn read_list<T>(
         &mut self,
         read_element: fn(&mut Self) -> Result<T, Malformed>,
     ) -> Result<Vec<T>, Malformed> {
@@ -436,7 +439,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
         })
     }
 
-    fn read_value(&mut self) -> Result<&'a [u8], Malformed> {
+    pub fn read_value(&mut self) -> Result<&'a [u8], Malformed> {
         let value = self.read_string(tag::VALUE)?;
         (!CHECK_TEXT || is_valid_value(value))
             .then_some(value)
@@ -444,7 +447,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     }
 
     #[inline(always)]
-    fn read_name(&mut self, tag: u8) -> Result<&'a [u8], Malformed> {
+    pub fn read_name(&mut self, tag: u8) -> Result<&'a [u8], Malformed> {
         self.read_text(tag, 1, MAX_NAME_BYTES)
     }
 
@@ -454,7 +457,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     }
 
     #[inline(always)]
-    fn read_text(
+    pub fn read_text(
         &mut self,
         tag: u8,
         min_bytes: usize,
@@ -477,7 +480,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
         self.read_integer(tag::QUANTITY, 1, MAX_QUANTITY)
     }
 
-    fn read_optional_amount(&mut self, tag: u8) -> Result<Option<u64>, Malformed> {
+    pub fn read_optional_amount(&mut self, tag: u8) -> Result<Option<u64>, Malformed> {
         self.has_next(tag)
             .then(|| self.read_integer(tag, 0, MAX_QUANTITY))
             .transpose()
@@ -543,7 +546,7 @@ fn is_ascii(text: &[u8]) -> bool {
     bits & 0x8080_8080_8080_8080 == 0
 }
 
-pub(crate) fn write_entry_id(output: &mut Vec<u8>, id: EntryId) {
+pub fn write_entry_id(output: &mut Vec<u8>, id: EntryId) {
     kumo_log::field::write_bytes(output, tag::ENTRY_LOG, &id.log.0);
     kumo_log::field::write_integer(output, tag::ENTRY_INDEX, id.index);
 }

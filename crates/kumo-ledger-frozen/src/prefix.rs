@@ -11,7 +11,7 @@ use crate::{MAX_QUANTITY, tag};
 
 /// What the writer of one operation saw under rules version 3.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct ObservedState<'a> {
+pub struct ObservedState<'a> {
     /// The counts of the row that the operation debits or counts. For an acceptance by content, the recorded
     /// steps of all handoffs with its name and destination.
     pub source_counts: Identity,
@@ -35,14 +35,14 @@ pub(crate) struct ObservedState<'a> {
 
 /// A handoff that rules version 1 ended, as the writer of a correction found it in history.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct EndedOffer<'a> {
+pub struct EndedOffer<'a> {
     /// The bytes of its `handoff.offer`.
     pub operation: &'a [u8],
     pub is_cancelled: bool,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Prefix<'a> {
+pub struct Prefix<'a> {
     /// Present if the write had an idempotency key.
     pub request: Option<RequestPart>,
     /// One encoded [`ObservedState`] for each operation. An entry of an earlier version has none.

@@ -1,129 +1,64 @@
 //! The JSON fields of each operation type, in the order of their bytes.
 
+use kumo_schema::{Field, Kind, Members, OperationType, ParseError, Presence, Schema};
+
 use crate::observed::FACT_NAMES;
-use crate::{MAX_QUANTITY, tag};
+use crate::operation::count_operations;
+use crate::tag;
 
-pub(super) struct OperationType {
-    pub name: &'static str,
-    pub tag: u8,
-    pub fields: &'static [Field],
-}
+pub(super) const SCHEMA: Schema = Schema {
+    types: OPERATION_TYPES,
+    prefix: &PREFIX_FIELDS,
+    suffix: &[],
+    is_well_formed: |bytes| count_operations(bytes).is_some(),
+};
 
-pub(super) struct Field {
-    pub name: &'static str,
-    pub tag: u8,
-    pub kind: Kind,
-    pub presence: Presence,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Kind {
-    /// A string that is normalized to NFC.
-    Name { min_bytes: usize },
-    /// A string that is kept as written.
-    Text,
-    /// An integer from `min` to [`MAX_QUANTITY`].
-    Amount { min: i64 },
-    /// An integer of at most [`MAX_QUANTITY`] in magnitude.
-    Delta { is_zero_valid: bool },
-    /// Any JSON.
-    Value,
-    /// `true`.
-    Flag,
-    /// `LOG:INDEX`.
-    EntryId,
-    /// Bytes as hexadecimal digits.
-    Hex,
-    /// An array of objects with these fields.
-    Objects(&'static [Field]),
-    /// An array of operations.
-    Operations,
-    /// Stands for all the members of [`Observed`](crate::observed::Observed).
-    Observations,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Presence {
-    Required,
-    Optional,
-    /// An object has exactly one of its fields with this presence.
-    Alternative,
-    /// The writer's node adds the field. History shows it, as `null` if it is missing.
-    Recorded,
-}
-
-pub(super) const MAX_INTEGER: i64 = MAX_QUANTITY as i64;
-
-impl Field {
-    const fn new(name: &'static str, tag: u8, kind: Kind) -> Self {
-        Self {
-            name,
-            tag,
-            kind,
-            presence: Presence::Required,
-        }
-    }
-
-    const fn new_name(name: &'static str, tag: u8) -> Self {
-        Self::new(name, tag, Kind::Name { min_bytes: 1 })
-    }
-
-    const fn with_presence(self, presence: Presence) -> Self {
-        Self { presence, ..self }
-    }
-
-    const fn into_optional(self) -> Self {
-        self.with_presence(Presence::Optional)
-    }
-
-    const fn new_alternative(name: &'static str, tag: u8, kind: Kind) -> Self {
-        Self::new(name, tag, kind).with_presence(Presence::Alternative)
-    }
-}
-
-const SITE: Field = Field::new_name("site", tag::SITE);
-const FROM: Field = Field::new_name("from", tag::SITE);
-const TO: Field = Field::new_name("to", tag::SITE);
-const ITEM: Field = Field::new_name("item", tag::ITEM);
-const LOT: Field = Field::new("lot", tag::LOT, Kind::Name { min_bytes: 0 }).into_optional();
-const QUANTITY: Field = Field::new("quantity", tag::QUANTITY, Kind::Amount { min: 1 });
-const ACCEPTED: Field =
+pub const ENTRY_ID: Kind = Kind::EntryId {
+    index_tag: tag::ENTRY_INDEX,
+};
+pub const SITE: Field = Field::new_name("site", tag::SITE);
+pub const FROM: Field = Field::new_name("from", tag::SITE);
+pub const TO: Field = Field::new_name("to", tag::SITE);
+pub const ITEM: Field = Field::new_name("item", tag::ITEM);
+pub const LOT: Field = Field::new("lot", tag::LOT, Kind::Name { min_bytes: 0 }).into_optional();
+pub const QUANTITY: Field = Field::new("quantity", tag::QUANTITY, Kind::Amount { min: 1 });
+pub const ACCEPTED: Field =
     Field::new("quantity", tag::QUANTITY, Kind::Amount { min: 0 }).into_optional();
-const DELTA: Field = Field::new(
+pub const DELTA: Field = Field::new(
     "delta",
     tag::DELTA,
     Kind::Delta {
         is_zero_valid: false,
     },
 );
-const COUNTED: Field = Field::new("counted", tag::BALANCE, Kind::Amount { min: 0 });
-const OBSERVED_QUANTITY: Field =
+pub const COUNTED: Field = Field::new("counted", tag::BALANCE, Kind::Amount { min: 0 });
+pub const OBSERVED_QUANTITY: Field =
     Field::new("observed_quantity", tag::BALANCE, Kind::Amount { min: 0 }).into_optional();
-const OBSERVED_COUNT_ID: Field = Field::new("observed_count_id", tag::ENTRY_LOG, Kind::EntryId)
-    .with_presence(Presence::Recorded);
-const OBSERVATIONS: Field = Field::new("observed_*", tag::FIRST_OBSERVATION, Kind::Observations)
-    .with_presence(Presence::Recorded);
-const INSTANCE: Field =
+pub const OBSERVED_COUNT_ID: Field =
+    Field::new("observed_count_id", tag::ENTRY_LOG, ENTRY_ID).with_presence(Presence::Recorded);
+pub const OBSERVATIONS: Field = Field::from_observations(&FACT_FIELDS);
+pub const OBSERVED_HANDOFF: Field = Field::from_observations(&OBSERVED_HANDOFF_FIELDS);
+pub const INSTANCE: Field =
     Field::new("instance", tag::INSTANCE, Kind::Amount { min: 0 }).into_optional();
-const OPTIONAL_FROM: Field = FROM.into_optional();
-const OPTIONAL_TO: Field = TO.into_optional();
-const OPTIONAL_ITEM: Field = ITEM.into_optional();
-const RESERVATION: Field = Field::new_name("reservation", tag::RESERVATION);
-const OPTIONAL_RESERVATION: Field = RESERVATION.into_optional();
-const HOLDER: Field = Field::new_name("holder", tag::MEMBER).into_optional();
-const TASK: Field = Field::new_name("task", tag::TASK);
-const TITLE: Field = Field::new("title", tag::TITLE, Kind::Text);
-const RECIPIENT: Field = Field::new_name("to", tag::MEMBER);
-const HANDOFF: Field = Field::new_name("handoff", tag::HANDOFF);
-const KEY: Field = Field::new_name("key", tag::KEY);
-const VALUE: Field = Field::new("value", tag::VALUE, Kind::Value);
-const ID: Field = Field::new("id", tag::ENTRY_LOG, Kind::EntryId);
-const OPERATIONS: Field = Field::new("operations", tag::LIST_LENGTH, Kind::Operations);
-const NOTE: Field = Field::new("note", tag::NOTE, Kind::Text).into_optional();
-const OPERATOR: Field = Field::new_name("operator", tag::OPERATOR).into_optional();
+pub const OPTIONAL_FROM: Field = FROM.into_optional();
+pub const OPTIONAL_TO: Field = TO.into_optional();
+pub const OPTIONAL_ITEM: Field = ITEM.into_optional();
+pub const RESERVATION: Field = Field::new_name("reservation", tag::RESERVATION);
+pub const OPTIONAL_RESERVATION: Field = RESERVATION.into_optional();
+pub const HOLDER: Field = Field::new_name("holder", tag::MEMBER).into_optional();
+pub const TASK: Field = Field::new_name("task", tag::TASK);
+pub const TITLE: Field = Field::new("title", tag::TITLE, Kind::Text);
+pub const RECIPIENT: Field = Field::new_name("to", tag::MEMBER);
+pub const HANDOFF: Field = Field::new_name("handoff", tag::HANDOFF);
+pub const KEY: Field = Field::new_name("key", tag::KEY);
+pub const VALUE: Field = Field::new("value", tag::VALUE, Kind::Value);
+pub const ID: Field = Field::new("id", tag::ENTRY_LOG, ENTRY_ID);
+pub const OPERATIONS: Field = Field::new("operations", tag::LIST_LENGTH, Kind::Operations);
+pub const NOTE: Field = Field::new("note", tag::NOTE, Kind::Text).into_optional();
+pub const OPERATOR: Field = Field::new_name("operator", tag::OPERATOR).into_optional();
 
 /// What the writer's node may record in any operation.
-pub(super) const FACT_FIELDS: [Field; FACT_NAMES.len()] = {
+pub const FACT_FIELDS: [Field; FACT_NAMES.len()] = {
     let mut fields = [ACCEPTED; _];
     let mut index = 0;
     while index < FACT_NAMES.len() {
@@ -134,7 +69,7 @@ pub(super) const FACT_FIELDS: [Field; FACT_NAMES.len()] = {
     fields
 };
 /// What follows `observed_instance` in an acceptance or a cancellation.
-pub(super) const OBSERVED_HANDOFF_FIELDS: [Field; 5] = [
+pub const OBSERVED_HANDOFF_FIELDS: [Field; 5] = [
     Field {
         name: "observed_to",
         ..OPTIONAL_TO
@@ -158,7 +93,7 @@ pub(super) const OBSERVED_HANDOFF_FIELDS: [Field; 5] = [
 ];
 
 /// The fields of a [`Prefix`](crate::prefix::Prefix), which are members of the entry's outermost object.
-pub(super) const PREFIX_FIELDS: [Field; 3] = [
+pub const PREFIX_FIELDS: [Field; 3] = [
     Field::new("observed_request", tag::REQUEST, Kind::Hex).into_optional(),
     Field::new(
         "observed_request_index",
@@ -169,12 +104,12 @@ pub(super) const PREFIX_FIELDS: [Field; 3] = [
     Field::new("observed_state", tag::OBSERVED_STATE, Kind::Hex).into_optional(),
 ];
 
-const CONDITION_FIELDS: &[Field] = &[
+pub const CONDITION_FIELDS: &[Field] = &[
     KEY,
     Field::new_alternative("equals", tag::VALUE, Kind::Value),
     Field::new_alternative("absent", tag::NO_VALUE, Kind::Flag),
 ];
-const MUTATION_FIELDS: &[Field] = &[
+pub const MUTATION_FIELDS: &[Field] = &[
     KEY,
     Field::new_alternative("put", tag::VALUE, Kind::Value),
     Field::new_alternative("delete", tag::NO_VALUE, Kind::Flag),
@@ -186,21 +121,27 @@ const MUTATION_FIELDS: &[Field] = &[
         },
     ),
 ];
-const CONDITIONS: Field = Field::new(
+pub const CONDITIONS: Field = Field::new(
     "conditions",
     tag::LIST_LENGTH,
-    Kind::Objects(CONDITION_FIELDS),
+    Kind::Objects {
+        fields: CONDITION_FIELDS,
+        min_length: 0,
+    },
 );
-const MUTATIONS: Field = Field::new(
+pub const MUTATIONS: Field = Field::new(
     "mutations",
     tag::LIST_LENGTH,
-    Kind::Objects(MUTATION_FIELDS),
+    Kind::Objects {
+        fields: MUTATION_FIELDS,
+        min_length: 0,
+    },
 );
 
 /// Defines a type whose fields are followed by the observations, the note and the operator.
 macro_rules! define_type {
-    ($name:literal, $tag:ident: $($field:ident)*) => {
-        OperationType { name: $name, tag: tag::$tag, fields: &[$($field,)* OBSERVATIONS, NOTE, OPERATOR] }
+    ($name:literal, $tag:ident: $($field:ident)* $(; $recorded:ident)?) => {
+        OperationType { name: $name, tag: tag::$tag, fields: &[$($field,)* OBSERVATIONS, $($recorded,)? NOTE, OPERATOR], check_members: None }
     };
 }
 
@@ -209,7 +150,8 @@ pub(super) const OPERATION_TYPES: &[OperationType] = &[
     define_type!("stock.issue", STOCK_ISSUE: SITE ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
     define_type!("stock.move", STOCK_MOVE: FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
     define_type!("stock.adjust", STOCK_ADJUST: SITE ITEM LOT DELTA),
-    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY OBSERVED_COUNT_ID INSTANCE),
+    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY OBSERVED_COUNT_ID INSTANCE)
+        .with_check(reset_resent_count),
     define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
     define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE),
     define_type!("task.create", TASK_CREATE: TASK SITE TITLE),
@@ -218,8 +160,9 @@ pub(super) const OPERATION_TYPES: &[OperationType] = &[
     define_type!("task.complete", TASK_COMPLETE: TASK INSTANCE),
     define_type!("task.handoff", TASK_HANDOFF: TASK RECIPIENT INSTANCE),
     define_type!("handoff.offer", HANDOFF_OFFER: HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
-    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED INSTANCE),
-    define_type!("handoff.cancel", HANDOFF_CANCEL: HANDOFF INSTANCE),
+    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED INSTANCE; OBSERVED_HANDOFF)
+        .with_check(check_waybill_content),
+    define_type!("handoff.cancel", HANDOFF_CANCEL: HANDOFF INSTANCE; OBSERVED_HANDOFF),
     define_type!("kv.put", KV_PUT: KEY VALUE),
     define_type!("kv.delete", KV_DELETE: KEY),
     define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),
@@ -230,5 +173,37 @@ pub(super) const OPERATION_TYPES: &[OperationType] = &[
         name: "batch",
         tag: tag::BATCH,
         fields: &[NOTE, OPERATOR, OPERATIONS],
+        check_members: None,
     },
 ];
+
+/// An acceptance by content needs all of it.
+pub fn check_waybill_content(
+    members: &mut Members<'_>,
+    _is_recorded: bool,
+) -> Result<(), ParseError> {
+    let given = ["from", "to", "item", "lot"]
+        .into_iter()
+        .find(|name| members.contains(name));
+    let missing = ["from", "to", "item", "quantity"]
+        .into_iter()
+        .find(|name| !members.contains(name));
+    given.zip(missing).map_or(Ok(()), |(given, missing)| {
+        Err(ParseError::new(format!("is missing, and required with `{given}`")).add_parent(missing))
+    })
+}
+
+/// Only a count from history or a conflict has `observed_count_id`. Another count may have corrected the same error,
+/// so its `observed_quantity` is discarded too. Stock may have moved since, so it gets an `instance` that matches no
+/// row, which requests a recount.
+pub fn reset_resent_count(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
+    if !is_recorded
+        && members.contains("observed_quantity")
+        && members.take("observed_count_id").is_some()
+    {
+        members.take("observed_quantity");
+        let instance = members.take("instance").unwrap_or("0");
+        members.push("instance", instance);
+    }
+    Ok(())
+}

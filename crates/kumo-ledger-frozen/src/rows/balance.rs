@@ -9,7 +9,7 @@ const FIELD_COUNT: usize = 8;
 
 /// A stock row. Rules version 1 uses only `quantity` and `reserved`.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Balance {
+pub struct Balance {
     pub quantity: u64,
     /// The sum of the open reservations. It exceeds `quantity` only if reserved goods have left the shelf.
     pub reserved: u64,

@@ -13,7 +13,7 @@ const TRACKED_ROWS_PER_SITE: u16 = 256;
 const BUCKET_COUNT: usize = 32;
 
 /// Little-endian counters: the rows that an inflow made tracked, then the later inflows into each bucket.
-pub(crate) struct Inflows([[u8; 2]; 1 + BUCKET_COUNT]);
+pub struct Inflows([[u8; 2]; 1 + BUCKET_COUNT]);
 
 impl Default for Inflows {
     fn default() -> Self {

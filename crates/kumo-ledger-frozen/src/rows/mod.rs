@@ -13,23 +13,23 @@ use kumo_log::DecodeError;
 use kumo_log::codec::{read_array, read_bytes, read_varint};
 use smallvec::SmallVec;
 
-pub(crate) use self::balance::Balance;
-pub(crate) use self::inflows::Inflows;
-pub(crate) use self::shipment::{
+pub use self::balance::Balance;
+pub use self::inflows::Inflows;
+pub use self::shipment::{
     Deliveries, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Shipment, ShipmentState, format_alias,
     get_base_name,
 };
-pub(crate) use self::stock_row::{StockHistory, StockRow};
-pub(crate) use self::waybill::{Delivery, LegacyOffer, OfferRow, OfferState, WaybillRow};
+pub use self::stock_row::{StockHistory, StockRow};
+pub use self::waybill::{Delivery, LegacyOffer, OfferRow, OfferState, WaybillRow};
 use crate::identity::Identity;
 
 /// An encoded value, on the stack unless it is long.
-pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
+pub type RowBuffer = SmallVec<[u8; 128]>;
 
 /// The first byte of a key.
 #[derive(Clone, Copy)]
 #[repr(u8)]
-pub(crate) enum Table {
+pub enum Table {
     /// By stock key, from version 4 on: the last `observed_quantity` that an applied count found wrong, and
     /// the row's movements then.
     CorrectedQuantity = b'C',
@@ -91,7 +91,7 @@ pub(crate) enum Table {
     Waybill = b'y',
 }
 
-pub(crate) const NAME_SEPARATOR: u8 = 0;
+pub const NAME_SEPARATOR: u8 = 0;
 const MAX_VARINT_BYTES: usize = 10;
 
 impl Table {
@@ -128,7 +128,7 @@ impl Table {
 /// A name of 4 to 32 bytes is written as two overlapping words, which needs no loop. Only the byte
 /// 0xff would carry into the next one, and UTF-8 has none.
 #[inline(always)]
-fn write_name(output: &mut Vec<u8>, name: &[u8]) {
+pub fn write_name(output: &mut Vec<u8>, name: &[u8]) {
     macro_rules! write_words {
         ($word:ty) => {
             if let Some((first, last)) = name.first_chunk().zip(name.last_chunk()) {
@@ -154,7 +154,7 @@ fn write_name(output: &mut Vec<u8>, name: &[u8]) {
 }
 
 /// Returns the `N` names of `key`.
-pub(crate) fn decode_key<const N: usize>(key: &[u8]) -> Result<[String; N], DecodeError> {
+pub fn decode_key<const N: usize>(key: &[u8]) -> Result<[String; N], DecodeError> {
     let names = key
         .get(1..)
         .unwrap_or_default()
@@ -164,8 +164,8 @@ pub(crate) fn decode_key<const N: usize>(key: &[u8]) -> Result<[String; N], Deco
     (names.and_then(|names| names.try_into().ok())).ok_or(DecodeError::Invalid("ledger key"))
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct StockKey<'a> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StockKey<'a> {
     pub site: &'a [u8],
     pub item: &'a [u8],
     pub lot: &'a [u8],
@@ -185,7 +185,7 @@ impl<'a> StockKey<'a> {
 
 /// The stock that a transfer takes, and the site that it goes to.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Route<'a> {
+pub struct Route<'a> {
     pub source: StockKey<'a>,
     pub to: &'a [u8],
 }
@@ -197,7 +197,7 @@ impl<'a> Route<'a> {
     }
 }
 
-pub(crate) struct Task<'a> {
+pub struct Task<'a> {
     pub site: &'a [u8],
     pub title: &'a [u8],
     pub owner: Option<&'a [u8]>,
@@ -241,7 +241,7 @@ impl<'a> Task<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Handoff<'a> {
+pub struct Handoff<'a> {
     pub route: Route<'a>,
     pub quantity: u64,
     /// Identifies the entry that created the row, or is 0.
@@ -278,7 +278,7 @@ impl<'a> Handoff<'a> {
     }
 }
 
-pub(crate) struct Reservation<'a> {
+pub struct Reservation<'a> {
     pub stock: StockKey<'a>,
     pub holder: &'a [u8],
     pub quantity: u64,
@@ -356,7 +356,7 @@ fn decode_stock_record(mut value: &[u8]) -> Result<(u64, u64, StockKey<'_>, &[u8
 }
 
 #[inline]
-pub(crate) fn encode_integer(integer: u64, buffer: &mut [u8; MAX_VARINT_BYTES]) -> &[u8] {
+pub fn encode_integer(integer: u64, buffer: &mut [u8; MAX_VARINT_BYTES]) -> &[u8] {
     let mut length = 0;
     emit_varint(integer, |byte| {
         buffer[length] = byte;
@@ -367,7 +367,7 @@ pub(crate) fn encode_integer(integer: u64, buffer: &mut [u8; MAX_VARINT_BYTES]) 
 
 /// Encodes a varint and `N` strings, each but the last with its length.
 #[inline]
-fn encode_record<const N: usize>(integer: u64, strings: [&[u8]; N]) -> RowBuffer {
+pub fn encode_record<const N: usize>(integer: u64, strings: [&[u8]; N]) -> RowBuffer {
     let mut value = RowBuffer::new();
     emit_varint(integer, |byte| value.push(byte));
     for (index, string) in strings.iter().enumerate() {
@@ -380,7 +380,7 @@ fn encode_record<const N: usize>(integer: u64, strings: [&[u8]; N]) -> RowBuffer
 }
 
 #[inline]
-fn decode_record<const N: usize>(mut value: &[u8]) -> Result<(u64, [&[u8]; N]), DecodeError> {
+pub fn decode_record<const N: usize>(mut value: &[u8]) -> Result<(u64, [&[u8]; N]), DecodeError> {
     let integer = read_varint(&mut value)?;
     let mut strings = [&[][..]; N];
     for string in &mut strings[..N - 1] {
@@ -392,7 +392,7 @@ fn decode_record<const N: usize>(mut value: &[u8]) -> Result<(u64, [&[u8]; N]), 
 }
 
 #[inline(always)]
-fn emit_varint(mut value: u64, mut push: impl FnMut(u8)) {
+pub fn emit_varint(mut value: u64, mut push: impl FnMut(u8)) {
     while value >= 0x80 {
         push(value as u8 | 0x80);
         value >>= 7;

@@ -10,15 +10,15 @@ use crate::MAX_NAME_BYTES;
 /// The records of one name, without the oldest ones that exceed it. Each change copies them all, so this
 /// bounds the memory that one entry can take.
 const MAX_SHIPMENT_LIST_BYTES: usize = 16 << 10;
-pub(crate) const MAX_ALIAS_NUMBER: u64 = 1000;
+pub const MAX_ALIAS_NUMBER: u64 = 1000;
 /// The deliveries that each site's row lists.
-pub(crate) const RECENT_DELIVERY_COUNT: u64 = 64;
+pub const RECENT_DELIVERY_COUNT: u64 = 64;
 const FINGERPRINT_BYTES: usize = 3;
 const ALIAS_SEPARATOR: char = '~';
 const MAX_ALIAS_SUFFIX_BYTES: usize = 5;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ShipmentState {
+pub enum ShipmentState {
     /// The goods were accepted by content, and the offer is not in the order yet.
     ReceivedEarly,
     /// The offer became a conflict.
@@ -33,7 +33,7 @@ pub(crate) enum ShipmentState {
 
 /// One handoff whose offer, cancellation and acceptance may still meet in a merge.
 #[derive(Clone)]
-pub(crate) struct Shipment {
+pub struct Shipment {
     pub state: ShipmentState,
     /// The member whose entry created the record.
     pub writer: Vec<u8>,
@@ -90,7 +90,7 @@ impl Shipment {
 }
 
 /// Returns what `name` and its aliases have in common: `WB-2` for both `WB-2` and `WB-2~3`.
-pub(crate) fn get_base_name(name: &[u8]) -> &[u8] {
+pub fn get_base_name(name: &[u8]) -> &[u8] {
     let base = match name.iter().rposition(|byte| !byte.is_ascii_digit()) {
         Some(index) if name[index] == ALIAS_SEPARATOR as u8 => &name[..index],
         _ => name,
@@ -103,7 +103,7 @@ pub(crate) fn get_base_name(name: &[u8]) -> &[u8] {
 }
 
 /// Returns the name under which a corrected offer opens. The `alias_number` 1 is `name` itself.
-pub(crate) fn format_alias(name: &[u8], alias_number: u64) -> Vec<u8> {
+pub fn format_alias(name: &[u8], alias_number: u64) -> Vec<u8> {
     let suffix = format!("{ALIAS_SEPARATOR}{alias_number}");
     match alias_number {
         1 => name.to_vec(),
@@ -113,7 +113,7 @@ pub(crate) fn format_alias(name: &[u8], alias_number: u64) -> Vec<u8> {
 
 /// The handoffs that one site has accepted.
 #[derive(Default)]
-pub(crate) struct Deliveries<'a> {
+pub struct Deliveries<'a> {
     pub count: u64,
     /// Those of the last [`RECENT_DELIVERY_COUNT`], oldest first.
     fingerprints: &'a [u8],

@@ -8,7 +8,7 @@ use crate::MAX_QUANTITY;
 use crate::identity::Identity;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct StockRow {
+pub struct StockRow {
     pub balance: Balance,
     pub history: StockHistory,
 }
@@ -16,7 +16,7 @@ pub(crate) struct StockRow {
 /// What has been reported about a stock row. Its sums include rejected operations, so they do not depend on
 /// the order: a writer has seen every earlier operation exactly if it recorded the same sum.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct StockHistory {
+pub struct StockHistory {
     pub movements: Identity,
     pub counts: Identity,
     /// The operations that their own writer saw rejected, or whose goods are a guess. They affect `needs_recount`, and never a quantity.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::identity::Identity;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum OfferState {
+pub enum OfferState {
     /// The offer was rejected, and is no open conflict.
     #[default]
     Discarded,
@@ -16,7 +16,7 @@ pub(crate) enum OfferState {
 
 /// An acceptance, or the receipt of a corrected import.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Delivery {
+pub struct Delivery {
     pub quantity: u64,
     /// The counts of the destination that its writer saw.
     pub counts: Identity,
@@ -28,7 +28,7 @@ pub(crate) struct Delivery {
 
 /// The steps of one handoff. Its effects follow from them, whatever their order.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct OfferRow {
+pub struct OfferRow {
     pub state: OfferState,
     pub quantity: u64,
     /// The name in the offer and the alias, if it was opened under one.
@@ -73,7 +73,7 @@ impl OfferRow {
 
 /// The handoffs with one name and route, which a crew at the destination cannot tell apart.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct WaybillRow {
+pub struct WaybillRow {
     /// Every offer, acceptance and cancellation, applied or rejected.
     pub history: Identity,
     pub offer_count: u64,
@@ -107,7 +107,7 @@ impl WaybillRow {
 
 /// An offer that was written under an earlier rules version.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct LegacyOffer {
+pub struct LegacyOffer {
     pub name: Vec<u8>,
     /// Empty if it is unknown.
     pub writer: Vec<u8>,

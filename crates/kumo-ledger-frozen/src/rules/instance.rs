@@ -21,7 +21,7 @@ pub(super) fn compute_stamp(id: EntryId) -> u64 {
 
 /// Returns the stamp of the row `name` that entry `id` creates. A name with a UUID identifies its instance
 /// by itself, and gets 0.
-pub(super) fn compute_row_stamp(name: &[u8], id: EntryId) -> u64 {
+pub fn compute_row_stamp(name: &[u8], id: EntryId) -> u64 {
     if has_uuid(name) { 0 } else { compute_stamp(id) }
 }
 
@@ -33,7 +33,7 @@ pub(super) fn compute_count_stamp(previous_stamp: u64, id: EntryId) -> u64 {
 }
 
 /// Returns the task's stamp, or a checksum of its site and title if it has none.
-pub(crate) fn compute_task_instance(name: &[u8], task: &Task<'_>) -> u64 {
+pub fn compute_task_instance(name: &[u8], task: &Task<'_>) -> u64 {
     if task.stamp != 0 {
         return task.stamp;
     }
@@ -82,7 +82,7 @@ pub(crate) fn compute_stock_checksum(
 }
 
 /// Whether `name` has 32 hexadecimal digits with only hyphens between them.
-pub(super) fn has_uuid(name: &[u8]) -> bool {
+pub fn has_uuid(name: &[u8]) -> bool {
     // Most UUIDs are whole names or their ends. These sums are vectorized.
     if let Some(end) = name.last_chunk::<{ UUID_DIGIT_COUNT + 4 }>() {
         let count =

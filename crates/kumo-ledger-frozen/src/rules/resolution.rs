@@ -18,7 +18,7 @@ use crate::rows::{Handoff, ShipmentState, StockKey, Table, decode_key};
 
 /// How a conflict was closed.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Decision {
+pub enum Decision {
     /// Without its movements. The writer may have entered them separately.
     Resolved,
     /// With its movements, by a correction or by a batch that repeats them.
@@ -29,7 +29,7 @@ pub(crate) enum Decision {
 
 /// What remains of a closed conflict that moved goods.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Tombstone {
+pub struct Tombstone {
     pub decision: Decision,
     pub stock_keys: BTreeSet<Vec<u8>>,
     pub movement_hashes: Vec<u32>,

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use jiff::Timestamp;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 use serde::de::{MapAccess, Visitor};
@@ -10,22 +11,23 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use super::normalize_name;
-use super::schema::{
-    FACT_FIELDS, Field, Kind, MAX_INTEGER, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, PREFIX_FIELDS,
-    Presence,
+use crate::limits::{
+    MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_OPERATION_BYTES, MAX_TEXT_BYTES, MAX_TIME, MAX_VALUE_BYTES,
 };
-use super::value::{compact_value, parse_integer, parse_string};
-use crate::operation::write_entry_id;
-use crate::{
-    MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_OPERATION_BYTES, MAX_TEXT_BYTES, MAX_VALUE_BYTES, tag,
+use crate::normalize_name;
+use crate::schema::{
+    BATCH_TYPE, Field, Kind, MAX_INTEGER, PERIOD_MEMBER, Presence, SECONDS_PER_DAY, Schema,
 };
+use crate::value::{compact_value, parse_integer, parse_string};
 
-/// No object of the schema has more members, so more than these need not be kept.
-const MAX_MEMBER_COUNT: usize =
-    MAX_FIELD_COUNT + FACT_FIELDS.len() + OBSERVED_HANDOFF_FIELDS.len() + PREFIX_FIELDS.len();
-/// No list of fields in the schema is longer.
-const MAX_FIELD_COUNT: usize = 12;
+/// No object of a schema has more members, so more than these need not be kept.
+const MAX_MEMBER_COUNT: usize = 64;
+/// No list of fields in a schema is longer.
+const MAX_FIELD_COUNT: usize = 20;
+/// A batch contains a decision, and that the operations of its target.
+const MAX_NESTING_DEPTH: usize = 2;
+const TIME_DESCRIPTION: &str = "an RFC 3339 time from 1970 on, such as \"2027-01-09T14:30:00Z\"";
+const DATE_DESCRIPTION: &str = "a date from \"1970-01-01\" to \"9999-12-30\"";
 /// Error messages quote at most this many characters of the input.
 const MAX_QUOTED_CHARACTERS: usize = 48;
 
@@ -42,8 +44,9 @@ pub struct ParseError {
 }
 
 impl ParseError {
+    /// Returns an error for the whole operation.
     #[cold]
-    fn new(problem: impl Into<String>) -> Self {
+    pub fn new(problem: impl Into<String>) -> Self {
         Self {
             field: String::new(),
             problem: problem.into(),
@@ -68,7 +71,7 @@ impl ParseError {
 
     /// Prepends a field name or an `[index]` to the path.
     #[cold]
-    fn add_parent(mut self, parent: &str) -> Self {
+    pub fn add_parent(mut self, parent: &str) -> Self {
         let needs_dot = !self.field.is_empty() && !self.field.starts_with('[');
         let separator = if needs_dot { "." } else { "" };
         self.field = format!("{}{separator}{}", shorten_text(parent), self.field);
@@ -83,30 +86,11 @@ fn shorten_text(text: &str) -> String {
     }
 }
 
-/// Validates a client's operation and returns its bytes.
-pub fn parse_operation(json: &[u8]) -> Result<Vec<u8>, ParseError> {
-    let mut output = Vec::with_capacity(json.len().min(MAX_OPERATION_BYTES));
-    parse_operation_into(json, &mut output).map(|()| output)
-}
-
-/// Like [`parse_operation`], but appends to `output`, which an error leaves unchanged.
-pub fn parse_operation_into(json: &[u8], output: &mut Vec<u8>) -> Result<(), ParseError> {
-    Encoder::encode_document(json, output, false)
-}
-
-/// Parses an operation as history returns it, with the fields that its writer's node recorded.
-pub fn parse_recorded_operation(json: &[u8]) -> Result<Vec<u8>, ParseError> {
-    let mut output = Vec::new();
-    Encoder::encode_document(json, &mut output, true).map(|()| output)
-}
-
-struct Encoder<'a> {
-    output: &'a mut Vec<u8>,
-    is_recorded: bool,
-}
-
-impl Encoder<'_> {
-    fn encode_document(
+impl Schema {
+    /// Validates an operation and appends its bytes to `output`, which an error leaves unchanged. With `is_recorded`,
+    /// `json` is as history returns it, and keeps the fields that its writer's node recorded.
+    pub fn parse_json(
+        &self,
         json: &[u8],
         output: &mut Vec<u8>,
         is_recorded: bool,
@@ -115,82 +99,88 @@ impl Encoder<'_> {
             .map_err(|error| ParseError::new(format!("is not valid UTF-8: {error}")))?;
         let start = output.len();
         let mut result = Encoder {
+            schema: self,
             output,
             is_recorded,
+            depth: 0,
         }
-        .encode_operation(json, false);
+        .encode_operation(json);
         let byte_count = output.len() - start;
         if result.is_ok() && !is_recorded && byte_count > MAX_OPERATION_BYTES {
             result = Err(ParseError::from_size(byte_count, MAX_OPERATION_BYTES));
         }
         result.inspect_err(|_| output.truncate(start))
     }
+}
 
-    fn encode_operation(&mut self, json: &str, is_nested: bool) -> Result<(), ParseError> {
+struct Encoder<'a> {
+    schema: &'a Schema,
+    output: &'a mut Vec<u8>,
+    is_recorded: bool,
+    /// The number of operations around the current one.
+    depth: usize,
+}
+
+impl Encoder<'_> {
+    fn encode_operation(&mut self, json: &str) -> Result<(), ParseError> {
+        let is_nested = self.depth > 0;
         let mut members = Members::parse(json)?;
         let operation_type = (members.take("type"))
             .ok_or_else(|| ParseError::new("is missing"))
             .and_then(|json| {
                 let name = parse_string(json).unwrap_or_default();
-                match OPERATION_TYPES
+                match self
+                    .schema
+                    .types
                     .iter()
                     .find(|candidate| candidate.name == name)
                 {
                     None => Err(ParseError::from_mismatch("an operation type", json)),
-                    Some(found) if is_nested && found.tag == tag::BATCH => {
+                    Some(found) if is_nested && found.name == BATCH_TYPE => {
                         Err(ParseError::new("must not be \"batch\" inside a batch"))
                     }
                     Some(found) => Ok(found),
                 }
             })
             .map_err(|error| error.add_parent("type"))?;
-        for field in &PREFIX_FIELDS {
-            if let Some(json) = members
-                .take(field.name)
-                .filter(|_| self.is_recorded && !is_nested)
-            {
-                self.encode_field(field, json)
-                    .map_err(|error| error.add_parent(field.name))?;
+        if let Some(check_members) = operation_type.check_members {
+            check_members(&mut members, self.is_recorded)?;
+        }
+        let prefix = self.encode_observations(&mut members, self.schema.prefix)?;
+        let suffix = self.encode_observations(&mut members, self.schema.suffix)?;
+        let type_value = match members.take(PERIOD_MEMBER).filter(|_| self.is_recorded) {
+            Some(json) => {
+                1 + parse_amount(json, 0).map_err(|error| error.add_parent(PERIOD_MEMBER))? as u64
             }
-        }
-        write_integer(self.output, operation_type.tag, 0);
-        if operation_type.tag == tag::HANDOFF_ACCEPT {
-            check_waybill_content(&members)?;
-        }
-        if operation_type.tag == tag::STOCK_COUNT && !self.is_recorded {
-            reset_resent_count(&mut members);
-        }
-        let observations = self.encode_observations(&mut members, operation_type.tag)?;
-        self.encode_fields(members, operation_type.fields, &observations)
+            None => 0,
+        };
+        self.output.extend(prefix.iter().filter(|_| !is_nested));
+        write_integer(self.output, operation_type.tag, type_value);
+        self.encode_fields(members, operation_type.fields)?;
+        self.output.extend(suffix.iter().filter(|_| !is_nested));
+        Ok(())
     }
 
-    /// Removes the members that a node records, and returns their bytes. A client may send back an operation
-    /// from history or a conflict; its node then records them again.
+    /// Removes the members of the recorded `fields`, and returns their bytes unless the JSON is a client's.
     fn encode_observations(
         &self,
         members: &mut Members<'_>,
-        type_tag: u8,
+        fields: &[Field],
     ) -> Result<Vec<u8>, ParseError> {
         let mut bytes = Vec::new();
-        if !members
-            .0
-            .iter()
-            .any(|(name, _)| name.starts_with("observed_"))
-        {
-            return Ok(bytes);
-        }
-        let handoff_fields = match type_tag {
-            tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL => &OBSERVED_HANDOFF_FIELDS[..],
-            _ => &[],
-        };
-        let mut encoder = Encoder {
-            output: &mut bytes,
-            is_recorded: true,
-        };
-        for field in FACT_FIELDS.iter().chain(handoff_fields) {
-            if let Some(json) = members.take(field.name).filter(|_| self.is_recorded) {
-                (encoder.encode_field(field, json))
-                    .map_err(|error| error.add_parent(field.name))?;
+        if (members.0.iter()).any(|(name, _)| name.starts_with("observed_")) {
+            let mut encoder = Encoder {
+                output: &mut bytes,
+                ..*self
+            };
+            for field in fields {
+                if let Some(json) = members
+                    .take(field.name)
+                    .filter(|json| self.is_recorded && *json != "null")
+                {
+                    (encoder.encode_field(field.tag, field.kind, json))
+                        .map_err(|error| error.add_parent(field.name))?;
+                }
             }
         }
         Ok(bytes)
@@ -200,20 +190,21 @@ impl Encoder<'_> {
         &mut self,
         mut members: Members<'_>,
         fields: &[Field],
-        observations: &[u8],
     ) -> Result<(), ParseError> {
         let mut values = [None; MAX_FIELD_COUNT];
+        let mut observations = SmallVec::<[Vec<u8>; 4]>::new();
         for (field, value) in fields.iter().zip(&mut values) {
-            *value = match field.presence {
-                Presence::Recorded
-                    if !self.is_recorded || matches!(field.kind, Kind::Observations) =>
-                {
+            *value = match (field.kind, field.presence) {
+                (Kind::Observations(fields), _) => {
+                    observations.push(self.encode_observations(&mut members, fields)?);
                     None
                 }
-                Presence::Recorded => members.take(field.name).filter(|json| *json != "null"),
+                (_, Presence::Recorded) if !self.is_recorded => None,
+                (_, Presence::Recorded) => members.take(field.name).filter(|json| *json != "null"),
                 _ => members.take(field.name),
             };
         }
+        let mut observations = observations.iter();
         // A misspelt field is reported as unknown, not as the missing one.
         if let Some((name, _)) = members.0.first() {
             return Err(report_extra_member(name, fields).add_parent(name));
@@ -236,11 +227,13 @@ impl Encoder<'_> {
             )));
         }
         for (field, value) in fields.iter().zip(values) {
-            if let Kind::Observations = field.kind {
-                self.output.extend_from_slice(observations);
+            if let Kind::Observations(_) = field.kind
+                && let Some(bytes) = observations.next()
+            {
+                self.output.extend_from_slice(bytes);
             }
             let result = match value {
-                Some(json) => self.encode_field(field, json),
+                Some(json) => self.encode_field(field.tag, field.kind, json),
                 None if field.presence == Presence::Required => Err(ParseError::new("is missing")),
                 None => continue,
             };
@@ -249,66 +242,68 @@ impl Encoder<'_> {
         Ok(())
     }
 
-    fn encode_field(&mut self, field: &Field, json: &str) -> Result<(), ParseError> {
+    fn encode_field(&mut self, tag: u8, kind: Kind, json: &str) -> Result<(), ParseError> {
         let read_string = || {
             parse_string(json).ok_or_else(|| ParseError::from_mismatch("a Unicode string", json))
         };
-        let read_integer = |min| {
-            let integer = parse_integer(json.as_bytes())
-                .filter(|integer| (min..=MAX_INTEGER).contains(integer));
-            integer.ok_or_else(|| {
-                ParseError::from_mismatch(format!("an integer from {min} to {MAX_INTEGER}"), json)
-            })
-        };
-        match field.kind {
+        let read_integer = |min| parse_amount(json, min);
+        match kind {
             Kind::Name { min_bytes } => {
                 self.write_text(
-                    field,
+                    tag,
                     &normalize_name(&read_string()?),
                     min_bytes,
                     MAX_NAME_BYTES,
                 )?;
             }
-            Kind::Text => self.write_text(field, &read_string()?, 0, MAX_TEXT_BYTES)?,
-            Kind::Amount { min } => {
-                write_integer(self.output, field.tag, read_integer(min)? as u64)
-            }
+            Kind::Text => self.write_text(tag, &read_string()?, 0, MAX_TEXT_BYTES)?,
+            Kind::Amount { min } => write_integer(self.output, tag, read_integer(min)? as u64),
             Kind::Delta { is_zero_valid } => match read_integer(-MAX_INTEGER)? {
                 0 if !is_zero_valid => return Err(ParseError::new("must not be 0")),
-                delta => write_integer(self.output, field.tag, encode_zigzag(delta)),
+                delta => write_integer(self.output, tag, encode_zigzag(delta)),
             },
             Kind::Value => {
                 match compact_value(json).map_err(|error| ParseError::new(error.to_string()))? {
                     value if value.len() > MAX_VALUE_BYTES => {
                         return Err(ParseError::from_size(value.len(), MAX_VALUE_BYTES));
                     }
-                    value => write_bytes(self.output, field.tag, value.as_bytes()),
+                    value => write_bytes(self.output, tag, value.as_bytes()),
                 }
             }
-            Kind::Observations => {}
-            Kind::Flag if json == "true" => write_integer(self.output, field.tag, 0),
+            Kind::Observations(_) => {}
+            Kind::Boolean => match json.parse::<bool>() {
+                Ok(value) => write_integer(self.output, tag, value.into()),
+                Err(_) => return Err(ParseError::from_mismatch("true or false", json)),
+            },
+            Kind::Time => match parse_time(&read_string()?) {
+                Some(seconds) => write_integer(self.output, tag, seconds),
+                None => return Err(ParseError::from_mismatch(TIME_DESCRIPTION, json)),
+            },
+            Kind::Date => match parse_time(&format!("{}T00:00:00Z", read_string()?)) {
+                Some(seconds) => write_integer(self.output, tag, seconds / SECONDS_PER_DAY as u64),
+                None => return Err(ParseError::from_mismatch(DATE_DESCRIPTION, json)),
+            },
+            Kind::Flag if json == "true" => write_integer(self.output, tag, 0),
             Kind::Flag => return Err(ParseError::from_mismatch("true", json)),
-            Kind::EntryId => match read_string()?.parse() {
-                Ok(id) => write_entry_id(self.output, id),
+            Kind::EntryId { index_tag } => match read_string()?.parse::<kumo_log::EntryId>() {
+                Ok(id) => {
+                    write_bytes(self.output, tag, &id.log.0);
+                    write_integer(self.output, index_tag, id.index);
+                }
                 Err(_) => return Err(ParseError::from_mismatch("an entry id (LOG:INDEX)", json)),
             },
             Kind::Hex => match hex::decode(&*read_string()?) {
-                Ok(bytes) => write_bytes(self.output, field.tag, &bytes),
+                Ok(bytes) => write_bytes(self.output, tag, &bytes),
                 Err(_) => return Err(ParseError::from_mismatch("hexadecimal digits", json)),
             },
-            Kind::Objects(fields) => self.encode_list(json, 0, |encoder, json| {
-                encoder.encode_fields(Members::parse(json)?, fields, &[])
-            })?,
-            Kind::Operations => self.encode_list(json, 1, |encoder, json| {
-                encoder.encode_operation(json, true)
-            })?,
+            _ => self.encode_array(tag, kind, json)?,
         }
         Ok(())
     }
 
     fn write_text(
         &mut self,
-        field: &Field,
+        tag: u8,
         text: &str,
         min_bytes: usize,
         max_bytes: usize,
@@ -320,16 +315,19 @@ impl Encoder<'_> {
             );
             return Err(ParseError::new(problem));
         }
-        write_bytes(self.output, field.tag, text.as_bytes());
+        write_bytes(self.output, tag, text.as_bytes());
         Ok(())
     }
 
-    fn encode_list(
-        &mut self,
-        json: &str,
-        min_length: usize,
-        encode_element: impl Fn(&mut Self, &str) -> Result<(), ParseError>,
-    ) -> Result<(), ParseError> {
+    fn encode_array(&mut self, tag: u8, kind: Kind, json: &str) -> Result<(), ParseError> {
+        let min_length = match kind {
+            Kind::Objects { min_length, .. } => min_length,
+            Kind::Operations if self.depth == MAX_NESTING_DEPTH => {
+                return Err(ParseError::new("is nested too deeply"));
+            }
+            Kind::Operations => 1,
+            _ => 0,
+        };
         let elements: Vec<&RawValue> =
             serde_json::from_str(json).map_err(|_| ParseError::from_mismatch("an array", json))?;
         let length = elements.len();
@@ -338,25 +336,42 @@ impl Encoder<'_> {
                 format!("must have {min_length} to {MAX_LIST_LENGTH} elements, not {length}");
             return Err(ParseError::new(problem));
         }
-        write_integer(self.output, tag::LIST_LENGTH, length as u64);
+        if !matches!(kind, Kind::Repeated(_)) {
+            write_integer(self.output, tag, length as u64);
+        }
         for (index, element) in elements.iter().enumerate() {
-            encode_element(self, element.get())
-                .map_err(|error| error.add_parent(&format!("[{index}]")))?;
+            let json = element.get();
+            let result = match kind {
+                Kind::List(field) => self.encode_field(field.tag, field.kind, json),
+                Kind::Repeated(&kind) => self.encode_field(tag, kind, json),
+                Kind::Objects { fields, .. } => {
+                    Members::parse(json).and_then(|members| self.encode_fields(members, fields))
+                }
+                _ => Encoder {
+                    output: self.output,
+                    depth: self.depth + 1,
+                    ..*self
+                }
+                .encode_operation(json),
+            };
+            result.map_err(|error| error.add_parent(&format!("[{index}]")))?;
         }
         Ok(())
     }
 }
 
-/// An acceptance by content needs all of it.
-fn check_waybill_content(members: &Members<'_>) -> Result<(), ParseError> {
-    let has_member = |name: &&str| members.0.iter().any(|member| member.0 == *name);
-    let given = ["from", "to", "item", "lot"].into_iter().find(has_member);
-    let missing = ["from", "to", "item", "quantity"]
-        .into_iter()
-        .find(|name| !has_member(name));
-    given.zip(missing).map_or(Ok(()), |(given, missing)| {
-        Err(ParseError::new(format!("is missing, and required with `{given}`")).add_parent(missing))
+fn parse_amount(json: &str, min: i64) -> Result<i64, ParseError> {
+    let integer =
+        parse_integer(json.as_bytes()).filter(|integer| (min..=MAX_INTEGER).contains(integer));
+    integer.ok_or_else(|| {
+        ParseError::from_mismatch(format!("an integer from {min} to {MAX_INTEGER}"), json)
     })
+}
+
+/// Returns the Unix seconds of an RFC 3339 time.
+fn parse_time(text: &str) -> Option<u64> {
+    let seconds = u64::try_from(text.parse::<Timestamp>().ok()?.as_second()).ok();
+    seconds.filter(|&seconds| seconds <= MAX_TIME)
 }
 
 fn report_extra_member(name: &str, fields: &[Field]) -> ParseError {
@@ -370,23 +385,8 @@ fn report_extra_member(name: &str, fields: &[Field]) -> ParseError {
     })
 }
 
-/// Only a count from history or a conflict has `observed_count_id`. Another count may have corrected the same error,
-/// so its `observed_quantity` is discarded too. Stock may have moved since, so it gets an `instance` that matches no
-/// row, which requests a recount.
-fn reset_resent_count(members: &mut Members<'_>) {
-    let has_quantity = members
-        .0
-        .iter()
-        .any(|(name, _)| name == "observed_quantity");
-    if has_quantity && members.take("observed_count_id").is_some() {
-        members.take("observed_quantity");
-        let instance = members.take("instance").unwrap_or("0");
-        members.0.push(("instance".into(), instance));
-    }
-}
-
 /// The names and unparsed values of an object's members.
-struct Members<'a>(SmallVec<[(Cow<'a, str>, &'a str); MAX_FIELD_COUNT]>);
+pub struct Members<'a>(SmallVec<[(Cow<'a, str>, &'a str); 12]>);
 
 impl<'a> Members<'a> {
     fn parse(json: &'a str) -> Result<Self, ParseError> {
@@ -401,9 +401,19 @@ impl<'a> Members<'a> {
         Ok(members)
     }
 
+    /// Whether there is a member called `name`.
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.iter().any(|member| member.0 == name)
+    }
+
+    /// Adds a member.
+    pub fn push(&mut self, name: &'a str, json: &'a str) {
+        self.0.push((name.into(), json));
+    }
+
     /// Removes the first member called `name`, and returns its value.
     #[inline]
-    fn take(&mut self, name: &str) -> Option<&'a str> {
+    pub fn take(&mut self, name: &str) -> Option<&'a str> {
         let index = self.0.iter().position(|member| member.0 == name)?;
         Some(self.0.swap_remove(index).1)
     }

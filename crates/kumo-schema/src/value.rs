@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use serde::de::IgnoredAny;
 
-use crate::{MAX_VALUE_BYTES, MAX_VALUE_DEPTH};
+use crate::limits::{MAX_VALUE_BYTES, MAX_VALUE_DEPTH};
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ValueError {
+pub(crate) enum ValueError {
     #[error("nests deeper than {MAX_VALUE_DEPTH} levels")]
     TooDeep,
     #[error("has a string with an unpaired surrogate")]
@@ -17,7 +17,7 @@ pub(super) enum ValueError {
 }
 
 /// Removes whitespace and unnecessary escapes from valid JSON. Numbers keep their digits.
-pub(super) fn compact_value(json: &str) -> Result<Cow<'_, str>, ValueError> {
+pub(crate) fn compact_value(json: &str) -> Result<Cow<'_, str>, ValueError> {
     // `json[..copied_length]` has been rewritten into `output`.
     let (mut output, mut copied_length) = (String::new(), 0);
     let (mut offset, mut depth) = (0, 0_usize);
@@ -47,7 +47,7 @@ pub(super) fn compact_value(json: &str) -> Result<Cow<'_, str>, ValueError> {
 }
 
 /// Whether `value` is what [`compact_value`] returns for some JSON, and within the size limit.
-pub(crate) fn is_valid_value(value: &[u8]) -> bool {
+pub fn is_valid_value(value: &[u8]) -> bool {
     value.len() <= MAX_VALUE_BYTES
         && str::from_utf8(value).is_ok_and(|json| {
             serde_json::from_str::<IgnoredAny>(json).is_ok()
@@ -57,7 +57,7 @@ pub(crate) fn is_valid_value(value: &[u8]) -> bool {
 
 /// Returns the text of `json` if that is a string. `json` must be valid JSON.
 #[inline]
-pub(super) fn parse_string(json: &str) -> Option<Cow<'_, str>> {
+pub(crate) fn parse_string(json: &str) -> Option<Cow<'_, str>> {
     let text = json.strip_prefix('"')?.strip_suffix('"')?;
     if text.bytes().all(|byte| byte != b'\\') {
         return Some(Cow::Borrowed(text));
@@ -66,7 +66,7 @@ pub(super) fn parse_string(json: &str) -> Option<Cow<'_, str>> {
 }
 
 /// Parses JSON that is an integer without a fraction or an exponent. A larger one saturates.
-pub(crate) fn parse_integer(json: &[u8]) -> Option<i64> {
+pub fn parse_integer(json: &[u8]) -> Option<i64> {
     let digits = json.strip_prefix(b"-").unwrap_or(json);
     let magnitude = digits.iter().try_fold(0_i64, |sum, byte| {
         let digit = char::from(*byte).to_digit(10)?;
@@ -80,7 +80,7 @@ pub(crate) fn parse_integer(json: &[u8]) -> Option<i64> {
 }
 
 /// Compares two valid values. Member order is ignored, and numbers are compared exactly by value.
-pub(crate) fn are_values_equal(left: &[u8], right: &[u8]) -> bool {
+pub fn are_values_equal(left: &[u8], right: &[u8]) -> bool {
     let parse = |value| Node::parse(&mut split_tokens(str::from_utf8(value).ok()?), 0);
     left == right || parse(left).is_some_and(|left| Some(left) == parse(right))
 }

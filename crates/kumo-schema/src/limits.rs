@@ -17,3 +17,5 @@ pub const MAX_LIST_LENGTH: usize = 1000;
 /// The largest encoded operation that a client may write. It leaves room in an entry for the heads,
 /// and for what the writer's node records.
 pub const MAX_OPERATION_BYTES: usize = kumo_log::MAX_ENTRY_BYTES - (128 << 10);
+/// The latest time in an operation, in Unix seconds: 9999-12-30T00:00:00Z.
+pub const MAX_TIME: u64 = 253_402_128_000;
