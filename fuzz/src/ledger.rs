@@ -84,7 +84,7 @@ pub fn check_ledger_operations(input: &[u8]) {
         };
         writer.is_revoked = has_bit(step::REVOKED);
         if is_raised {
-            writer.rules_version = Ledger.rules_version();
+            writer.rules_version = Ledger.default_rules_version();
         }
         let context = Context::new(id, &writer);
         Ledger.may_use_escrow(bytes);
@@ -150,7 +150,7 @@ fn create_writer(selector: u8, index: u64) -> (Writer, EntryId) {
         ..Writer::new(
             PublicKey::default(),
             (selector % 3).to_string(),
-            Ledger.rules_version(),
+            Ledger.default_rules_version(),
         )
     };
     (
@@ -171,8 +171,8 @@ fn check_rows(replay: &Replay<'_>) {
     query::list_conflicts(replay, None, Some("north"), ALL).unwrap();
     query::list_conflict_groups(
         replay,
-        Ledger.rules_version(),
-        &query::EndedOffers::new(replay, Ledger.rules_version()).unwrap(),
+        Ledger.default_rules_version(),
+        &query::EndedOffers::new(replay, Ledger.default_rules_version()).unwrap(),
         None,
         None,
         ALL,

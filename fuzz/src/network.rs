@@ -61,7 +61,7 @@ pub fn create_genesis(confirmer_count: usize) -> Genesis {
     Genesis {
         nonce: [0; 16],
         application: Ledger.name().into(),
-        rules_version: Ledger.rules_version(),
+        rules_version: Ledger.default_rules_version(),
         members: (0..=STOLEN_WRITER).map(create_member).collect(),
     }
 }

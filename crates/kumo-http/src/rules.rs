@@ -39,7 +39,7 @@ struct MemberRelease {
 
 impl MemberRelease {
     fn is_too_old(&self) -> bool {
-        self.newest_rules_version < Some(Ledger.rules_version())
+        self.newest_rules_version < Some(Ledger.default_rules_version())
     }
 }
 
@@ -77,7 +77,7 @@ pub async fn upgrade_rules(State(state): State<ApiState>, parameters: Parameters
         tokio::time::sleep(REPORT_DELAY).await;
         check_releases(&state.node, membership).await?;
     }
-    let change = Change::SetRulesVersion(Ledger.rules_version());
+    let change = Change::SetRulesVersion(Ledger.default_rules_version());
     apply_changes(&state, vec![change], &parameters.read).await
 }
 
@@ -91,7 +91,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
             && let Ok(Some(members)) = fetch_releases(&node).await
             && !members.iter().any(MemberRelease::is_too_old)
         {
-            let rules_version = Ledger.rules_version();
+            let rules_version = Ledger.default_rules_version();
             match node
                 .change_membership(vec![Change::SetRulesVersion(rules_version)])
                 .await
@@ -110,7 +110,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
 }
 
 fn can_raise_version(node: &Node, chain: &kumo_chain::ChainState) -> bool {
-    chain.rules_version() < Ledger.rules_version()
+    chain.rules_version() < Ledger.default_rules_version()
         && chain
             .membership()
             .get_roles(&node.public_key())
@@ -147,7 +147,7 @@ async fn check_releases(node: &Node, membership: &Membership) -> ApiResult<()> {
     };
     let message = format!(
         "rules version {} needs this release on every {remedy}: {}",
-        Ledger.rules_version(),
+        Ledger.default_rules_version(),
         format_members(&members)
     );
     Err(ApiError::new(StatusCode::CONFLICT, code, message))
@@ -188,7 +188,7 @@ pub async fn describe_old_rules(
     version: u32,
     roles: Roles,
 ) -> ApiResult<Option<String>> {
-    let newest_version = Ledger.rules_version();
+    let newest_version = Ledger.default_rules_version();
     if version >= newest_version {
         return Ok(None);
     }
@@ -256,7 +256,7 @@ mod tests {
 
     #[test]
     fn only_an_explicit_report_of_the_newest_version_allows_the_upgrade() {
-        let newest_version = Ledger.rules_version();
+        let newest_version = Ledger.default_rules_version();
         for (version, expected) in [
             (None, true),
             (Some(newest_version - 1), true),
@@ -324,12 +324,12 @@ mod tests {
         let observer = tablet.clone();
         let upgrade = tokio::spawn(async move {
             let view = observer.wait_for_view(ViewKind::Confirmed, TIMEOUT, |reader| {
-                reader.chain().rules_version() == Ledger.rules_version()
+                reader.chain().rules_version() == Ledger.default_rules_version()
             });
             let rules_version = view.await.unwrap().chain().rules_version();
             assert_eq!(
                 rules_version,
-                Ledger.rules_version(),
+                Ledger.default_rules_version(),
                 "the rules version was not raised"
             );
         });

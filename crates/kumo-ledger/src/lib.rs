@@ -13,4 +13,34 @@
 
 #![deny(clippy::disallowed_methods)]
 
-pub use kumo_ledger_frozen::*;
+mod application;
+mod json;
+mod migration;
+pub mod names;
+pub mod operation;
+mod prepare;
+pub mod reason;
+pub mod rows;
+mod rules;
+pub mod tag;
+
+pub use application::{
+    DEFAULT_RULES_VERSION, Ledger, RULES_VERSION, get_required_rules_version, has_earlier_rules,
+};
+pub use json::{
+    build_operation_schema, format_operation, parse_operation, parse_operation_into,
+    parse_recorded_operation, write_operation_json,
+};
+pub use kumo_ledger_frozen::{IMPORT_MARKER_PREFIX, audit, query};
+pub use kumo_schema::ParseError;
+pub use kumo_schema::limits::*;
+pub use rules::{Executor, StockEffect};
+
+/// The largest row of the lines that are in transit under one name.
+pub const MAX_TRANSIT_ROW_BYTES: usize = 512 << 10;
+/// The longest value of the field [`tag::CLOCK`].
+pub const MAX_CLOCK_BYTES: usize = 64;
+/// Work is assumed to be recorded within this time, unless it has `occurred_at`.
+pub const MAX_RECORDING_DELAY_SECONDS: u64 = 600;
+
+const SECONDS_PER_DAY: u64 = 86_400;

@@ -24,8 +24,8 @@ pub async fn run_rules_command(
     is_json: bool,
 ) -> Result<()> {
     let status: Status = client.get_json("/v1/status").await?;
-    let version = status.newest_rules_version;
-    if status.rules_version == Some(version) {
+    let version = (status.newest_rules_version).min(kumo_ledger::DEFAULT_RULES_VERSION);
+    if let Some(version) = status.rules_version.filter(|&current| current >= version) {
         let result = json!({"status": "confirmed", "rules_version": version});
         let text = format!("The database already uses rules version {version}.");
         return Ok(print_result(is_json, &result, &text)?);

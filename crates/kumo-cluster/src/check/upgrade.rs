@@ -52,7 +52,7 @@ pub async fn upgrade_cluster(
         .wait_for_status(|status| status.quorum)
         .await?
         .rules_version
-        < Some(Ledger.rules_version())
+        < Some(Ledger.default_rules_version())
     {
         let request = admin.build_request(Method::POST, "/v1/rules/upgrade");
         if let Err(error) = admin.fetch_json::<Value>(request).await {

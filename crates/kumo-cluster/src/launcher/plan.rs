@@ -73,7 +73,7 @@ impl ClusterPlan {
             states_planned_count: true,
             planned_hub_count: None,
             secret,
-            rules_version: Ledger.rules_version(),
+            rules_version: Ledger.default_rules_version(),
         })
     }
 

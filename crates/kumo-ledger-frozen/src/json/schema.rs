@@ -6,7 +6,7 @@ use crate::observed::FACT_NAMES;
 use crate::operation::count_operations;
 use crate::tag;
 
-pub(super) const SCHEMA: Schema = Schema {
+pub const SCHEMA: Schema = Schema {
     types: OPERATION_TYPES,
     prefix: &PREFIX_FIELDS,
     suffix: &[],

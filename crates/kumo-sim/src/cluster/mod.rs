@@ -229,7 +229,9 @@ fn build_genesis(config: &ClusterConfig, nodes: &[Node]) -> Genesis {
     Genesis {
         nonce: [0; 16],
         application: Ledger.name().into(),
-        rules_version: config.rules_version.unwrap_or(Ledger.rules_version()),
+        rules_version: config
+            .rules_version
+            .unwrap_or(Ledger.default_rules_version()),
         members: members.map(build_member).collect(),
     }
 }

@@ -44,7 +44,9 @@ impl Model {
         Model {
             replay: Replay::new(&Ledger),
             roles: hubs.enumerate().map(list_roles).collect(),
-            rules_version: record.first_rules_version.unwrap_or(Ledger.rules_version()),
+            rules_version: record
+                .first_rules_version
+                .unwrap_or(Ledger.default_rules_version()),
         }
     }
 
@@ -191,7 +193,7 @@ impl Checker<'_, '_> {
                 self.report.add_violation(Promise::P4, message);
             }
         }
-        if self.model.rules_version < Ledger.rules_version() {
+        if self.model.rules_version < Ledger.default_rules_version() {
             self.report
                 .add_count("entries_under_old_rules", entries.len());
         }

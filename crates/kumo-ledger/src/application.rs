@@ -1,0 +1,270 @@
+//! The ledger as an [`Application`] of the view engine. It leaves the entries of versions 1 to 4 to the frozen crate.
+
+use kumo_ledger_frozen::Ledger as FrozenLedger;
+use kumo_view::{
+    Application, Context, KeyList, Outcome, Preparation, Raise, Reason, RequestPart, RowReader,
+    RowWriter, Rows, Transaction, ViewError, Writer, WriterView,
+};
+
+use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
+use crate::operation::{
+    Action, EARLIER_RULES_PERIOD, get_writer_period, is_well_formed, visit_operations,
+};
+use crate::rows::{DecisionRow, ReceiptRow, StockRow, Table, decode_record};
+use crate::rules::Executor;
+use crate::{names, tag};
+
+/// The version that this crate implements.
+pub const RULES_VERSION: u32 = 5;
+/// The version with which a new database starts, and to which a node raises an older one by itself.
+pub const DEFAULT_RULES_VERSION: u32 = 4;
+
+/// The rules of stock, shipments, reservations, tasks and key-value rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ledger;
+
+/// Whether `rows` are those of a database that has not been raised to [`RULES_VERSION`].
+pub fn has_earlier_rules(rows: &dyn Rows) -> bool {
+    rows.find_rules_version().unwrap_or(DEFAULT_RULES_VERSION) < RULES_VERSION
+}
+
+/// Returns the oldest version of the rules under which a client's `operation` is well formed.
+pub fn get_required_rules_version(operation: &[u8]) -> u32 {
+    match !(kumo_ledger_frozen::formats::schema::SCHEMA.is_well_formed)(operation)
+        && is_well_formed(operation)
+    {
+        true => RULES_VERSION,
+        false => kumo_ledger_frozen::get_required_rules_version(operation),
+    }
+}
+
+/// Whether `bytes` are a client's, or those of an entry that was written under an earlier version.
+#[inline(always)]
+fn is_unprepared(bytes: &[u8]) -> bool {
+    get_writer_period(bytes) == EARLIER_RULES_PERIOD
+}
+
+impl Application for Ledger {
+    fn name(&self) -> &'static str {
+        FrozenLedger.name()
+    }
+
+    fn rules_version(&self) -> u32 {
+        RULES_VERSION
+    }
+
+    fn default_rules_version(&self) -> u32 {
+        DEFAULT_RULES_VERSION
+    }
+
+    fn reasons(&self) -> &'static [Reason] {
+        crate::reason::ALL
+    }
+
+    fn declare_keys(&self, bytes: &[u8], keys: &mut KeyList) {
+        match is_unprepared(bytes) {
+            true => FrozenLedger.declare_keys(bytes, keys),
+            false => crate::rules::declare_keys(bytes, keys),
+        }
+    }
+
+    fn apply(
+        &self,
+        bytes: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> Outcome {
+        match context.rules_version() {
+            ..RULES_VERSION => FrozenLedger.apply(bytes, context, transaction),
+            _ => Executor::new(bytes, context, transaction)
+                .apply_entry()
+                .into(),
+        }
+    }
+
+    fn record_rejection(
+        &self,
+        bytes: &[u8],
+        reason: Reason,
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> bool {
+        match context.rules_version() {
+            ..RULES_VERSION => FrozenLedger.record_rejection(bytes, reason, context, transaction),
+            _ => Executor::new(bytes, context, transaction).record_rejection(reason, true),
+        }
+    }
+
+    fn record_expected_rejection(
+        &self,
+        bytes: &[u8],
+        reason: Reason,
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) {
+        match context.rules_version() {
+            ..RULES_VERSION => {
+                FrozenLedger.record_expected_rejection(bytes, reason, context, transaction)
+            }
+            _ => _ = Executor::new(bytes, context, transaction).record_rejection(reason, false),
+        }
+    }
+
+    fn attach_request(
+        &self,
+        bytes: &[u8],
+        request: RequestPart,
+        writer: &Writer,
+    ) -> Option<Vec<u8>> {
+        (writer.rules_version < RULES_VERSION)
+            .then(|| FrozenLedger.attach_request(bytes, request, writer))?
+    }
+
+    /// A blank name has no clean spelling, and stays.
+    fn normalize_operation(
+        &self,
+        bytes: &[u8],
+        rows: &dyn Rows,
+        is_member: &dyn Fn(&str) -> bool,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        if !names::has_unclean_name(bytes) || !is_well_formed(bytes) {
+            return Ok(None);
+        }
+        match names::clean_operation(bytes, rows, is_member) {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(names::NameError::Blank(_)) => Ok(None),
+            Err(names::NameError::View(error)) => Err(error),
+        }
+    }
+
+    fn prepare_entry(
+        &self,
+        bytes: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+        view: WriterView<'_>,
+    ) -> Result<Preparation, ViewError> {
+        match context.rules_version() {
+            ..RULES_VERSION => FrozenLedger.prepare_entry(bytes, context, transaction, view),
+            _ => crate::prepare::prepare_entry(bytes, context, transaction, view),
+        }
+    }
+
+    /// Hashes the types, quantities and notes, which neither cleaning nor preparation changes.
+    fn hash_client_fields(&self, bytes: &[u8]) -> Option<u64> {
+        let mut hash = 0_u64;
+        let result = visit_operations(bytes, |operation| {
+            let (amount, text) = match &operation.action {
+                _ if matches!(
+                    operation.type_tag,
+                    tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL
+                ) =>
+                {
+                    (0, None)
+                }
+                Action::Move(movement) => {
+                    (movement.lines.iter().map(|line| line.quantity).sum(), None)
+                }
+                Action::Count(count) => (count.counted, None),
+                Action::Reserve { quantity, .. } => (*quantity, None),
+                Action::Decide(decision) => (decision.id.index, Some(&decision.id.log.0[..])),
+                Action::CreateTask { title, .. } => (0, Some(*title)),
+                Action::Mutate(mutation) => (0, Some(mutation.key)),
+                _ => (0, None),
+            };
+            for part in [
+                &[operation.type_tag][..],
+                &amount.to_le_bytes(),
+                text.or(operation.note).unwrap_or_default(),
+            ] {
+                hash = xxhash_rust::xxh3::xxh3_64_with_seed(part, hash);
+            }
+        });
+        result.ok().map(|()| hash)
+    }
+
+    fn list_expiring_prefixes(&self, rules_version: u32) -> &'static [u8] {
+        match rules_version {
+            ..RULES_VERSION => &[],
+            _ => &[
+                Table::Receipts as u8,
+                Table::Decision as u8,
+                EARLIER_TABLES[0],
+                Table::Stock as u8,
+                EARLIER_TABLES[1],
+            ],
+        }
+    }
+
+    fn is_expired(&self, key: &[u8], value: &[u8], _rules_version: u32, period: i64) -> bool {
+        match key[0] {
+            table if table == Table::Stock as u8 => {
+                StockRow::decode(value).is_ok_and(|row| row.is_expired(period))
+            }
+            table if table == Table::Receipts as u8 => {
+                ReceiptRow::decode(value).is_ok_and(|row| row.period < period - 1)
+            }
+            table if table == Table::Decision as u8 => {
+                decode_record(value).is_ok_and(|row: DecisionRow| row.period < period - 1)
+            }
+            table => EARLIER_TABLES.contains(&table) && period > LAST_PERIOD_WITH_EARLIER_ROWS,
+        }
+    }
+
+    fn migrate_rows(
+        &self,
+        raise: Raise,
+        rows: &dyn Rows,
+        write_row: &mut RowWriter<'_>,
+    ) -> Result<(), ViewError> {
+        match raise.old_version < RULES_VERSION && raise.new_version >= RULES_VERSION {
+            true => crate::migration::migrate_rows(rows, write_row),
+            false => Ok(()),
+        }
+    }
+
+    fn is_guaranteed(
+        &self,
+        bytes: &[u8],
+        context: &Context<'_>,
+        confirmed: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        if context.rules_version() < RULES_VERSION {
+            return FrozenLedger.is_guaranteed(bytes, context, confirmed);
+        }
+        let mut is_guaranteed = true;
+        Ok(visit_operations(bytes, |operation| {
+            is_guaranteed &= operation.observed.is_guaranteed
+        })
+        .is_ok()
+            && is_guaranteed)
+    }
+
+    // Only earlier versions need the remaining methods. An entry of this version is malformed to them.
+
+    fn find_refusal(
+        &self,
+        bytes: &[u8],
+        read_row: &RowReader<'_>,
+    ) -> Result<Option<Reason>, ViewError> {
+        FrozenLedger.find_refusal(bytes, read_row)
+    }
+
+    fn may_exceed_row_limit(
+        &self,
+        bytes: &[u8],
+        outcome: Outcome,
+        writer: &Writer,
+        rows: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        FrozenLedger.may_exceed_row_limit(bytes, outcome, writer, rows)
+    }
+
+    fn may_use_escrow(&self, bytes: &[u8]) -> bool {
+        FrozenLedger.may_use_escrow(bytes)
+    }
+
+    fn get_legacy_table(&self) -> Option<kumo_view::LegacyTable> {
+        FrozenLedger.get_legacy_table()
+    }
+}

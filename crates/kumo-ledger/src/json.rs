@@ -1,0 +1,226 @@
+//! Conversion between the JSON of the API and operation bytes. The schema includes that of each earlier version.
+
+use kumo_ledger_frozen::formats::schema::{self as frozen, *};
+use kumo_schema::{Field, Kind, Members, OperationType, ParseError, Schema};
+use serde_json::value::RawValue;
+
+use crate::operation::{EARLIER_RULES_PERIOD, get_writer_period, is_well_formed};
+use crate::tag;
+
+/// Validates a client's operation and returns its bytes.
+pub fn parse_operation(json: &[u8]) -> Result<Vec<u8>, ParseError> {
+    let mut output = Vec::with_capacity(json.len().min(crate::MAX_OPERATION_BYTES));
+    parse_operation_into(json, &mut output).map(|()| output)
+}
+
+/// Like [`parse_operation`], but appends to `output`, which an error leaves unchanged.
+pub fn parse_operation_into(json: &[u8], output: &mut Vec<u8>) -> Result<(), ParseError> {
+    SCHEMA.parse_json(json, output, false)
+}
+
+/// Parses an operation as history returns it, with the fields that its writer's node recorded.
+pub fn parse_recorded_operation(json: &[u8]) -> Result<Vec<u8>, ParseError> {
+    let mut output = Vec::new();
+    SCHEMA.parse_json(json, &mut output, true).map(|()| output)
+}
+
+/// Appends an operation as it was written, to `output`. Other bytes become `{"type": "malformed", "bytes": HEX}`.
+pub fn write_operation_json(operation: &[u8], output: &mut Vec<u8>) {
+    select_schema(operation).write_json(operation, output);
+}
+
+/// Returns what [`write_operation_json`] writes, as a value that serde embeds unchanged.
+pub fn format_operation(operation: &[u8]) -> Box<RawValue> {
+    select_schema(operation).format_operation(operation)
+}
+
+/// Returns the JSON Schema of a client's operation.
+pub fn build_operation_schema() -> serde_json::Value {
+    SCHEMA.build_json_schema()
+}
+
+/// An entry of an earlier version keeps the JSON that its release gave it.
+fn select_schema(operation: &[u8]) -> &'static Schema {
+    match get_writer_period(operation) == EARLIER_RULES_PERIOD
+        && (frozen::SCHEMA.is_well_formed)(operation)
+    {
+        true => &frozen::SCHEMA,
+        false => &SCHEMA,
+    }
+}
+
+pub(crate) fn find_type(type_tag: u8) -> Option<&'static OperationType> {
+    TYPES.iter().find(|candidate| candidate.tag == type_tag)
+}
+
+const SCHEMA: Schema = Schema {
+    types: TYPES,
+    prefix: &PREFIX_FIELDS,
+    suffix: &[define_optional("observed_clock", tag::CLOCK, Kind::Hex)],
+    is_well_formed,
+};
+
+const fn define_optional(name: &'static str, tag: u8, kind: Kind) -> Field {
+    Field::new(name, tag, kind).into_optional()
+}
+
+const fn define_lines(fields: &'static [Field]) -> Field {
+    Field::new(
+        "lines",
+        tag::LIST_LENGTH,
+        Kind::Objects {
+            fields,
+            min_length: 1,
+        },
+    )
+}
+
+const AMOUNT: Kind = Kind::Amount { min: 0 };
+const SIGNED: Kind = Kind::Delta {
+    is_zero_valid: true,
+};
+
+const COMPLETED: Field = define_optional("completed", tag::COMPLETED, Kind::Boolean);
+const OVERRIDE: Field = define_optional("override_escrow", tag::OVERRIDE_ESCROW, Kind::Boolean);
+const OCCURRED_AT: Field = define_optional("occurred_at", tag::OCCURRED_AT, Kind::Time);
+const REASON: Field = Field::new_name("reason", tag::REASON).into_optional();
+const SITES: Field = define_optional("sites", tag::SITE_COUNT, Kind::List(&SITE));
+const BEFORE_COUNT: Field = SITES.with_name("before_count");
+const RECOUNT: Field = define_optional("requests_recount", tag::REQUESTS_RECOUNT, Kind::Boolean);
+const FIRST_EXPIRING: Field = define_optional("first_expiring", tag::BOOLEAN, Kind::Boolean);
+const SHIPMENT: Field = HANDOFF.with_name("shipment");
+const RECEIPT: Field = HANDOFF.with_name("receipt");
+const WAYBILL: Field = Field::new_name("waybill", tag::WAYBILL).into_optional();
+const DISPATCHED_LINES: Field = define_lines(&[ITEM, LOT, QUANTITY]);
+const RECEIVED_LINES: Field = define_lines(&[
+    ITEM,
+    LOT,
+    Field::new("expected", tag::QUANTITY, AMOUNT),
+    Field::new("quantity", tag::QUANTITY, AMOUNT),
+]);
+const PERIOD: Field = Field::new("period", tag::PERIOD, SIGNED);
+const RECONCILED_LINES: Field = define_lines(&[
+    SITE,
+    ITEM,
+    LOT,
+    Field::new("delta", tag::DELTA, SIGNED),
+    Field::new("counts", tag::COUNTS, AMOUNT),
+    Field::new("flags", tag::COUNTER, AMOUNT),
+    Field::new("needs_recount", tag::BOOLEAN, Kind::Boolean),
+]);
+const NAME: Field = TITLE.with_name("name").into_optional();
+const UNIT: Field = Field::new_name("unit", tag::UNIT).into_optional();
+const BARCODE: Field = Field::new_name("barcode", tag::BARCODE).into_optional();
+const PROTECTED: Field = define_optional("protected", tag::BOOLEAN, Kind::Boolean);
+const EXPIRES_ON: Field = Field::new("expires_on", tag::DATE, Kind::Date);
+const HOLD: Field = Field::new_name("hold", tag::HOLD);
+const MEMBER: Field = Field::new_name("member", tag::MEMBER);
+const ESCROW_OWNER: Field = MEMBER.with_name("escrow_owner").into_optional();
+
+const COUNT_ID: Field = Field::from_observations(&[OBSERVED_COUNT_ID.into_optional()]);
+const RECORDED: Field = Field::from_observations(&[
+    define_lines(&[LOT, QUANTITY])
+        .with_name("observed_lots")
+        .into_optional(),
+    define_optional("observed_counts", tag::COUNTS, Kind::Repeated(&AMOUNT)),
+    define_optional(
+        "observed_before_count",
+        tag::COUNTED_POSTING,
+        Kind::Repeated(&AMOUNT),
+    ),
+    define_optional("observed_counter", tag::COUNTER, AMOUNT),
+    define_optional("observed_recount_causes", tag::RECOUNT_CAUSES, AMOUNT),
+    define_optional("observed_guaranteed", tag::GUARANTEED, Kind::Flag),
+]);
+const TARGET: Field = Field::from_observations(&[
+    OPERATIONS.with_name("observed_operations").into_optional(),
+    PERIOD.with_name("observed_target_period").into_optional(),
+]);
+
+/// Defines a type whose fields are followed by the recorded ones, the note and the operator.
+macro_rules! define_type {
+    ($name:literal, $tag:ident: $($field:ident)* $(; $recorded:ident)?) => {
+        OperationType {
+            name: $name,
+            tag: tag::$tag,
+            fields: &[$($field,)* OBSERVATIONS, $($recorded,)? RECORDED, NOTE, OPERATOR],
+            check_members: None,
+        }
+    };
+}
+
+/// Inserts the fields of any movement after those in brackets.
+macro_rules! define_movement {
+    ($name:literal, $tag:ident: [$($field:ident)*] $($rest:tt)*) => {
+        define_type!($name, $tag: $($field)* OCCURRED_AT REASON BEFORE_COUNT RECOUNT $($rest)*)
+    };
+}
+
+#[rustfmt::skip]
+const TYPES: &[OperationType] = &[
+    define_movement!("stock.receive", STOCK_RECEIVE: [SITE ITEM LOT QUANTITY]),
+    define_movement!("stock.issue", STOCK_ISSUE:
+        [SITE ITEM LOT QUANTITY OPTIONAL_RESERVATION FIRST_EXPIRING COMPLETED OVERRIDE] INSTANCE)
+        .with_check(check_lot_selection),
+    define_movement!("stock.move", STOCK_MOVE:
+        [FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION COMPLETED OVERRIDE] INSTANCE),
+    define_movement!("stock.adjust", STOCK_ADJUST: [SITE ITEM LOT DELTA COMPLETED OVERRIDE]),
+    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY COUNT_ID INSTANCE)
+        .with_check(reset_recorded_count),
+    define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
+    define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE),
+    define_type!("task.create", TASK_CREATE: TASK SITE TITLE),
+    define_type!("task.claim", TASK_CLAIM: TASK INSTANCE),
+    define_type!("task.release", TASK_RELEASE: TASK INSTANCE),
+    define_type!("task.complete", TASK_COMPLETE: TASK INSTANCE),
+    define_type!("task.handoff", TASK_HANDOFF: TASK RECIPIENT INSTANCE),
+    define_movement!("handoff.offer", HANDOFF_OFFER:
+        [HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION COMPLETED OVERRIDE] INSTANCE),
+    define_movement!("handoff.accept", HANDOFF_ACCEPT:
+        [HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED] INSTANCE; OBSERVED_HANDOFF)
+        .with_check(check_waybill_content),
+    define_movement!("handoff.cancel", HANDOFF_CANCEL: [HANDOFF] INSTANCE; OBSERVED_HANDOFF),
+    define_movement!("shipment.dispatch", SHIPMENT_DISPATCH:
+        [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL COMPLETED OVERRIDE]),
+    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES]),
+    define_type!("shipment.join", SHIPMENT_JOIN: SHIPMENT RECEIPT),
+    define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON),
+    define_type!("kv.put", KV_PUT: KEY VALUE),
+    define_type!("kv.delete", KV_DELETE: KEY),
+    define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),
+    define_type!("conflict.resolve", CONFLICT_RESOLVE: ID TARGET),
+    define_type!("conflict.correct", CONFLICT_CORRECT: ID TARGET),
+    define_type!("entry.reverse", ENTRY_REVERSE: ID TARGET),
+    define_type!("stock.reconcile", STOCK_RECONCILE: PERIOD RECONCILED_LINES),
+    define_type!("item.set", ITEM_SET: ITEM NAME UNIT BARCODE PROTECTED),
+    define_type!("lot.set", LOT_SET: ITEM LOT EXPIRES_ON),
+    define_type!("lot.hold", LOT_HOLD: HOLD ITEM LOT),
+    define_type!("lot.release", LOT_RELEASE: HOLD),
+    define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES),
+    define_type!("site.set", SITE_SET: SITE NAME ESCROW_OWNER),
+    define_type!("clock.verify", CLOCK_VERIFY:),
+    // After the list, a note could not be told from that of the last operation.
+    OperationType { name: "batch", tag: tag::BATCH, fields: &[NOTE, OPERATOR, OPERATIONS], check_members: None },
+];
+
+fn check_lot_selection(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
+    let Some(value) = members.take(FIRST_EXPIRING.name) else {
+        return Ok(());
+    };
+    members.push(FIRST_EXPIRING.name, value);
+    match ["lot", "reservation"]
+        .into_iter()
+        .find(|name| value == "true" && !is_recorded && members.contains(name))
+    {
+        Some(name) => Err(ParseError::new("is not allowed with `first_expiring`").add_parent(name)),
+        None => Ok(()),
+    }
+}
+
+/// Makes a count that a client sends back from history or a conflict stale, whichever version recorded it.
+fn reset_recorded_count(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
+    if !is_recorded && members.contains("observed_counter") {
+        members.push(OBSERVED_COUNT_ID.name, "null");
+    }
+    reset_resent_count(members, is_recorded)
+}

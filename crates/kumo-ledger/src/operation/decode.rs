@@ -1,0 +1,573 @@
+//! Decodes the operations of every rules version.
+//!
+//! A stolen key can sign any bytes, so decoding checks everything that JSON parsing checks, except NFC: that depends
+//! on the Unicode version, and all nodes must agree on every outcome.
+
+use std::ops::{Deref, DerefMut};
+
+use kumo_ledger_frozen::formats::{self as frozen, FieldReader, Prefix};
+
+use super::{
+    Action, Count, Decision, DecisionKind, EARLIER_RULES_PERIOD, HandoffEnd, Line, Lines,
+    Malformed, Movement, MovementKind, MovementOptions, Mutation, Observed, Operation, Policy,
+    ReconcileLine, Shipment, SiteList, Target, TaskChange, ValueChange,
+};
+use crate::rows::{ItemRow, SiteRow, TransitLine};
+use crate::{
+    MAX_CLOCK_BYTES, MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, MAX_TIME,
+    SECONDS_PER_DAY, tag,
+};
+
+/// Returns the period in which the entry `bytes` was written. The value of its type field is that plus 1.
+#[inline(always)]
+pub fn get_writer_period(bytes: &[u8]) -> i64 {
+    match *bytes {
+        [type_tag @ ..=tag::CLOCK_VERIFY, ..] => {
+            let value =
+                FieldReader::<false> { input: bytes }.read_integer(type_tag, 0, MAX_QUANTITY);
+            value.unwrap_or(0) as i64 - 1
+        }
+        _ => EARLIER_RULES_PERIOD,
+    }
+}
+
+/// Whether `bytes` are an operation or a batch.
+pub fn is_well_formed(bytes: &[u8]) -> bool {
+    visit_operations(bytes, |_| {}).is_ok()
+}
+
+/// Returns the operation in `bytes`, or each operation of a batch.
+pub fn decode_operations(bytes: &[u8]) -> Result<Vec<Operation<'_>>, Malformed> {
+    let mut operations = Vec::new();
+    visit_operations(bytes, |operation| operations.push(operation.clone())).map(|()| operations)
+}
+
+/// Calls `visit` with the operation in `bytes`, or with each operation of a batch up to a malformed one.
+pub fn visit_operations<'a>(
+    bytes: &'a [u8],
+    mut visit: impl FnMut(&Operation<'a>),
+) -> Result<(), Malformed> {
+    // The decoder is inlined, so callers off the critical path share one instance of it.
+    #[inline(never)]
+    fn visit_dynamically<'a>(
+        bytes: &'a [u8],
+        visit: &mut dyn FnMut(&Operation<'a>),
+    ) -> Result<(), Malformed> {
+        visit_entry::<true>(bytes, visit).map(drop)
+    }
+    visit_dynamically(bytes, &mut visit)
+}
+
+/// Like [`visit_operations`]. Returns the fields between the type of a batch and its operations, or none for any other
+/// entry. Without `CHECK_TEXT`, names and values are not checked to be UTF-8 and JSON.
+#[inline(always)]
+pub(crate) fn visit_entry<'a, const CHECK_TEXT: bool>(
+    bytes: &'a [u8],
+    mut visit: impl FnMut(&Operation<'a>),
+) -> Result<&'a [u8], Malformed> {
+    let has_earlier_format = get_writer_period(bytes) == EARLIER_RULES_PERIOD;
+    let (mut prefix, input) = Prefix::split_entry(bytes)?;
+    let mut decoder = Decoder::<CHECK_TEXT>(FieldReader { input });
+    let mut max_type_value = if has_earlier_format { 0 } else { MAX_QUANTITY };
+    let (mut operation_count, mut batch_fields) = (1, &[][..]);
+    if decoder.has_next(tag::BATCH) {
+        decoder.read_integer(tag::BATCH, 0, std::mem::take(&mut max_type_value))?;
+        let start = decoder.input;
+        decoder.read_annotations()?;
+        operation_count = decoder.read_integer(tag::LIST_LENGTH, 1, MAX_LIST_LENGTH as u64)?;
+        batch_fields = decoder.get_consumed(start);
+    }
+    for _ in 0..operation_count {
+        let mut operation = decoder.read_client_fields(max_type_value)?;
+        let mut has_shortage = false;
+        if !decoder.input.is_empty() {
+            has_shortage = decoder.read_remaining_fields(&mut operation)?;
+        }
+        if has_earlier_format {
+            translate_observations(&mut operation, &mut prefix, has_shortage)?;
+        }
+        visit(&operation);
+    }
+    let is_clock_valid =
+        !decoder.has_next(tag::CLOCK) || decoder.read_string(tag::CLOCK)?.len() <= MAX_CLOCK_BYTES;
+    match (decoder.input, prefix.states) {
+        ([], None | Some([])) if is_clock_valid => Ok(batch_fields),
+        _ => Err(Malformed),
+    }
+}
+
+impl Operation<'_> {
+    /// Returns the operation as its client wrote it.
+    pub(crate) fn remove_recorded_fields(mut self) -> Self {
+        if matches!(self.action, Action::Move(_) | Action::EndHandoff(_))
+            && self.fields.len() > self.client_length
+        {
+            let mut decoder = Decoder::<false>(FieldReader {
+                input: &self.fields[..self.client_length],
+            });
+            self.action = decoder.read_action(self.type_tag).unwrap_or(self.action);
+        }
+        self.observed = Observed {
+            client_instance: self.observed.client_instance,
+            ..Observed::default()
+        };
+        self
+    }
+}
+
+/// Sets in `operation` what an earlier version recorded in another form.
+#[inline(never)]
+fn translate_observations<'a>(
+    operation: &mut Operation<'a>,
+    prefix: &mut Prefix<'a>,
+    has_shortage: bool,
+) -> Result<(), Malformed> {
+    let state = prefix.take_state()?;
+    if let Some(state) = state {
+        operation.set_identity(state.instance);
+    }
+    operation.observed.is_guaranteed = operation.type_tag == tag::STOCK_ISSUE
+        && matches!(&operation.action, Action::Move(movement) if movement.reservation.is_some())
+        && !has_shortage
+        && state.is_none_or(|state| state.is_settled);
+    Ok(())
+}
+
+pub(super) fn read_lines<'a, T, const CHECK_TEXT: bool>(
+    reader: &mut FieldReader<'a, CHECK_TEXT>,
+    read_line: impl Fn(&mut FieldReader<'a, CHECK_TEXT>) -> Result<T, Malformed>,
+) -> Result<Vec<T>, Malformed> {
+    let length = reader.read_integer(tag::LIST_LENGTH, 1, MAX_LIST_LENGTH as u64)?;
+    (0..length).map(|_| read_line(reader)).collect()
+}
+
+#[inline(always)]
+pub(super) fn read_lot<'a, const CHECK_TEXT: bool>(
+    reader: &mut FieldReader<'a, CHECK_TEXT>,
+) -> Result<&'a [u8], Malformed> {
+    match reader.has_next(tag::LOT) {
+        true => reader.read_text(tag::LOT, 0, MAX_NAME_BYTES),
+        false => Ok(b""),
+    }
+}
+
+struct Decoder<'a, const CHECK_TEXT: bool>(FieldReader<'a, CHECK_TEXT>);
+
+impl<'a, const CHECK_TEXT: bool> Deref for Decoder<'a, CHECK_TEXT> {
+    type Target = FieldReader<'a, CHECK_TEXT>;
+
+    #[inline(always)]
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<const CHECK_TEXT: bool> DerefMut for Decoder<'_, CHECK_TEXT> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
+    /// Until [`Self::read_remaining_fields`], the result's `fields` extend to the end of the input.
+    #[inline(always)]
+    fn read_client_fields(&mut self, max_type_value: u64) -> Result<Operation<'a>, Malformed> {
+        let type_tag = *self.input.first().ok_or(Malformed)?;
+        self.read_integer(type_tag, 0, max_type_value)?;
+        let fields = self.input;
+        Ok(Operation {
+            type_tag,
+            action: self.read_action(type_tag)?,
+            observed: Observed::default(),
+            note: None,
+            operator: None,
+            fields,
+            client_length: fields.len() - self.input.len(),
+        })
+    }
+
+    /// Reads the recorded fields, the note and the operator. Returns whether an earlier version recorded a shortage.
+    #[inline(always)]
+    fn read_remaining_fields(&mut self, operation: &mut Operation<'a>) -> Result<bool, Malformed> {
+        match &mut operation.action {
+            Action::Count(count) => {
+                count.observed_balance = self
+                    .read_optional_amount(tag::BALANCE)?
+                    .map(|quantity| quantity as i64);
+                if count.observed_balance.is_some() && self.has_next(tag::ENTRY_LOG) {
+                    self.read_entry_id()?;
+                }
+            }
+            Action::Decide(decision) if self.has_next(tag::LIST_LENGTH) => {
+                decision.target = Some(self.read_target()?)
+            }
+            _ => {}
+        }
+        let has_shortage = frozen::Observed::is_next(self.input) && operation.read_facts(self)?;
+        operation.read_counters(self)?;
+        operation.fields = self.get_consumed(operation.fields);
+        [operation.note, operation.operator] = self.read_annotations()?;
+        Ok(has_shortage)
+    }
+
+    #[inline(always)]
+    fn read_action(&mut self, type_tag: u8) -> Result<Action<'a>, Malformed> {
+        Ok(match type_tag {
+            tag::STOCK_RECEIVE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER => {
+                Action::Move(self.read_single_movement(type_tag)?)
+            }
+            tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL => self.read_handoff_end(type_tag)?,
+            tag::STOCK_COUNT => Action::Count(Count {
+                stock: self.read_stock_key()?,
+                counted: self.read_integer(tag::BALANCE, 0, MAX_QUANTITY)?,
+                observed_balance: None,
+                observed_counts: 0,
+            }),
+            tag::TASK_CREATE => Action::CreateTask {
+                task: self.read_name(tag::TASK)?,
+                site: self.read_name(tag::SITE)?,
+                title: self.read_text(tag::TITLE, 0, MAX_TEXT_BYTES)?,
+            },
+            tag::TASK_CLAIM..=tag::TASK_HANDOFF => {
+                let task = self.read_name(tag::TASK)?;
+                let change = match type_tag {
+                    tag::TASK_CLAIM => TaskChange::Claim,
+                    tag::TASK_RELEASE => TaskChange::Release,
+                    tag::TASK_COMPLETE => TaskChange::Complete,
+                    _ => TaskChange::HandOff(self.read_name(tag::MEMBER)?),
+                };
+                Action::ChangeTask(task, change)
+            }
+            _ => self.read_other_action(type_tag)?,
+        })
+    }
+
+    #[inline(never)]
+    fn read_other_action(&mut self, type_tag: u8) -> Result<Action<'a>, Malformed> {
+        let decide = |kind, id| {
+            Action::Decide(Decision {
+                kind,
+                id,
+                target: None,
+            })
+        };
+        Ok(match type_tag {
+            tag::SHIPMENT_DISPATCH | tag::SHIPMENT_RECEIVE => {
+                Action::Move(self.read_shipment(type_tag)?)
+            }
+            tag::LOSS_ACKNOWLEDGE => Action::Move(self.read_loss_acknowledgement()?),
+            tag::SHIPMENT_JOIN => Action::JoinReceipt {
+                shipment: self.read_name(tag::HANDOFF)?,
+                receipt: self.read_name(tag::HANDOFF)?,
+            },
+            tag::STOCK_RESERVE => Action::Reserve {
+                reservation: self.read_name(tag::RESERVATION)?,
+                stock: self.read_stock_key()?,
+                quantity: self.read_quantity()?,
+                holder: self.read_optional_name(tag::MEMBER)?,
+            },
+            tag::STOCK_RELEASE => Action::ReleaseReservation(self.read_name(tag::RESERVATION)?),
+            tag::STOCK_RECONCILE => self.read_reconcile()?,
+            tag::KV_PUT | tag::KV_DELETE => Action::Mutate(Mutation {
+                key: self.read_name(tag::KEY)?,
+                change: match type_tag {
+                    tag::KV_PUT => ValueChange::Put(self.read_value()?),
+                    _ => ValueChange::Delete,
+                },
+            }),
+            tag::KV_TRANSACT => Action::Transact(
+                self.read_list(FieldReader::read_condition)?,
+                self.read_list(FieldReader::read_mutation)?,
+            ),
+            tag::CONFLICT_CORRECT => decide(DecisionKind::Correct, self.read_entry_id()?),
+            tag::CONFLICT_RESOLVE => decide(DecisionKind::Resolve, self.read_entry_id()?),
+            tag::ENTRY_REVERSE => decide(DecisionKind::Reverse, self.read_entry_id()?),
+            tag::CLOCK_VERIFY => Action::VerifyClock,
+            _ => Action::SetPolicy(self.read_policy(type_tag)?),
+        })
+    }
+
+    /// Reads a `stock.receive`, `stock.issue`, `stock.move`, `stock.adjust` or `handoff.offer`.
+    #[inline(always)]
+    fn read_single_movement(&mut self, type_tag: u8) -> Result<Movement<'a>, Malformed> {
+        let (name, from) = match type_tag {
+            tag::HANDOFF_OFFER => (self.read_name(tag::HANDOFF)?, self.read_name(tag::SITE)?),
+            tag::STOCK_MOVE => (&[][..], self.read_name(tag::SITE)?),
+            _ => Default::default(),
+        };
+        let stock = self.read_stock_key()?;
+        let delta = match type_tag {
+            tag::STOCK_ADJUST => Some(self.read_delta()?)
+                .filter(|&delta| delta != 0)
+                .ok_or(Malformed)?,
+            _ => self.read_quantity()? as i64,
+        };
+        let (kind, source, destination) = match type_tag {
+            tag::HANDOFF_OFFER => (
+                MovementKind::Dispatch(Shipment {
+                    name,
+                    from,
+                    to: stock.site,
+                }),
+                Some(from),
+                None,
+            ),
+            tag::STOCK_MOVE => (MovementKind::Stock, Some(from), Some(stock.site)),
+            _ if type_tag == tag::STOCK_ISSUE || delta < 0 => {
+                (MovementKind::Stock, Some(stock.site), None)
+            }
+            _ => (MovementKind::Stock, None, Some(stock.site)),
+        };
+        Ok(Movement {
+            kind,
+            source,
+            destination,
+            lines: Lines::One(Line::new(stock.item, stock.lot, delta.unsigned_abs())),
+            reservation: match type_tag {
+                tag::STOCK_RECEIVE | tag::STOCK_ADJUST => None,
+                _ => self.read_optional_name(tag::RESERVATION)?,
+            },
+            options: self.read_options(type_tag)?,
+        })
+    }
+
+    #[inline(always)]
+    fn read_handoff_end(&mut self, type_tag: u8) -> Result<Action<'a>, Malformed> {
+        let (name, is_cancellation) = (
+            self.read_name(tag::HANDOFF)?,
+            type_tag == tag::HANDOFF_CANCEL,
+        );
+        let acceptance = (!is_cancellation)
+            .then(|| self.read_acceptance(true))
+            .transpose()?;
+        let quantity = acceptance.and_then(|acceptance| acceptance.quantity);
+        let end = HandoffEnd {
+            name,
+            is_cancellation,
+            quantity,
+            destination: None,
+            options: self.read_options(type_tag)?,
+        };
+        Ok(
+            match acceptance
+                .and_then(|acceptance| acceptance.route)
+                .zip(quantity)
+            {
+                Some((route, quantity)) => {
+                    Action::Move(end.build_receipt(TransitLine::from_route(route, quantity as i64)))
+                }
+                None => Action::EndHandoff(end),
+            },
+        )
+    }
+
+    fn read_shipment(&mut self, type_tag: u8) -> Result<Movement<'a>, Malformed> {
+        let shipment = Shipment {
+            name: self.read_name(tag::HANDOFF)?,
+            from: self.read_name(tag::SITE)?,
+            to: self.read_name(tag::SITE)?,
+        };
+        let is_dispatch = type_tag == tag::SHIPMENT_DISPATCH;
+        let (kind, source, destination) = match is_dispatch {
+            true => (MovementKind::Dispatch(shipment), Some(shipment.from), None),
+            false => (
+                MovementKind::Receipt(shipment),
+                None,
+                Some(self.read_name(tag::SITE)?),
+            ),
+        };
+        let lines = read_lines(self, |reader| {
+            let (item, lot) = (reader.read_name(tag::ITEM)?, read_lot(reader)?);
+            let mut line = Line::new(
+                item,
+                lot,
+                reader.read_integer(tag::QUANTITY, is_dispatch.into(), MAX_QUANTITY)?,
+            );
+            if !is_dispatch {
+                line.quantity = reader.read_integer(tag::QUANTITY, 0, MAX_QUANTITY)?;
+            }
+            Ok(line)
+        })?;
+        if is_dispatch {
+            self.read_optional_name(tag::WAYBILL)?;
+        }
+        Ok(Movement {
+            kind,
+            source,
+            destination,
+            lines: Lines::Many(lines),
+            reservation: None,
+            options: self.read_options(type_tag)?,
+        })
+    }
+
+    fn read_loss_acknowledgement(&mut self) -> Result<Movement<'a>, Malformed> {
+        let stock = self.read_stock_key()?;
+        Ok(Movement {
+            kind: MovementKind::AcknowledgeLoss(stock.site),
+            source: None,
+            destination: None,
+            lines: Lines::One(Line::new(stock.item, stock.lot, self.read_quantity()?)),
+            reservation: None,
+            options: MovementOptions {
+                reason: self.read_optional_name(tag::REASON)?,
+                ..MovementOptions::default()
+            },
+        })
+    }
+
+    #[inline(always)]
+    fn read_options(&mut self, type_tag: u8) -> Result<MovementOptions<'a>, Malformed> {
+        match self.input {
+            [] | [tag::COUNTS, ..] => Ok(MovementOptions::default()),
+            _ => self.read_present_options(type_tag),
+        }
+    }
+
+    #[inline(never)]
+    fn read_present_options(&mut self, type_tag: u8) -> Result<MovementOptions<'a>, Malformed> {
+        let is_outflow = matches!(
+            type_tag,
+            tag::STOCK_ISSUE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER | tag::SHIPMENT_DISPATCH
+        );
+        Ok(MovementOptions {
+            is_first_expiring: type_tag == tag::STOCK_ISSUE && self.read_boolean(tag::BOOLEAN)?,
+            is_completed: is_outflow && self.read_boolean(tag::COMPLETED)?,
+            overrides_escrow: is_outflow && self.read_boolean(tag::OVERRIDE_ESCROW)?,
+            occurred_at: (self.has_next(tag::OCCURRED_AT))
+                .then(|| self.read_integer(tag::OCCURRED_AT, 0, MAX_TIME))
+                .transpose()?,
+            reason: self.read_optional_name(tag::REASON)?,
+            before_count: self.read_sites()?.unwrap_or_default(),
+            requests_recount: self.read_boolean(tag::REQUESTS_RECOUNT)?,
+        })
+    }
+
+    fn read_reconcile(&mut self) -> Result<Action<'a>, Malformed> {
+        let period = self.read_period()?;
+        let lines = read_lines(self, |reader| {
+            Ok(ReconcileLine {
+                stock: reader.read_stock_key()?,
+                delta: reader.read_delta()?,
+                counts: reader.read_integer(tag::COUNTS, 0, MAX_QUANTITY)?,
+                flags: reader.read_integer(tag::COUNTER, 0, MAX_QUANTITY)?,
+                needs_recount: reader.read_integer(tag::BOOLEAN, 0, 1)? == 1,
+            })
+        })?;
+        Ok(Action::Reconcile { period, lines })
+    }
+
+    fn read_policy(&mut self, type_tag: u8) -> Result<Policy<'a>, Malformed> {
+        Ok(match type_tag {
+            tag::ITEM_SET => {
+                let (item, name) = (
+                    self.read_name(tag::ITEM)?,
+                    self.read_optional_text(tag::TITLE)?,
+                );
+                let (unit, barcode) = (
+                    self.read_optional_name(tag::UNIT)?,
+                    self.read_optional_name(tag::BARCODE)?,
+                );
+                let starts_catalogue =
+                    name.or(unit).or(barcode).is_some() || !self.has_next(tag::BOOLEAN);
+                let is_protected = self.read_boolean(tag::BOOLEAN)?;
+                Policy::SetItem(
+                    item,
+                    ItemRow {
+                        is_protected,
+                        starts_catalogue,
+                        name,
+                        unit,
+                        barcode,
+                    },
+                )
+            }
+            tag::SITE_SET => {
+                let (site, name) = (
+                    self.read_name(tag::SITE)?,
+                    self.read_optional_text(tag::TITLE)?,
+                );
+                let escrow_owner = self.read_optional_name(tag::MEMBER)?;
+                Policy::SetSite(site, SiteRow { escrow_owner, name })
+            }
+            tag::LOT_SET => Policy::SetLot {
+                item: self.read_name(tag::ITEM)?,
+                lot: read_lot(self)?,
+                expires_on: self.read_integer(tag::DATE, 0, MAX_TIME / SECONDS_PER_DAY)?,
+            },
+            tag::LOT_HOLD => Policy::HoldLot {
+                hold: self.read_name(tag::HOLD)?,
+                item: self.read_name(tag::ITEM)?,
+                lot: read_lot(self)?,
+            },
+            tag::LOT_RELEASE => Policy::ReleaseHold(self.read_name(tag::HOLD)?),
+            tag::MEMBER_SET_SITES => Policy::SetMemberSites {
+                member: self.read_name(tag::MEMBER)?,
+                sites: self.read_sites()?,
+            },
+            _ => return Err(Malformed),
+        })
+    }
+
+    #[inline(never)]
+    fn read_target(&mut self) -> Result<Target<'a>, Malformed> {
+        let mut operations = Vec::new();
+        for _ in 0..self.read_integer(tag::LIST_LENGTH, 1, MAX_LIST_LENGTH as u64)? {
+            // A target has no decision, so targets do not nest.
+            let operation = Some(self.read_client_fields(0)?).filter(Operation::reports_goods);
+            let mut operation = operation.ok_or(Malformed)?;
+            self.read_remaining_fields(&mut operation)?;
+            operations.push(operation);
+        }
+        Ok(Target {
+            operations,
+            writer_period: self.read_period()?,
+        })
+    }
+
+    fn read_period(&mut self) -> Result<i64, Malformed> {
+        self.read_integer(tag::PERIOD, 0, 2 * MAX_QUANTITY)
+            .map(kumo_log::codec::decode_zigzag)
+    }
+
+    fn read_sites(&mut self) -> Result<Option<SiteList<'a>>, Malformed> {
+        if !self.has_next(tag::SITE_COUNT) {
+            return Ok(None);
+        }
+        let site_count = self.read_integer(tag::SITE_COUNT, 0, MAX_LIST_LENGTH as u64)?;
+        let start = self.input;
+        for _ in 0..site_count {
+            self.read_name(tag::SITE)?;
+        }
+        Ok(Some(SiteList(self.get_consumed(start))))
+    }
+
+    /// Reads the note and the operator.
+    #[inline(always)]
+    fn read_annotations(&mut self) -> Result<[Option<&'a [u8]>; 2], Malformed> {
+        Ok([
+            self.read_optional_text(tag::NOTE)?,
+            self.read_optional_name(tag::OPERATOR)?,
+        ])
+    }
+
+    #[inline(always)]
+    fn read_optional_text(&mut self, tag: u8) -> Result<Option<&'a [u8]>, Malformed> {
+        self.has_next(tag)
+            .then(|| self.read_text(tag, 0, MAX_TEXT_BYTES))
+            .transpose()
+    }
+
+    /// Reads an optional field whose default is false.
+    #[inline(always)]
+    fn read_boolean(&mut self, tag: u8) -> Result<bool, Malformed> {
+        Ok(self.has_next(tag) && self.read_integer(tag, 0, 1)? == 1)
+    }
+
+    /// Returns the bytes that were read since the input was `start`.
+    #[inline(always)]
+    fn get_consumed(&self, start: &'a [u8]) -> &'a [u8] {
+        &start[..start.len() - self.input.len()]
+    }
+}

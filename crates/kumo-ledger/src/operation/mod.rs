@@ -1,0 +1,206 @@
+//! Operations, borrowed from their bytes.
+
+mod decode;
+mod movement;
+mod observed;
+
+pub use kumo_ledger_frozen::formats::{Condition, Malformed, Mutation, TaskChange, ValueChange};
+use kumo_log::EntryId;
+
+pub(crate) use self::decode::visit_entry;
+pub use self::decode::{decode_operations, get_writer_period, is_well_formed, visit_operations};
+pub use self::movement::{
+    HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts, Posting,
+    Shipment,
+};
+pub use self::observed::{Instance, Observed};
+use crate::rows::{ItemRow, SiteRow, StockKey};
+
+/// The writer period of an entry that was written under rules versions 1 to 4.
+pub const EARLIER_RULES_PERIOD: i64 = -1;
+
+/// Any operation other than a batch.
+#[derive(Clone)]
+pub struct Operation<'a> {
+    /// The [tag](crate::tag) of its `type`.
+    pub type_tag: u8,
+    /// What it does.
+    pub action: Action<'a>,
+    /// What its writer's node recorded, other than for one posting.
+    pub observed: Observed,
+    /// The text of `note`.
+    pub note: Option<&'a [u8]>,
+    /// The name in `operator`.
+    pub operator: Option<&'a [u8]>,
+    /// The fields between the type and the note. The client has set the first `client_length` bytes.
+    pub(crate) fields: &'a [u8],
+    pub(crate) client_length: usize,
+}
+
+impl Operation<'_> {
+    /// The operation's `type` in JSON.
+    pub fn type_name(&self) -> &'static str {
+        crate::json::find_type(self.type_tag).map_or("malformed", |found| found.name)
+    }
+
+    /// Whether the operation says that goods have moved, or how many there are.
+    pub fn reports_goods(&self) -> bool {
+        matches!(
+            self.action,
+            Action::Move(_) | Action::EndHandoff(_) | Action::Count(_)
+        )
+    }
+}
+
+/// What an operation does. `docs/ledger.md` describes the fields.
+#[derive(Clone)]
+#[allow(missing_docs)]
+pub enum Action<'a> {
+    /// Any operation whose bytes determine its postings.
+    Move(Movement<'a>),
+    EndHandoff(HandoffEnd<'a>),
+    JoinReceipt {
+        shipment: &'a [u8],
+        receipt: &'a [u8],
+    },
+    Count(Count<'a>),
+    Reconcile {
+        period: i64,
+        lines: Vec<ReconcileLine<'a>>,
+    },
+    Decide(Decision<'a>),
+    Reserve {
+        reservation: &'a [u8],
+        stock: StockKey<'a>,
+        quantity: u64,
+        holder: Option<&'a [u8]>,
+    },
+    ReleaseReservation(&'a [u8]),
+    CreateTask {
+        task: &'a [u8],
+        site: &'a [u8],
+        title: &'a [u8],
+    },
+    ChangeTask(&'a [u8], TaskChange<'a>),
+    Mutate(Mutation<'a>),
+    Transact(Vec<Condition<'a>>, Vec<Mutation<'a>>),
+    SetPolicy(Policy<'a>),
+    /// Has no effect. Its entry carries evidence about the writer's clock.
+    VerifyClock,
+}
+
+/// A stocktake of one row.
+#[derive(Clone, Copy)]
+pub struct Count<'a> {
+    /// The row.
+    pub stock: StockKey<'a>,
+    /// The quantity on the shelf.
+    pub counted: u64,
+    /// The balance that the writer saw. `None` until the client or its node has set it.
+    pub observed_balance: Option<i64>,
+    /// The row's counts in the writer period.
+    pub observed_counts: u64,
+}
+
+/// One row of a `stock.reconcile`.
+#[derive(Clone, Copy)]
+pub struct ReconcileLine<'a> {
+    /// The row.
+    pub stock: StockKey<'a>,
+    /// What it adds to the balance.
+    pub delta: i64,
+    /// The row's counts in the operation's period.
+    pub counts: u64,
+    /// The row's flags in that period.
+    pub flags: u64,
+    /// The new value of [`RecountCauses::CONCURRENT`](crate::rows::RecountCauses::CONCURRENT).
+    pub needs_recount: bool,
+}
+
+/// An operation that says whether the goods of an earlier entry have moved.
+#[derive(Clone)]
+pub struct Decision<'a> {
+    /// Its type.
+    pub kind: DecisionKind,
+    /// The earlier entry.
+    pub id: EntryId,
+    /// `None` if the entry reports no goods, or the writer did not have it.
+    pub target: Option<Target<'a>>,
+}
+
+/// The type of a [`Decision`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecisionKind {
+    /// `conflict.correct`.
+    Correct,
+    /// `conflict.resolve`, which voids its target.
+    Resolve,
+    /// `entry.reverse`, which voids its target.
+    Reverse,
+}
+
+/// What a [`Decision`] needs of the entry that it decides.
+#[derive(Clone)]
+pub struct Target<'a> {
+    /// The entry's operations that [report goods](Operation::reports_goods).
+    pub operations: Vec<Operation<'a>>,
+    /// The period in which it was written.
+    pub writer_period: i64,
+}
+
+impl<'a> Target<'a> {
+    /// Decodes an entry's `bytes`. Malformed ones have no operations.
+    pub fn from_entry(bytes: &'a [u8]) -> Self {
+        let mut operations = decode_operations(bytes).unwrap_or_default();
+        operations.retain(Operation::reports_goods);
+        Self {
+            operations,
+            writer_period: get_writer_period(bytes),
+        }
+    }
+}
+
+/// An operation that only an admin may write.
+#[derive(Clone)]
+#[allow(missing_docs)]
+pub enum Policy<'a> {
+    SetItem(&'a [u8], ItemRow<'a>),
+    SetSite(&'a [u8], SiteRow<'a>),
+    /// `expires_on` counts the days since 1970.
+    SetLot {
+        item: &'a [u8],
+        lot: &'a [u8],
+        expires_on: u64,
+    },
+    HoldLot {
+        hold: &'a [u8],
+        item: &'a [u8],
+        lot: &'a [u8],
+    },
+    ReleaseHold(&'a [u8]),
+    /// Without `sites`, the member may post at any site.
+    SetMemberSites {
+        member: &'a [u8],
+        sites: Option<SiteList<'a>>,
+    },
+}
+
+/// The fields of a list of sites.
+#[derive(Clone, Copy, Default)]
+pub struct SiteList<'a>(pub &'a [u8]);
+
+impl<'a> SiteList<'a> {
+    /// Returns each site.
+    pub fn iter(mut self) -> impl Iterator<Item = &'a [u8]> {
+        std::iter::from_fn(move || match kumo_log::field::read_field(&mut self.0) {
+            Ok((_, kumo_log::field::Value::Bytes(site))) => Some(site),
+            _ => None,
+        })
+    }
+
+    /// Whether the list has `site`.
+    #[inline]
+    pub fn contains(self, site: &[u8]) -> bool {
+        !self.0.is_empty() && self.iter().any(|other| other == site)
+    }
+}

@@ -1,0 +1,246 @@
+//! The fields that a writer's node records, so that an operation keeps its meaning wherever a merge orders it.
+
+use kumo_ledger_frozen::formats::{self as frozen, Fact, FieldReader, Identity};
+use kumo_log::codec::encode_zigzag;
+use kumo_log::field::{write_bytes, write_integer};
+
+use super::decode::{read_lines, read_lot};
+use super::{Action, HandoffEnd, Line, Lines, Malformed, Movement, Operation, Target};
+use crate::rows::{RecountCauses, TransitLine};
+use crate::{MAX_QUANTITY, tag};
+
+/// The recorded fields that belong to no single posting.
+#[derive(Clone, Copy, Default)]
+pub struct Observed {
+    /// A client's `instance`. Its node removes it if the view has that instance. An operation that still has it is
+    /// `not_found`.
+    pub client_instance: Option<u64>,
+    /// The task or reservation that had the operation's name. For the end of a handoff, only its presence matters.
+    pub instance: Option<Instance>,
+    /// In the writer period: the reports of a count's row, or the receipts of a receipt's shipment. For a decision,
+    /// the earlier decisions on its target.
+    pub counter: Option<u64>,
+    /// Why the node flags the operation's rows.
+    pub recount_causes: RecountCauses,
+    /// Whether a confirmed reservation covered the outflow, which makes it completed.
+    pub is_guaranteed: bool,
+}
+
+/// Identifies one of the tasks or reservations that have had a name.
+#[derive(Clone, Copy)]
+pub enum Instance {
+    /// The row's stamp.
+    Stamp(u64),
+    /// What rules versions 3 and 4 recorded instead.
+    Identity([u8; 16]),
+}
+
+impl<'a> Operation<'a> {
+    /// Reads the recorded fields that rules version 2 introduced. Returns whether they report a shortage.
+    #[inline]
+    pub(super) fn read_facts<const CHECK_TEXT: bool>(
+        &mut self,
+        reader: &mut FieldReader<'a, CHECK_TEXT>,
+    ) -> Result<bool, Malformed> {
+        let is_cancellation = self.type_tag == tag::HANDOFF_CANCEL;
+        let facts = frozen::Observed::read(
+            reader,
+            is_cancellation || self.type_tag == tag::HANDOFF_ACCEPT,
+        )?;
+        self.observed.client_instance = facts.get(Fact::UnmatchedInstance);
+        self.observed.instance = facts.get(Fact::Instance).map(Instance::Stamp);
+        match (&mut self.action, facts.handoff) {
+            (Action::Count(count), _) => {
+                let shortfall = facts.get_or_zero(Fact::Shortfall) as i64;
+                count.observed_balance =
+                    count.observed_balance.map(|quantity| quantity - shortfall);
+            }
+            (Action::Move(movement), Some(handoff)) => {
+                movement.lines[0].expected = handoff.quantity
+            }
+            (Action::EndHandoff(end), Some(handoff)) => {
+                self.action = match handoff.get_route() {
+                    Some(route) => Action::Move(
+                        end.build_receipt(TransitLine::from_route(route, handoff.quantity as i64)),
+                    ),
+                    None => Action::EndHandoff(HandoffEnd {
+                        destination: Some(handoff.destination),
+                        ..*end
+                    }),
+                };
+            }
+            _ => {}
+        }
+        Ok(facts.get(Fact::Shortage).is_some())
+    }
+
+    pub(super) fn set_identity(&mut self, identity: Option<Identity>) {
+        self.observed.instance = identity.map(|identity| Instance::Identity(identity.to_bytes()));
+    }
+
+    /// Reads the recorded fields that follow the [facts](Self::read_facts).
+    #[inline(always)]
+    pub(super) fn read_counters<const CHECK_TEXT: bool>(
+        &mut self,
+        reader: &mut FieldReader<'a, CHECK_TEXT>,
+    ) -> Result<(), Malformed> {
+        match &mut self.action {
+            Action::Move(movement) => movement.read_observed_counts(reader)?,
+            Action::Count(count) => {
+                count.observed_counts = reader.read_optional_amount(tag::COUNTS)?.unwrap_or(0)
+            }
+            _ => {}
+        }
+        if !reader.input.is_empty() {
+            self.observed.counter = reader.read_optional_amount(tag::COUNTER)?;
+            if let Some(bits) = reader.read_optional_amount(tag::RECOUNT_CAUSES)? {
+                let causes = bits.try_into().ok().and_then(RecountCauses::from_bits);
+                self.observed.recount_causes = causes.ok_or(Malformed)?;
+            }
+            self.observed.is_guaranteed = reader.read_flag(tag::GUARANTEED)?;
+        }
+        Ok(())
+    }
+
+    /// Appends the operation to `output`, with the client's fields as they were and the recorded ones as they are now.
+    pub(crate) fn encode(&self, type_value: u64, output: &mut Vec<u8>) {
+        write_integer(output, self.type_tag, type_value);
+        output.extend_from_slice(&self.fields[..self.client_length]);
+        let mut facts = frozen::Observed::default();
+        match (self.observed.client_instance, self.observed.instance) {
+            (Some(instance), _) => facts.set(Fact::UnmatchedInstance, instance),
+            (None, Some(Instance::Stamp(stamp))) => facts.set(Fact::Instance, stamp),
+            _ => {}
+        }
+        match &self.action {
+            Action::Move(movement) => {
+                let is_handoff_end =
+                    matches!(self.type_tag, tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL);
+                let shipment = movement
+                    .shipment()
+                    .filter(|_| is_handoff_end && facts.get(Fact::Instance).is_some());
+                facts.handoff = shipment.map(|shipment| frozen::ObservedHandoff {
+                    destination: movement.lines[0].get_key(shipment.to),
+                    quantity: movement.lines[0].expected,
+                    from: Some(shipment.from),
+                });
+                facts.write(output);
+                movement.write_observed_counts(output);
+            }
+            Action::Count(count) => {
+                let balance = count.observed_balance.unwrap_or(0);
+                write_integer(output, tag::BALANCE, balance.max(0) as u64);
+                facts.set_unless_zero(Fact::Shortfall, balance.min(0).unsigned_abs());
+                facts.write(output);
+                write_integer(output, tag::COUNTS, count.observed_counts);
+            }
+            Action::Decide(decision) => decision
+                .target
+                .iter()
+                .for_each(|target| target.encode(output)),
+            _ => facts.write(output),
+        }
+        let causes = Some(self.observed.recount_causes.bits().into()).filter(|&bits| bits != 0);
+        for (tag, value) in [
+            (tag::COUNTER, self.observed.counter),
+            (tag::RECOUNT_CAUSES, causes),
+            (tag::GUARANTEED, self.observed.is_guaranteed.then_some(0)),
+        ] {
+            value.inspect(|&value| write_integer(output, tag, value));
+        }
+        self.note
+            .inspect(|note| write_bytes(output, tag::NOTE, note));
+        self.operator
+            .inspect(|operator| write_bytes(output, tag::OPERATOR, operator));
+    }
+}
+
+impl Target<'_> {
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_integer(output, tag::LIST_LENGTH, self.operations.len() as u64);
+        for operation in &self.operations {
+            write_integer(output, operation.type_tag, 0);
+            output.extend_from_slice(operation.fields);
+        }
+        write_integer(output, tag::PERIOD, encode_zigzag(self.writer_period));
+    }
+}
+
+impl<'a> Movement<'a> {
+    #[inline(always)]
+    fn read_observed_counts<const CHECK_TEXT: bool>(
+        &mut self,
+        reader: &mut FieldReader<'a, CHECK_TEXT>,
+    ) -> Result<(), Malformed> {
+        if self.options.is_first_expiring && reader.has_next(tag::LIST_LENGTH) {
+            self.read_selected_lots(reader)?;
+        }
+        self.visit_observed_counts(|_, observed| {
+            if reader.has_next(tag::COUNTS) {
+                observed.counts = reader.read_integer(tag::COUNTS, 0, MAX_QUANTITY)?;
+            }
+            Ok::<_, Malformed>(())
+        })?;
+        match reader.has_next(tag::COUNTED_POSTING) {
+            true => self.read_counted_postings(reader),
+            false => Ok(()),
+        }
+    }
+
+    #[cold]
+    fn read_selected_lots<const CHECK_TEXT: bool>(
+        &mut self,
+        reader: &mut FieldReader<'a, CHECK_TEXT>,
+    ) -> Result<(), Malformed> {
+        let Line { item, quantity, .. } = self.lines[0];
+        let lines = read_lines(reader, |reader| {
+            Ok(Line::new(item, read_lot(reader)?, reader.read_quantity()?))
+        })?;
+        let is_whole = lines.iter().map(|line| line.quantity).sum::<u64>() == quantity;
+        self.lines = Lines::Many(lines);
+        is_whole.then_some(()).ok_or(Malformed)
+    }
+
+    /// Reads the ascending indexes of the postings that precede a count.
+    #[cold]
+    fn read_counted_postings<const CHECK_TEXT: bool>(
+        &mut self,
+        reader: &mut FieldReader<'a, CHECK_TEXT>,
+    ) -> Result<(), Malformed> {
+        let (mut index, mut next_index) = (0, reader.read_optional_amount(tag::COUNTED_POSTING)?);
+        self.visit_observed_counts(|_, observed| {
+            if next_index == Some(index) {
+                observed.is_before_count = true;
+                next_index = reader.read_optional_amount(tag::COUNTED_POSTING)?;
+            }
+            index += 1;
+            Ok::<_, Malformed>(())
+        })?;
+        next_index.is_none().then_some(()).ok_or(Malformed)
+    }
+
+    fn write_observed_counts(&self, output: &mut Vec<u8>) {
+        if self.options.is_first_expiring {
+            write_integer(output, tag::LIST_LENGTH, self.lines.len() as u64);
+            for line in self.lines.iter() {
+                write_bytes(output, tag::LOT, line.lot);
+                write_integer(output, tag::QUANTITY, line.quantity);
+            }
+        }
+        let sides = [self.source, self.destination];
+        let observations = (self
+            .lines
+            .iter()
+            .flat_map(|line| line.observed.iter().zip(sides)))
+        .filter_map(|(observed, site)| site.and(Some(observed)));
+        for observed in observations.clone() {
+            write_integer(output, tag::COUNTS, observed.counts);
+        }
+        for (index, _) in (0..)
+            .zip(observations)
+            .filter(|(_, observed)| observed.is_before_count)
+        {
+            write_integer(output, tag::COUNTED_POSTING, index);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The writer's node: it records in a new entry what it sees, and decides whether the precheck refuses it.
+//!
+//! No other node runs this, so its heuristics may change without a new version of the rules.
+
+mod catalogue;
+mod decision;
+mod outflow;
+mod shipment;
+
+use std::convert::Infallible;
+
+use kumo_ledger_frozen::formats::has_uuid;
+use kumo_log::field::write_integer;
+use kumo_view::{Context, Preparation, Reason, Transaction, ViewError, WriterView};
+
+use crate::operation::{Action, Count, Instance, Movement, Observed, Operation, visit_entry};
+use crate::rows::{RecountCauses, Reservation, Table, Task};
+use crate::rules::{Executor, quote_name};
+use crate::{MAX_RECORDING_DELAY_SECONDS, tag};
+
+/// Returns a client's entry `bytes` with what each operation sees after the earlier ones of its batch. Malformed bytes
+/// stay as they are.
+pub(crate) fn prepare_entry(
+    bytes: &[u8],
+    context: &Context<'_>,
+    transaction: &mut dyn Transaction,
+    view: WriterView<'_>,
+) -> Result<Preparation, ViewError> {
+    let mut operations = Vec::with_capacity(1);
+    let Ok(batch_fields) =
+        visit_entry::<true>(bytes, |operation| operations.push(operation.clone()))
+    else {
+        return Ok(Preparation::default());
+    };
+    let mut preparer = Preparer {
+        executor: Executor::new_precheck(context, transaction),
+        view,
+        output: Vec::with_capacity(2 * bytes.len()),
+        is_resent: bytes[1] != 0,
+    };
+    let mut type_value = context.period() as u64 + 1;
+    if !batch_fields.is_empty() {
+        write_integer(
+            &mut preparer.output,
+            tag::BATCH,
+            std::mem::take(&mut type_value),
+        );
+        preparer.output.extend_from_slice(batch_fields);
+    }
+    for operation in operations {
+        preparer.prepare_operation(operation, type_value)?;
+    }
+    Ok(Preparation {
+        operation: Some(preparer.output),
+        refusal: preparer.executor.into_refusal(),
+    })
+}
+
+struct Preparer<'a> {
+    executor: Executor<'a>,
+    view: WriterView<'a>,
+    output: Vec<u8>,
+    /// Whether the client has sent the bytes of an earlier entry.
+    is_resent: bool,
+}
+
+impl Preparer<'_> {
+    fn prepare_operation(
+        &mut self,
+        operation: Operation<'_>,
+        type_value: u64,
+    ) -> Result<(), ViewError> {
+        // The operation borrows names from these.
+        let (transit, lots, target_bytes);
+        let mut operation = operation.remove_recorded_fields();
+        transit = self.copy_shipment_row(&operation.action);
+        if let Some((_, value)) = &transit {
+            shipment::complete_handoff_end(&mut operation, value);
+        }
+        let observed = &mut operation.observed;
+        match &mut operation.action {
+            Action::Move(movement) => {
+                if movement.options.is_first_expiring {
+                    lots = self.select_lots(movement)?;
+                    outflow::replace_lines(movement, &lots);
+                }
+                self.check_movement_names(movement, transit.as_ref().map(|&(slot, _)| slot))?;
+                self.observe_stock(movement, observed);
+                if let Some((slot, value)) = &transit {
+                    self.observe_shipment(movement, *slot, value, observed);
+                }
+                self.observe_outflows(movement, operation.type_tag, observed)?;
+            }
+            Action::Count(count) => {
+                self.check_stock_names(count.stock)?;
+                self.observe_count(count, observed);
+            }
+            Action::Decide(decision) => {
+                target_bytes = self.find_target(decision)?;
+                self.observe_decision(decision, &target_bytes, observed);
+            }
+            Action::ChangeTask(name, _) => self.observe_task(name, observed),
+            Action::ReleaseReservation(name) => self.observe_reservation(name, observed),
+            _ => {}
+        }
+        operation.encode(type_value, &mut self.output);
+        // A refused operation may be saved, and applied by a later merge, so preparation goes on.
+        self.executor.execute_operation(&operation);
+        Ok(())
+    }
+
+    /// The entry's time, in Unix seconds.
+    fn now(&self) -> u64 {
+        (self.executor.context.timestamp_ms / 1000)
+            .try_into()
+            .unwrap_or(0)
+    }
+
+    /// Records the counts of each row of `movement`, and whether the last one includes it.
+    fn observe_stock(&mut self, movement: &mut Movement<'_>, observed: &mut Observed) {
+        let (options, sites, now) = (
+            movement.options,
+            [movement.source, movement.destination],
+            self.now(),
+        );
+        if let Some(site) = options
+            .before_count
+            .iter()
+            .find(|&site| !sites.contains(&Some(site)))
+        {
+            self.executor.reject(Reason::MALFORMED, || {
+                format!(
+                    "`before_count` has {}, whose stock the operation does not change",
+                    quote_name(site)
+                )
+            });
+        }
+        let Ok(()) = movement.visit_observed_counts(|key, counts| {
+            let row = self.executor.find_stock(key);
+            counts.counts = row.count_since(row.counts, self.executor.period);
+            counts.is_before_count = false;
+            if options.before_count.contains(key.site) {
+                return Ok::<_, Infallible>(());
+            }
+            if let Some(occurred_at) = options.occurred_at.filter(|_| row.was_counted()) {
+                counts.is_before_count = row.counted_at().is_some_and(|time| {
+                    occurred_at < time && time <= now + MAX_RECORDING_DELAY_SECONDS
+                });
+                let is_certain = row.counted_at().is_some_and(|time| {
+                    occurred_at >= time
+                        || (counts.is_before_count
+                            && occurred_at + MAX_RECORDING_DELAY_SECONDS < time)
+                });
+                if !is_certain {
+                    observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+                }
+            }
+            // The inflow would hide the shortfall, although the missing goods may be others.
+            if row.balance < 0 && sites[1] == Some(key.site) && !counts.is_before_count {
+                observed.recount_causes |= RecountCauses::SHORTFALL;
+            }
+            Ok(())
+        });
+    }
+
+    fn observe_count(&mut self, count: &mut Count<'_>, observed: &mut Observed) {
+        let (row, period) = (self.executor.find_stock(count.stock), self.executor.period);
+        count.observed_counts = row.count_since(row.counts, period);
+        observed.counter = Some(row.count_since(row.reports, period));
+        let shown_quantity = count
+            .observed_balance
+            .filter(|&quantity| quantity != row.quantity() as i64 && !self.is_resent);
+        count.observed_balance = shown_quantity.or(Some(row.balance));
+        let is_other_instance = observed
+            .client_instance
+            .take()
+            .is_some_and(|instance| instance != row.compute_instance());
+        if shown_quantity.is_some() || is_other_instance || self.is_resent {
+            observed.recount_causes |= RecountCauses::STALE_COUNT;
+        }
+    }
+
+    fn observe_task(&mut self, name: &[u8], observed: &mut Observed) {
+        let slot = self.executor.resolve_row(Table::Task, &[name]);
+        if let Some(Ok(task)) = self.executor.transaction.get(slot).map(Task::decode) {
+            observed
+                .client_instance
+                .take_if(|instance| *instance == task.compute_instance());
+            observed.instance = (!has_uuid(name)).then_some(Instance::Stamp(task.stamp));
+        }
+    }
+
+    fn observe_reservation(&mut self, name: &[u8], observed: &mut Observed) {
+        let slot = self.executor.resolve_row(Table::Reservation, &[name]);
+        if let Some(Ok(reservation)) = self.executor.transaction.get(slot).map(Reservation::decode)
+        {
+            observed
+                .client_instance
+                .take_if(|instance| *instance == reservation.compute_instance());
+            observed.instance = Some(Instance::Stamp(reservation.stamp));
+        }
+    }
+}

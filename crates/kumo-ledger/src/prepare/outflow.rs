@@ -1,0 +1,178 @@
+//! Expiry dates, and the guarantee of a draw on a confirmed reservation.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use kumo_view::ViewError;
+
+use super::Preparer;
+use crate::operation::{Line, Lines, Movement, Observed};
+use crate::reason::LOT_EXPIRED;
+use crate::rows::{Reservation, StockKey, Table, decode_key, format_share_name};
+use crate::rules::describe_stock;
+use crate::{MAX_LIST_LENGTH, SECONDS_PER_DAY, tag};
+
+/// A lot, and the quantity to take from it.
+type SelectedLot = (String, u64);
+
+/// Replaces the one line of `issue` by one for each of `lots`.
+pub(super) fn replace_lines<'a>(issue: &mut Movement<'a>, lots: &'a [SelectedLot]) {
+    let item = issue.lines[0].item;
+    issue.lines = Lines::Many(
+        lots.iter()
+            .map(|(lot, quantity)| Line::new(item, lot.as_bytes(), *quantity))
+            .collect(),
+    );
+}
+
+impl Preparer<'_> {
+    pub(super) fn observe_outflows(
+        &mut self,
+        movement: &Movement<'_>,
+        type_tag: u8,
+        observed: &mut Observed,
+    ) -> Result<(), ViewError> {
+        let Some(site) = movement.source else {
+            return Ok(());
+        };
+        movement
+            .reservation
+            .inspect(|name| self.observe_reservation(name, observed));
+        let (day, mut drawn_quantities) = (self.get_day(movement), BTreeMap::new());
+        observed.is_guaranteed = observed.client_instance.is_none();
+        for line in movement.lines.iter() {
+            let key = line.get_key(site);
+            let lot = self.executor.find_lot(key);
+            if let Some(expires_on) = lot
+                .expires_on
+                .filter(|&expires_on| expires_on < day && type_tag != tag::STOCK_ADJUST)
+            {
+                let date = kumo_schema::format_date(expires_on).unwrap_or_default();
+                self.executor.reject(LOT_EXPIRED, || {
+                    format!(
+                        "{} expired on {date}; `stock.adjust` disposes of it",
+                        describe_stock(key)
+                    )
+                });
+            }
+            observed.is_guaranteed &= lot.hold_count == 0
+                && (movement.reservation.is_some() || self.executor.is_in_other_escrow(key));
+            if observed.is_guaranteed {
+                let quantity = drawn_quantities.entry(key).or_insert(0);
+                *quantity += line.quantity;
+                observed.is_guaranteed =
+                    *quantity <= self.find_confirmed_quantity(movement.reservation, key)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what the writer can still draw of the confirmed part of a reservation, or of its share.
+    fn find_confirmed_quantity(
+        &mut self,
+        name: Option<&[u8]>,
+        stock: StockKey<'_>,
+    ) -> Result<u64, ViewError> {
+        let (key, writer) = (
+            self.encode_reservation_key(name, stock),
+            self.executor.writer(),
+        );
+        let slot = self.executor.transaction.resolve_key(&key);
+        let Some((latest, confirmed)) = self
+            .executor
+            .transaction
+            .get(slot)
+            .zip(self.view.confirmed.get(&key)?)
+        else {
+            return Ok(0);
+        };
+        let (latest, confirmed) = (
+            Reservation::decode(latest)?,
+            Reservation::decode(&confirmed)?,
+        );
+        let is_same =
+            (confirmed.stamp, confirmed.holder, confirmed.stock) == (latest.stamp, writer, stock);
+        let unconfirmed_draws = latest.drawn_quantity.wrapping_sub(confirmed.drawn_quantity);
+        Ok(if is_same {
+            confirmed.quantity.saturating_sub(unconfirmed_draws)
+        } else {
+            0
+        })
+    }
+
+    fn encode_reservation_key(&self, name: Option<&[u8]>, stock: StockKey<'_>) -> Vec<u8> {
+        match name {
+            Some(name) => Table::Reservation.encode_key(&[name]),
+            None => {
+                Table::Reservation
+                    .encode_key(&[format_share_name(self.executor.writer(), stock).as_bytes()])
+            }
+        }
+    }
+
+    /// Divides `issue` among the usable lots that expire first. The last one gets what none has, and fails the claim.
+    pub(super) fn select_lots(
+        &mut self,
+        issue: &Movement<'_>,
+    ) -> Result<Vec<SelectedLot>, ViewError> {
+        let StockKey { site, item, .. } = issue.lines[0].get_key(issue.source.unwrap_or_default());
+        let (start, mut names) = (Table::Stock.encode_key(&[site, item, b""]), Vec::new());
+        // No key contains the byte 0xff.
+        self.view.latest.scan(
+            &start,
+            Some(&[&start[..], &[0xff]].concat()),
+            &mut |key, _| {
+                names.extend(decode_key(key).map(|[_, _, lot]| lot));
+                ControlFlow::Continue(())
+            },
+        )?;
+        let (day, mut candidates) = (self.get_day(issue), Vec::new());
+        for name in names {
+            let key = StockKey {
+                site,
+                item,
+                lot: name.as_bytes(),
+            };
+            let (lot, quantity) = (
+                self.executor.find_lot(key),
+                self.find_usable_quantity(key, issue.options.overrides_escrow),
+            );
+            let expires_on = lot.expires_on.unwrap_or(u64::MAX);
+            if lot.hold_count == 0 && expires_on >= day && quantity > 0 {
+                candidates.push((expires_on, name, quantity));
+            }
+        }
+        candidates.sort();
+        let (mut remaining, mut lots) = (issue.lines[0].quantity, Vec::new());
+        for (_, name, quantity) in candidates.into_iter().take(MAX_LIST_LENGTH) {
+            lots.extend((remaining > 0).then_some((name, quantity.min(remaining))));
+            remaining -= quantity.min(remaining);
+        }
+        match lots.last_mut() {
+            Some((_, quantity)) => *quantity += remaining,
+            None => lots.push((String::new(), remaining)),
+        }
+        Ok(lots)
+    }
+
+    /// Returns the greatest claim on `stock` that the writer can make without naming a reservation.
+    fn find_usable_quantity(&mut self, stock: StockKey<'_>, overrides_escrow: bool) -> u64 {
+        let unreserved = self.executor.find_stock(stock).unreserved_quantity();
+        if !self.executor.is_in_other_escrow(stock) {
+            return unreserved;
+        }
+        let key = self.encode_reservation_key(None, stock);
+        let slot = self.executor.transaction.resolve_key(&key);
+        let share = self
+            .executor
+            .transaction
+            .get(slot)
+            .and_then(|value| Reservation::decode(value).ok());
+        share.map_or(0, |share| share.quantity) + unreserved * u64::from(overrides_escrow)
+    }
+
+    /// Returns the day of `movement` in UTC, counted from 1970.
+    fn get_day(&self, movement: &Movement<'_>) -> u64 {
+        movement.options.occurred_at.unwrap_or(self.now()) / SECONDS_PER_DAY
+    }
+}

@@ -1,0 +1,128 @@
+//! Matches a receipt with its dispatch, and with the earlier receipts of its name.
+
+use kumo_ledger_frozen::formats::RowBuffer;
+use kumo_view::Slot;
+
+use super::Preparer;
+use crate::operation::{Action, Instance, Movement, MovementKind, Observed, Operation, Shipment};
+use crate::reason::NOT_FOUND;
+use crate::rows::{ReceiptRow, RecountCauses, TransitRow};
+use crate::rules::{compute_digests, quote_name};
+use crate::tag;
+
+/// Fills in the line of a `handoff.accept` or `handoff.cancel`, if exactly one in the transit row `value` fits it.
+pub(super) fn complete_handoff_end<'a>(operation: &mut Operation<'a>, value: &'a [u8]) {
+    let content = match &operation.action {
+        Action::EndHandoff(_) => None,
+        Action::Move(movement)
+            if matches!(
+                operation.type_tag,
+                tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL
+            ) =>
+        {
+            movement.transit_postings().next()
+        }
+        _ => return,
+    };
+    let row = TransitRow::decode(value).unwrap_or_default();
+    let instance = operation.observed.client_instance;
+    let mut lines = row.open_lines().filter(|line| {
+        content.is_none_or(|content| content.names() == line.names())
+            && instance.is_none_or(|instance| instance == row.compute_instance(line))
+    });
+    let Some(&line) = lines.next().filter(|_| lines.next().is_none()) else {
+        return;
+    };
+    (
+        operation.observed.client_instance,
+        operation.observed.instance,
+    ) = (None, Some(Instance::Stamp(0)));
+    match &mut operation.action {
+        Action::EndHandoff(end) => operation.action = Action::Move(end.build_receipt(line)),
+        Action::Move(movement) => movement.lines[0].expected = line.quantity as u64,
+        _ => {}
+    }
+}
+
+impl Preparer<'_> {
+    /// Returns the slot and a copy of the transit row that `action` names.
+    pub(super) fn copy_shipment_row(&mut self, action: &Action<'_>) -> Option<(Slot, RowBuffer)> {
+        self.executor.copy_transit(match action {
+            Action::Move(movement) => movement.shipment()?.name,
+            Action::EndHandoff(end) => end.name,
+            _ => return None,
+        })
+    }
+
+    /// `value` is the shipment's transit row, which is in `slot`.
+    pub(super) fn observe_shipment(
+        &mut self,
+        movement: &Movement<'_>,
+        slot: Slot,
+        value: &[u8],
+        observed: &mut Observed,
+    ) {
+        let row = TransitRow::decode(value).unwrap_or_default();
+        if let MovementKind::Receipt(shipment) = movement.kind {
+            if movement
+                .lines
+                .iter()
+                .any(|line| line.quantity > line.expected)
+            {
+                observed.recount_causes |= RecountCauses::EXCESS_GOODS;
+            }
+            let is_in_transit = self.executor.is_in_transit(slot, movement);
+            return self.observe_receipt(
+                movement,
+                shipment,
+                is_in_transit.then_some(&row),
+                observed,
+            );
+        }
+        // Goods that have arrived left some time ago, perhaps before the source's last count.
+        for (line, posting) in movement.transit_postings().zip(movement.postings()) {
+            let has_time = posting.delta == 0 || movement.options.occurred_at.is_some();
+            if row.get_quantity(&line) < 0
+                && !has_time
+                && self.executor.find_stock(posting.key).was_counted()
+            {
+                observed.recount_causes |= RecountCauses::LATE_DISPATCH;
+            }
+        }
+    }
+
+    /// `covering_row` is the transit row, if it has everything that `receipt` expects.
+    fn observe_receipt(
+        &mut self,
+        receipt: &Movement<'_>,
+        shipment: Shipment<'_>,
+        covering_row: Option<&TransitRow<'_>>,
+        observed: &mut Observed,
+    ) {
+        let slot = self
+            .executor
+            .transaction
+            .resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
+        let (earlier, period) = (self.executor.read_receipts(slot), self.executor.period);
+        observed.counter = Some(earlier.count_since(period)).filter(|&count| count > 0);
+        if earlier.count_since(period - 1) == 0 {
+            return;
+        }
+        let [repeats_expected, repeats_received] =
+            compute_digests(receipt).map(|digest| earlier.digests.contains(&digest));
+        let is_new = covering_row.is_some_and(|row| {
+            let mut lines = receipt.transit_postings().zip(receipt.lines.iter());
+            let is_whole =
+                lines.all(|(posting, line)| row.get_quantity(&posting) == line.quantity as i64);
+            !earlier.is_rejected && (is_whole || !repeats_received)
+        });
+        if !is_new {
+            observed.recount_causes |= RecountCauses::REPEATED_RECEIPT;
+        }
+        if covering_row.is_none() && (repeats_expected || repeats_received) {
+            self.executor.reject(NOT_FOUND, || format!(
+                "{} has been received or cancelled with these goods; reverse that entry, or, if this is another shipment, send it with `precheck=false`",
+                quote_name(shipment.name)));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! What has been decided about an entry that reports goods.
+
+use kumo_log::EntryId;
+use serde::{Deserialize, Serialize};
+
+/// A [record](super::decode_record) of the postings of an entry that are in effect.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DecisionRow {
+    /// The period of the last decision.
+    pub period: i64,
+    /// The number of decisions. A rejection that is no conflict counts as one.
+    pub decision_count: u64,
+    /// Whether none of the entry's postings is in effect.
+    pub is_void: bool,
+    /// The indexes in [`Target::operations`](crate::operation::Target::operations) that a correction has omitted.
+    pub omitted_indexes: Vec<u64>,
+}
+
+impl DecisionRow {
+    /// Returns the key of the row for entry `id`.
+    pub fn encode_key(id: EntryId) -> [u8; 25] {
+        let mut key = kumo_view::Conflict::encode_key(id);
+        key[0] = super::Table::Decision as u8;
+        key
+    }
+}

@@ -1,0 +1,92 @@
+//! The ledger's rows. Their bytes are hashed into the view's digest, so they are part of the rules.
+//!
+//! Unless its [`Table`] says otherwise, a key is the table's byte and one or more names separated by 0. Each byte of
+//! a name is stored plus 1, so names may contain U+0000 and keys sort as their names do.
+
+mod decision;
+mod policy;
+mod reservation;
+mod stock;
+mod task;
+mod transit;
+
+use kumo_ledger_frozen::formats::write_name;
+pub use kumo_ledger_frozen::formats::{StockKey, decode_key};
+use kumo_log::{DecodeError, codec};
+use serde::{Deserialize, Serialize};
+
+pub use self::decision::DecisionRow;
+pub use self::policy::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
+pub use self::reservation::{Reservation, format_share_name};
+pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
+pub use self::task::Task;
+pub use self::transit::{ReceiptRow, TransitLine, TransitRow};
+
+/// The first byte of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Table {
+    /// By name: a [`HoldRow`].
+    Hold = b'H',
+    /// By item: an [`ItemRow`].
+    Item = b'I',
+    /// By item and lot: a [`LotRow`].
+    Lot = b'L',
+    /// By member: the [`SiteList`](crate::operation::SiteList) to which it is limited.
+    MemberSites = b'M',
+    /// With no name: the [`PolicyCounts`].
+    PolicyCounts = b'P',
+    /// By [a hash](ReceiptRow::encode_key) of a shipment's name and destination: a [`ReceiptRow`].
+    Receipts = b'R',
+    /// By site: a [`SiteRow`].
+    Site = b'S',
+    /// By [entry id](DecisionRow::encode_key): a [`DecisionRow`].
+    Decision = b'X',
+    /// By the name of a shipment or handoff: a [`TransitRow`].
+    Transit = b'h',
+    /// By key: JSON text.
+    Value = b'k',
+    /// By destination, item and lot: the quantity lost in transit, as a [record](decode_record) of type `i64`. It is
+    /// negative if more arrived than was dispatched.
+    Loss = b'l',
+    /// By name: an open [`Reservation`].
+    Reservation = b'r',
+    /// By site, item and lot: a [`StockRow`].
+    Stock = b's',
+    /// By name: a [`Task`].
+    Task = b't',
+}
+
+impl Table {
+    /// Appends the key of `names` to `output`.
+    #[inline(always)]
+    pub fn write_key(self, output: &mut Vec<u8>, names: &[&[u8]]) {
+        let mut separator = self as u8;
+        for name in names {
+            output.push(std::mem::take(&mut separator));
+            write_name(output, name);
+        }
+    }
+
+    /// Returns the key of `names`.
+    pub fn encode_key(self, names: &[&[u8]]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(names.iter().map(|name| name.len() + 1).sum());
+        self.write_key(&mut key, names);
+        key
+    }
+}
+
+/// Decodes a row whose type has no `decode` of its own.
+pub fn decode_record<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, DecodeError> {
+    codec::decode("ledger row", value)
+}
+
+/// Returns the API's `instance` of a row with the identifying `fields`.
+fn hash_instance(fields: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&codec::encode(fields)) & crate::MAX_QUANTITY
+}
+
+/// Returns the stamp that replaces an `identity` of rules versions 3 and 4.
+pub(crate) fn convert_identity(identity: [u8; 16]) -> u64 {
+    1 + (u128::from_le_bytes(identity) % ((1 << 21) - 1)) as u64
+}

@@ -1,0 +1,339 @@
+//! The row of one lot of one item at one site.
+
+use kumo_ledger_frozen::formats::emit_varint;
+use kumo_log::codec::read_varint;
+use kumo_log::{DecodeError, EntryId, LogId};
+
+/// The value of `count_time` for a count whose time is unknown.
+const UNKNOWN_TIME: u64 = 1;
+/// A row of period 0 has the `count_period` -2.
+const COUNT_PERIOD_OFFSET: i64 = 2;
+
+bitflags::bitflags! {
+    /// Why a stock row needs a recount.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct RecountCauses: u16 {
+        /// A count was concurrent with a movement or another count. A reconcile clears only this cause.
+        const CONCURRENT = 1;
+        /// A count's client had not seen the row's last movement.
+        const STALE_COUNT = 1 << 1;
+        /// A count was rejected, or a movement was rejected and is no conflict.
+        const REJECTED_ENTRY = 1 << 2;
+        /// A shipment may have been received twice.
+        const REPEATED_RECEIPT = 1 << 3;
+        /// A decision could not be posted exactly, or contradicts another.
+        const DECISION = 1 << 4;
+        /// An entry may be a retry that counts twice.
+        const POSSIBLE_RETRY = 1 << 5;
+        /// A client set `requests_recount`.
+        const REQUESTED = 1 << 6;
+        /// More goods arrived than were dispatched.
+        const EXCESS_GOODS = 1 << 7;
+        /// More goods have left than the balance had.
+        const SHORTFALL = 1 << 8;
+        /// A dispatch was recorded after its receipt, so a count may include it.
+        const LATE_DISPATCH = 1 << 9;
+        /// An early receipt was joined to another shipment, or may belong to a cancelled one.
+        const STRAY_RECEIPT = 1 << 10;
+        /// A movement's `occurred_at` does not tell whether the last count includes it.
+        const UNCERTAIN_TIME = 1 << 11;
+        /// Earlier rules had flagged the row.
+        const EARLIER_RULES = 1 << 12;
+    }
+}
+
+/// The number of operations of one kind in a row's period and in the one before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Counter {
+    pub current: u64,
+    pub previous: u64,
+}
+
+impl Counter {
+    /// Returns the number of operations since the start of `first_period`, in a row that has `row_period`.
+    #[inline(always)]
+    pub fn sum_since(self, row_period: i64, first_period: i64) -> u64 {
+        self.current * u64::from(row_period >= first_period)
+            + self.previous * u64::from(row_period > first_period)
+    }
+
+    /// Returns the counter `period_count` periods later.
+    #[inline]
+    pub(crate) fn advance(self, period_count: i64) -> Self {
+        match period_count {
+            ..=0 => self,
+            1 => Self {
+                current: 0,
+                previous: self.current,
+            },
+            _ => Self::default(),
+        }
+    }
+}
+
+/// The period in which an entry was written, as a later position in the order sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct WriterPeriod {
+    /// Its number.
+    pub period: i64,
+    /// Whether the entry's counters can no longer be compared.
+    pub is_outdated: bool,
+}
+
+/// A stock account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StockRow {
+    /// Negative if more goods have left than were recorded.
+    pub balance: i64,
+    /// The sum of the open reservations. It may exceed the balance.
+    pub reserved: u64,
+    /// The period of each counter's `current`.
+    pub period: i64,
+    /// The movements, counts and voids that name the row, applied or rejected.
+    pub reports: Counter,
+    /// Its counts, applied or rejected.
+    pub counts: Counter,
+    /// Each time that it was flagged or reconciled.
+    pub flags: Counter,
+    /// No count has a later period.
+    pub count_period: i64,
+    /// The causes that entries have set since the last count that missed nothing.
+    pub causes: RecountCauses,
+    /// The early receipts from or to the row.
+    pub early_receipt_count: u64,
+    /// Whether a shipment from or to the row has recently returned to its source.
+    pub has_return: bool,
+    /// Unix seconds, or 0 without a count.
+    count_time: u64,
+    /// The id of the last entry that added a cause. The log is text, which the row codec stores in a dictionary.
+    flag_log: [u8; 32],
+    flag_index: u64,
+}
+
+impl StockRow {
+    /// Returns the row of a key that has none in `period`. An earlier row may have been collected.
+    #[inline]
+    pub fn new(period: i64) -> Self {
+        Self {
+            period,
+            count_period: period - COUNT_PERIOD_OFFSET,
+            ..Self::default()
+        }
+    }
+
+    /// Decodes the row's `value`.
+    #[inline(always)]
+    pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
+        let integers: [u64; 15] = decode_integers(&mut value)?;
+        let get_counter = |current: usize, previous: usize| Counter {
+            current: integers[current],
+            previous: integers[previous],
+        };
+        Ok(Self {
+            balance: (integers[0] as i64).wrapping_sub(integers[12] as i64),
+            reports: get_counter(1, 3),
+            period: integers[2] as i64,
+            count_period: (integers[4] as i64).wrapping_sub(COUNT_PERIOD_OFFSET),
+            count_time: integers[5],
+            counts: get_counter(6, 7),
+            reserved: integers[8],
+            flags: get_counter(9, 10),
+            causes: RecountCauses::from_bits_retain(integers[11] as u16),
+            early_receipt_count: integers[13] >> 1,
+            has_return: integers[13] & 1 != 0,
+            flag_index: integers[14],
+            flag_log: value.try_into().unwrap_or_default(),
+        })
+    }
+
+    #[inline(always)]
+    pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; 192]) -> &'a [u8] {
+        let integers = [
+            self.quantity(),
+            self.reports.current,
+            self.period as u64,
+            self.reports.previous,
+            (self.count_period + COUNT_PERIOD_OFFSET) as u64,
+            self.count_time,
+            self.counts.current,
+            self.counts.previous,
+            self.reserved,
+            self.flags.current,
+            self.flags.previous,
+            self.causes.bits().into(),
+            self.shortfall(),
+            self.early_receipt_count << 1 | u64::from(self.has_return),
+            self.flag_index,
+        ];
+        let mut length = encode_integers(&integers, !self.causes.is_empty(), buffer);
+        if !self.causes.is_empty() {
+            buffer[length..][..self.flag_log.len()].copy_from_slice(&self.flag_log);
+            length += self.flag_log.len();
+        }
+        &buffer[..length]
+    }
+
+    /// The quantity on hand.
+    #[inline(always)]
+    pub fn quantity(&self) -> u64 {
+        self.balance.max(0) as u64
+    }
+
+    /// The goods that have left, and that no inflow explains.
+    #[inline(always)]
+    pub fn shortfall(&self) -> u64 {
+        self.balance.min(0).unsigned_abs()
+    }
+
+    /// The quantity that no reservation has.
+    #[inline(always)]
+    pub fn unreserved_quantity(&self) -> u64 {
+        self.quantity().saturating_sub(self.reserved)
+    }
+
+    /// The stored causes, and those that last as long as a shortfall or an early receipt does.
+    pub fn recount_causes(&self) -> RecountCauses {
+        let mut causes = RecountCauses::empty();
+        causes.set(RecountCauses::SHORTFALL, self.balance < 0);
+        causes.set(
+            RecountCauses::STRAY_RECEIPT,
+            self.has_return && self.early_receipt_count > 0,
+        );
+        causes | self.causes
+    }
+
+    /// Whether the balance may differ from the shelf.
+    pub fn needs_recount(&self) -> bool {
+        !self.recount_causes().is_empty()
+    }
+
+    /// Whether stock lists show the row.
+    pub fn is_listed(&self) -> bool {
+        self.balance > 0 || self.needs_recount()
+    }
+
+    /// The last entry that added to `causes`.
+    pub fn flagged_by(&self) -> Option<EntryId> {
+        let mut log = [0; 16];
+        hex::decode_to_slice(self.flag_log, &mut log).ok()?;
+        Some(EntryId {
+            log: LogId(log),
+            index: self.flag_index,
+        })
+    }
+
+    /// Whether the row has been counted.
+    pub fn was_counted(&self) -> bool {
+        self.count_time != 0
+    }
+
+    /// The time of the last count by its writer's clock, in Unix seconds. Earlier rules did not store it.
+    pub fn counted_at(&self) -> Option<u64> {
+        Some(self.count_time).filter(|&time| time > UNKNOWN_TIME)
+    }
+
+    pub(crate) fn set_counted_at(&mut self, time: Option<u64>) {
+        self.count_time = time.unwrap_or(0).max(UNKNOWN_TIME);
+    }
+
+    /// Returns the API's `instance`. Every movement and count changes it, even a rejected one.
+    pub fn compute_instance(&self) -> u64 {
+        super::hash_instance(&(
+            self.balance,
+            self.period,
+            self.reports.current,
+            self.reports.previous,
+        ))
+    }
+
+    /// Returns the part of the row's `counter` that is in `first_period` or later.
+    #[inline(always)]
+    pub fn count_since(&self, counter: Counter, first_period: i64) -> u64 {
+        counter.sum_since(self.period, first_period)
+    }
+
+    /// Whether the row has a count that an entry with `observed_counts` had not seen.
+    #[inline(always)]
+    pub fn has_missed_count(&self, observed_counts: u64, writer: WriterPeriod) -> bool {
+        match writer.is_outdated {
+            true => self.count_period >= writer.period,
+            false => observed_counts != self.count_since(self.counts, writer.period),
+        }
+    }
+
+    /// Makes `period` that of the counters, before one is incremented.
+    #[inline(always)]
+    pub(crate) fn advance_to(&mut self, period: i64) {
+        if period > self.period {
+            let period_count = period - std::mem::replace(&mut self.period, period);
+            for counter in [&mut self.reports, &mut self.counts, &mut self.flags] {
+                *counter = counter.advance(period_count);
+            }
+            self.has_return &= period_count == 1 || self.early_receipt_count > 0;
+        }
+    }
+
+    /// Flags the row for the entry `id`, unless `causes` is empty.
+    #[inline(always)]
+    pub(crate) fn add_causes(&mut self, causes: RecountCauses, id: EntryId) {
+        self.flags.current += u64::from(!causes.is_empty());
+        if !self.causes.contains(causes) {
+            self.causes |= causes;
+            (self.flag_log, self.flag_index) = (format_log(id.log), id.index);
+        }
+    }
+
+    pub(crate) fn remove_causes(&mut self, causes: RecountCauses) {
+        self.causes -= causes;
+        if self.causes.is_empty() {
+            (self.flag_log, self.flag_index) = Default::default();
+        }
+    }
+
+    /// Whether the row says no more in `period` than a missing one.
+    pub(crate) fn is_expired(&self, period: i64) -> bool {
+        self.period < period - 1
+            && !self.is_listed()
+            && self.reserved == 0
+            && self.early_receipt_count == 0
+    }
+}
+
+#[cold]
+fn format_log(log: LogId) -> [u8; 32] {
+    let mut digits = [0; 32];
+    hex::encode_to_slice(log.0, &mut digits).expect("a log id has 16 bytes");
+    digits
+}
+
+/// Writes `integers` as varints, and returns their length. Unless `is_complete`, it omits trailing zeros.
+#[inline(always)]
+pub(super) fn encode_integers<const N: usize>(
+    integers: &[u64; N],
+    is_complete: bool,
+    buffer: &mut [u8],
+) -> usize {
+    let (mut length, mut trimmed_length) = (0, 1);
+    for &integer in integers {
+        emit_varint(integer, |byte| {
+            buffer[length] = byte;
+            length += 1;
+        });
+        trimmed_length = if integer == 0 { trimmed_length } else { length };
+    }
+    if is_complete { length } else { trimmed_length }
+}
+
+/// Reads what [`encode_integers`] has written.
+#[inline(always)]
+pub(super) fn decode_integers<const N: usize>(value: &mut &[u8]) -> Result<[u64; N], DecodeError> {
+    let mut integers = [0; N];
+    for integer in &mut integers {
+        if value.is_empty() {
+            break;
+        }
+        *integer = read_varint(value)?;
+    }
+    Ok(integers)
+}

@@ -1,0 +1,199 @@
+//! Goods in transit, and the counters of their receipts.
+
+use kumo_ledger_frozen::formats::{Route, RowBuffer, emit_varint};
+use kumo_log::DecodeError;
+use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::stock::{decode_integers, encode_integers};
+use super::{Counter, StockKey, Table};
+
+/// The balance of one transit account. A negative one is an **early receipt**.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct TransitLine<'a> {
+    pub from: &'a [u8],
+    pub to: &'a [u8],
+    pub item: &'a [u8],
+    pub lot: &'a [u8],
+    pub quantity: i64,
+}
+
+impl<'a> TransitLine<'a> {
+    #[inline]
+    pub(crate) fn from_route(Route { source, to }: Route<'a>, quantity: i64) -> Self {
+        Self {
+            from: source.site,
+            to,
+            item: source.item,
+            lot: source.lot,
+            quantity,
+        }
+    }
+
+    /// The names that identify the account within its shipment.
+    #[inline]
+    pub fn names(&self) -> [&'a [u8]; 4] {
+        [self.from, self.to, self.item, self.lot]
+    }
+
+    /// The stock rows of the source and the destination.
+    pub fn stock_keys(&self) -> [StockKey<'a>; 2] {
+        [self.from, self.to].map(|site| StockKey {
+            site,
+            item: self.item,
+            lot: self.lot,
+        })
+    }
+}
+
+/// The transit accounts with one name.
+#[derive(Clone, Default)]
+pub struct TransitRow<'a> {
+    /// Identifies the entry that created the row. It is 0 if the name has a UUID.
+    pub stamp: u64,
+    /// Ascending by [names](TransitLine::names). None has the quantity 0.
+    pub lines: Vec<TransitLine<'a>>,
+}
+
+impl<'a> TransitRow<'a> {
+    /// Decodes the row's `value`.
+    #[inline]
+    pub fn decode(mut value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (stamp, mut lines) = (read_varint(&mut value)?, Vec::new());
+        let mut line = TransitLine::default();
+        while !value.is_empty() {
+            line.quantity = decode_zigzag(read_varint(&mut value)?);
+            for (name, is_site) in [
+                (&mut line.from, true),
+                (&mut line.item, false),
+                (&mut line.lot, false),
+                (&mut line.to, true),
+            ] {
+                let length = read_varint(&mut value)?;
+                if length > 0 || !is_site {
+                    *name = read_bytes(&mut value, length)?;
+                }
+            }
+            lines.push(line);
+        }
+        Ok(Self { stamp, lines })
+    }
+
+    /// A site that the previous line has too is stored as an empty name.
+    #[inline]
+    pub(crate) fn encode(&self) -> RowBuffer {
+        let (mut value, mut previous) = (RowBuffer::new(), TransitLine::default());
+        emit_varint(self.stamp, |byte| value.push(byte));
+        for line in &self.lines {
+            emit_varint(encode_zigzag(line.quantity), |byte| value.push(byte));
+            let omit_equal = |site: &'a [u8], previous| if site == previous { b"" } else { site };
+            for name in [
+                omit_equal(line.from, previous.from),
+                line.item,
+                line.lot,
+                omit_equal(line.to, previous.to),
+            ] {
+                emit_varint(name.len() as u64, |byte| value.push(byte));
+                value.extend_from_slice(name);
+            }
+            previous = *line;
+        }
+        value
+    }
+
+    /// The lines that are dispatched and not received.
+    pub fn open_lines(&self) -> impl Iterator<Item = &TransitLine<'a>> {
+        self.lines.iter().filter(|line| line.quantity > 0)
+    }
+
+    /// Returns the balance of the account of `line`.
+    pub fn get_quantity(&self, line: &TransitLine<'_>) -> i64 {
+        self.find_index(line)
+            .map_or(0, |index| self.lines[index].quantity)
+    }
+
+    /// Adds the quantity of `posting` to its account, and returns the old and the new balance.
+    #[inline]
+    pub(crate) fn add_posting(&mut self, posting: TransitLine<'a>) -> (i64, i64) {
+        let position = self.find_index(&posting);
+        let old_quantity = position.map_or(0, |index| self.lines[index].quantity);
+        let new_quantity = old_quantity.saturating_add(posting.quantity);
+        match (position, new_quantity) {
+            (Ok(index), 0) => drop(self.lines.remove(index)),
+            (Ok(index), _) => self.lines[index].quantity = new_quantity,
+            (Err(_), 0) => {}
+            (Err(index), _) => self.lines.insert(index, posting),
+        }
+        (old_quantity, new_quantity)
+    }
+
+    /// Returns the API's `instance` of `line` as a handoff.
+    pub fn compute_instance(&self, line: &TransitLine<'_>) -> u64 {
+        super::hash_instance(&(self.stamp, line.names(), line.quantity))
+    }
+
+    #[inline]
+    fn find_index(&self, line: &TransitLine<'_>) -> Result<usize, usize> {
+        self.lines
+            .binary_search_by(|other| other.names().cmp(&line.names()))
+    }
+}
+
+/// The recent receipts, applied or rejected, of the shipments with one name and destination.
+#[derive(Clone, Copy, Default)]
+pub struct ReceiptRow {
+    /// The period of the last one.
+    pub period: i64,
+    /// Their number.
+    pub receipts: Counter,
+    /// Checksums of the goods that the last one expected, and of those that it received. Only the writer's node reads
+    /// these and `is_rejected`.
+    pub digests: [u8; 2],
+    /// Whether the last one was rejected.
+    pub is_rejected: bool,
+}
+
+impl ReceiptRow {
+    /// Returns the key for the shipment `name` and its destination `to`.
+    #[inline]
+    pub fn encode_key(name: &[u8], to: &[u8]) -> [u8; 6] {
+        let mut key = [Table::Receipts as u8; 6];
+        key[1..].copy_from_slice(&xxh3_64_with_seed(name, xxh3_64(to)).to_be_bytes()[..5]);
+        key
+    }
+
+    /// Decodes the row's `value`.
+    pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
+        let [period, current, digest, previous, difference, is_rejected] =
+            decode_integers(&mut value)?;
+        Ok(Self {
+            period: period as i64,
+            receipts: Counter { current, previous },
+            digests: [digest as u8, (digest ^ difference) as u8],
+            is_rejected: is_rejected != 0,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; 64]) -> &'a [u8] {
+        let [expected, received] = self.digests.map(u64::from);
+        let Counter { current, previous } = self.receipts;
+        let integers = [
+            self.period as u64,
+            current,
+            expected,
+            previous,
+            expected ^ received,
+            self.is_rejected.into(),
+        ];
+        let length = encode_integers(&integers, false, buffer);
+        &buffer[..length]
+    }
+
+    /// Returns the number of receipts since the start of `first_period`.
+    #[inline]
+    pub fn count_since(&self, first_period: i64) -> u64 {
+        self.receipts.sum_since(self.period, first_period)
+    }
+}

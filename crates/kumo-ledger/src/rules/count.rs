@@ -1,0 +1,95 @@
+//! Counts, and the reconciles that decide those which were concurrent with movements.
+
+use kumo_view::Reason;
+
+use super::{Executor, Mode, describe_stock};
+use crate::operation::{Count, Observed, ReconcileLine};
+use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_OWNER};
+use crate::rows::{RecountCauses, Table};
+
+impl Executor<'_> {
+    pub(super) fn count_stock(&mut self, count: &Count<'_>, observed: &Observed) {
+        self.check_site(count.stock.site);
+        let slot = self.take_slot(|| Table::Stock.encode_key(&count.stock.names()));
+        let (mut row, writer) = (self.read_stock(slot), self.writer_period);
+        row.advance_to(self.period);
+        let has_missed_count = row.has_missed_count(count.observed_counts, writer);
+        let has_missed_report = writer.is_outdated
+            || observed.counter != Some(row.count_since(row.reports, writer.period));
+        let mut causes = self.entry_causes | observed.recount_causes;
+        if observed.client_instance.is_some() {
+            causes |= RecountCauses::STALE_COUNT;
+        }
+        if has_missed_count || has_missed_report {
+            causes |= RecountCauses::CONCURRENT;
+        }
+        let time = u64::try_from(self.context.timestamp_ms / 1000)
+            .ok()
+            .filter(|&time| time <= crate::MAX_TIME);
+        row.set_counted_at(time.max(row.counted_at()));
+        match self.mode {
+            Mode::Reject(CONCURRENT_COUNT) => causes |= RecountCauses::CONCURRENT,
+            Mode::Reject(Reason::DUPLICATE) => causes |= RecountCauses::POSSIBLE_RETRY,
+            Mode::Reject(_) => causes |= RecountCauses::REJECTED_ENTRY,
+            Mode::Apply | Mode::Precheck => {
+                self.check_count(count, has_missed_count && !writer.is_outdated, row.reserved);
+                let mut observed_balance = count.observed_balance.unwrap_or(row.balance);
+                if !causes.intersects(RecountCauses::CONCURRENT | RecountCauses::STALE_COUNT) {
+                    observed_balance = row.balance;
+                    row.remove_causes(RecountCauses::all());
+                    row.has_return = false;
+                    row.set_counted_at(time);
+                }
+                let delta = count.counted as i64 - observed_balance;
+                row.balance = self.add_quantity(row.balance, delta);
+                self.record_effect(count.stock, None, [delta; 2]);
+            }
+        }
+        row.add_causes(causes, self.context.id);
+        row.reports.current += 1;
+        row.counts.current += 1;
+        row.count_period = self.period;
+        self.write_stock(slot, &row);
+    }
+
+    fn check_count(&mut self, count: &Count<'_>, is_concurrent: bool, reserved: u64) {
+        if is_concurrent {
+            self.reject(CONCURRENT_COUNT, || {
+                format!("{} has been counted since", describe_stock(count.stock))
+            });
+        }
+        if self.mode == Mode::Precheck && count.counted < reserved {
+            self.reject(INSUFFICIENT_STOCK, || format!(
+                "{reserved} of {} are reserved; release them, or save the count without the precheck", describe_stock(count.stock)));
+        }
+    }
+
+    /// Applies the `lines` whose counters, which their writer read in `period`, have not changed.
+    pub(super) fn reconcile_stock(&mut self, period: i64, lines: &[ReconcileLine<'_>]) {
+        if !self.context.writer.is_confirmer {
+            self.reject(NOT_OWNER, || {
+                "only a confirmer may write `stock.reconcile`".into()
+            });
+        }
+        if self.writer_period.is_outdated || !(self.period - 1..=self.period).contains(&period) {
+            return;
+        }
+        for line in lines {
+            self.update_stock(line.stock, &mut |this, row| {
+                if [row.counts, row.flags].map(|counter| row.count_since(counter, period))
+                    != [line.counts, line.flags]
+                {
+                    return;
+                }
+                row.balance = this.add_quantity(row.balance, line.delta);
+                this.record_effect(line.stock, None, [line.delta; 2]);
+                if line.needs_recount {
+                    row.add_causes(RecountCauses::CONCURRENT, this.context.id);
+                } else {
+                    row.remove_causes(RecountCauses::CONCURRENT);
+                    row.flags.current += 1;
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Corrections, which post the goods of a conflict, and voids, which leave an entry without effect on stock.
+
+use kumo_log::codec;
+use kumo_view::{Conflict, Reason};
+
+use super::Executor;
+use crate::operation::{
+    Action, Decision, DecisionKind, EARLIER_RULES_PERIOD, Movement, MovementKind, Observed,
+    Operation, Posting, Target,
+};
+use crate::reason::NOT_FOUND;
+use crate::rows::{DecisionRow, RecountCauses, TransitLine, WriterPeriod};
+
+/// What a decision does with one operation of its target.
+#[derive(Clone, Copy)]
+struct Repost {
+    /// Multiplies the postings: 1 posts them, and -1 negates them.
+    sign: i64,
+    is_void: bool,
+    flags_every_row: bool,
+    /// Whether a receipt is posted only if its goods are in transit.
+    needs_transit: bool,
+    writer_period: WriterPeriod,
+    target_index: usize,
+}
+
+impl Executor<'_> {
+    #[inline(never)]
+    pub(super) fn execute_decision(&mut self, decision: &Decision<'_>, observed: &Observed) {
+        let key = Conflict::encode_key(decision.id);
+        let Some(conflict_slot) = self.measure_row(|this| this.transaction.resolve_key(&key))
+        else {
+            return;
+        };
+        let value = self.transaction.get(conflict_slot).map(<[u8]>::to_vec);
+        match (
+            value
+                .as_ref()
+                .and_then(|value| Conflict::decode(&key, value).ok()),
+            &decision.target,
+        ) {
+            (Some(conflict), _) => {
+                if !self.is_rejected() {
+                    self.transaction.delete(conflict_slot);
+                }
+                let target = Target::from_entry(conflict.operation);
+                let mut rejection = conflict.outcome.decode(&crate::Ledger).reason();
+                // Another import may have recorded the same shelves, so its correction only flags them.
+                if decision.kind == DecisionKind::Correct
+                    && super::earlier::is_earlier_import(conflict.operation)
+                {
+                    rejection = None;
+                }
+                if !target.operations.is_empty() {
+                    self.decide_target(decision, observed, &target, rejection);
+                }
+            }
+            (None, Some(target)) => self.decide_target(decision, observed, target, None),
+            (None, None) => self.decide_without_target(decision),
+        }
+    }
+
+    /// `rejection` is the reason of the target's conflict, if that is open.
+    fn decide_target(
+        &mut self,
+        decision: &Decision<'_>,
+        observed: &Observed,
+        target: &Target<'_>,
+        rejection: Option<Reason>,
+    ) {
+        let slot = self
+            .transaction
+            .resolve_key(&DecisionRow::encode_key(decision.id));
+        let old_row: Option<DecisionRow> = self.read_record(slot);
+        let is_void = decision.kind != DecisionKind::Correct;
+        let is_conflicting = old_row.as_ref().is_some_and(|row| {
+            row.is_void || (is_void && observed.counter != Some(row.decision_count))
+        });
+        if is_conflicting {
+            self.reject(NOT_FOUND, || {
+                format!("entry {} has no effect on stock any more", decision.id)
+            });
+        }
+        let period = target
+            .writer_period
+            .clamp(EARLIER_RULES_PERIOD, self.period);
+        let writer_period = WriterPeriod {
+            period,
+            is_outdated: self.context.writer.periods.is_period_outdated(period),
+        };
+        let repost = Repost {
+            sign: match (is_void, rejection) {
+                _ if self.is_rejected() || is_conflicting => 0,
+                (true, None) => -1,
+                (false, Some(_)) => 1,
+                _ => 0,
+            },
+            is_void,
+            // An expired row may have had a decision on an outdated target.
+            flags_every_row: is_conflicting
+                || (writer_period.is_outdated && rejection.is_none() && old_row.is_none()),
+            needs_transit: rejection == Some(NOT_FOUND),
+            writer_period,
+            target_index: 0,
+        };
+        let (decision_count, mut omitted_indexes) = old_row
+            .map(|row| (row.decision_count, row.omitted_indexes))
+            .unwrap_or_default();
+        for (target_index, operation) in target.operations.iter().enumerate() {
+            let is_omitted = omitted_indexes
+                .binary_search(&(target_index as u64))
+                .is_ok();
+            let repost = Repost {
+                sign: if is_omitted { 0 } else { repost.sign },
+                target_index,
+                ..repost
+            };
+            if !self.repost_operation(operation, repost) && repost.sign > 0 {
+                omitted_indexes.push(target_index as u64);
+            }
+        }
+        if !self.is_rejected() {
+            let row = DecisionRow {
+                period: self.period,
+                decision_count: decision_count + 1,
+                is_void,
+                omitted_indexes,
+            };
+            self.transaction.put(slot, &codec::encode(&row));
+        }
+    }
+
+    /// Decides an entry that is no open conflict, and whose goods the decision does not embed.
+    fn decide_without_target(&mut self, decision: &Decision<'_>) {
+        let slot = self
+            .transaction
+            .resolve_key(&DecisionRow::encode_key(decision.id));
+        let is_in_effect = match self.read_record::<DecisionRow>(slot) {
+            Some(row) => !row.is_void,
+            None => {
+                self.writer_period.period != EARLIER_RULES_PERIOD
+                    || self.check_earlier_decision(decision.id)
+            }
+        };
+        if decision.kind != DecisionKind::Correct || !is_in_effect {
+            self.reject(NOT_FOUND, || {
+                format!("entry {} is no open conflict", decision.id)
+            });
+        }
+    }
+
+    /// Returns false if it omits the postings of `operation`.
+    fn repost_operation(&mut self, operation: &Operation<'_>, repost: Repost) -> bool {
+        let mut is_posted = false;
+        match &operation.action {
+            Action::Move(movement) => is_posted = self.repost_movement(movement, repost),
+            Action::Count(count) => {
+                self.check_site(count.stock.site);
+                self.repost_stock(
+                    Posting {
+                        key: count.stock,
+                        nominal_delta: 0,
+                        delta: 0,
+                        observed_counts: count.observed_counts,
+                    },
+                    repost,
+                );
+                is_posted = true;
+            }
+            Action::EndHandoff(end) => {
+                if repost.sign > 0 {
+                    self.visit_open_line(end, &mut |this, receipt| {
+                        is_posted = this.repost_movement(receipt, repost)
+                    });
+                }
+                end.destination
+                    .inspect(|&key| self.flag_stock(key, RecountCauses::DECISION));
+            }
+            _ => {}
+        }
+        is_posted
+    }
+
+    fn repost_movement(&mut self, movement: &Movement<'_>, mut repost: Repost) -> bool {
+        self.check_movement_sites(movement);
+        if let Some(shipment) = movement.shipment().filter(|_| repost.sign != 0)
+            && let Some((slot, _)) = self.copy_transit(shipment.name)
+        {
+            let is_receipt = matches!(movement.kind, MovementKind::Receipt(_));
+            // Under these rules, its rejection would have flagged the rows.
+            if is_receipt && repost.writer_period.period == EARLIER_RULES_PERIOD {
+                self.flag_route(movement, RecountCauses::DECISION);
+            }
+            if is_receipt && repost.needs_transit && !self.is_in_transit(slot, movement) {
+                repost.sign = 0;
+            } else if repost.sign > 0 {
+                self.mark_return(shipment, movement);
+            }
+            let postings = movement.transit_postings().map(|line| TransitLine {
+                quantity: repost.sign * line.quantity,
+                ..line
+            });
+            self.post_transit(slot, shipment.name, postings);
+        }
+        self.post_losses(movement, repost.sign);
+        movement
+            .postings()
+            .for_each(|posting| self.repost_stock(posting, repost));
+        repost.sign != 0
+    }
+
+    /// A count that the target had not seen either includes what really moved or has flagged the row, so the balance
+    /// then stays.
+    fn repost_stock(&mut self, posting: Posting<'_>, repost: Repost) {
+        self.update_stock(posting.key, &mut |this, row| {
+            let is_counted = row.has_missed_count(posting.observed_counts, repost.writer_period);
+            let mut causes = this.entry_causes;
+            if repost.flags_every_row
+                || (is_counted && (repost.is_void || repost.writer_period.is_outdated))
+            {
+                causes |= RecountCauses::DECISION;
+            }
+            row.add_causes(causes, this.context.id);
+            row.reports.current += u64::from(repost.is_void);
+            if repost.sign * posting.nominal_delta != 0 {
+                let delta = if is_counted {
+                    0
+                } else {
+                    repost.sign * posting.delta
+                };
+                row.balance = this.add_quantity(row.balance, delta);
+                this.record_effect(
+                    posting.key,
+                    Some(repost.target_index),
+                    [repost.sign * posting.nominal_delta, delta],
+                );
+            }
+        });
+    }
+
+    /// Records that the entry has posted nothing, for a decision whose writer saw it applied.
+    pub(super) fn void_rejected_entry(&mut self) {
+        let slot = self
+            .transaction
+            .resolve_key(&DecisionRow::encode_key(self.context.id));
+        let row = DecisionRow {
+            period: self.period,
+            decision_count: 1,
+            is_void: true,
+            omitted_indexes: Vec::new(),
+        };
+        self.transaction.put(slot, &codec::encode(&row));
+    }
+}

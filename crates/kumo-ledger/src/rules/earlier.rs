@@ -1,0 +1,97 @@
+//! What entries of rules versions 1 to 4 need besides their postings, if they are ordered after the raise.
+
+use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
+use kumo_ledger_frozen::formats::{self as frozen, Identity, Prefix, Tombstone};
+use kumo_log::EntryId;
+use kumo_view::{Conflict, Reason};
+
+use super::Executor;
+use crate::migration::LAST_PERIOD_WITH_EARLIER_ROWS;
+use crate::operation::{Action, EARLIER_RULES_PERIOD, get_writer_period, visit_operations};
+use crate::rows::{RecountCauses, StockKey, convert_identity, decode_key};
+
+/// Whether `bytes` are a batch with which an earlier release imported opening stock as receipts.
+pub(super) fn is_earlier_import(bytes: &[u8]) -> bool {
+    let mut has_marker = false;
+    get_writer_period(bytes) == EARLIER_RULES_PERIOD
+        && visit_operations(bytes, |operation| {
+            has_marker |= matches!(&operation.action, Action::Transact(conditions, _)
+                if conditions.iter().any(|condition| condition.key.starts_with(IMPORT_MARKER_PREFIX.as_bytes())));
+        })
+        .is_ok()
+        && has_marker
+}
+
+impl Executor<'_> {
+    /// Adds the request in the entry's prefix, if any, to the table that version 3 introduced. Fails if it is there.
+    #[cold]
+    pub(super) fn record_earlier_request(&mut self) -> Result<(), Reason> {
+        let Some(request) = Prefix::split_entry(self.bytes)?.0.request else {
+            return Ok(());
+        };
+        if self.period > LAST_PERIOD_WITH_EARLIER_ROWS {
+            self.entry_causes |= RecountCauses::POSSIBLE_RETRY;
+            return Ok(());
+        }
+        let identity =
+            Identity::from_value(&(self.writer(), request.request_hash, request.index / 64));
+        let slot = self
+            .transaction
+            .resolve_key(&[&[frozen::Table::Request as u8][..], &identity.to_bytes()].concat());
+        let (mask, bit): (u64, _) = (
+            self.read_record(slot).unwrap_or(0),
+            1 << (request.index % 64),
+        );
+        self.write_record(slot, mask | bit);
+        (mask & bit == 0).then_some(()).ok_or(Reason::DUPLICATE)
+    }
+
+    /// Returns the stamp of a task or reservation that the current operation creates. The later entries of a version
+    /// 3 or 4 backlog know the row by its identity.
+    pub(super) fn compute_stamp(&self) -> u64 {
+        match Prefix::split_entry(self.bytes) {
+            Ok((
+                prefix @ Prefix {
+                    states: Some(_), ..
+                },
+                _,
+            )) => convert_identity(
+                prefix
+                    .compute_identity(self.context.id, self.operation_index)
+                    .to_bytes(),
+            ),
+            _ => frozen::compute_row_stamp(b"", self.context.id),
+        }
+    }
+
+    /// Whether the conflict `id` is open, or has left its rows in a tombstone.
+    pub(super) fn has_earlier_target(&mut self, id: EntryId) -> bool {
+        let slot = self.measure_row(|this| this.transaction.resolve_key(&Conflict::encode_key(id)));
+        slot.is_some_and(|slot| self.transaction.get(slot).is_some())
+            || self.read_tombstone(id).is_some()
+    }
+
+    /// Returns whether earlier rules recorded the goods of the conflict `id`. A rejected decision flags its rows.
+    pub(super) fn check_earlier_decision(&mut self, id: EntryId) -> bool {
+        let Some(tombstone) = self.read_tombstone(id) else {
+            return false;
+        };
+        if self.is_rejected() {
+            for names in tombstone
+                .stock_keys
+                .iter()
+                .filter_map(|key| decode_key::<3>(key).ok())
+            {
+                let [site, item, lot] = names.each_ref().map(String::as_bytes);
+                self.flag_stock(StockKey { site, item, lot }, RecountCauses::DECISION);
+            }
+        }
+        tombstone.decision == frozen::Decision::Recorded
+    }
+
+    fn read_tombstone(&mut self, id: EntryId) -> Option<Tombstone> {
+        let key = frozen::Table::ConflictTombstone.encode_key(&[id.to_string().as_bytes()]);
+        let slot = self.measure_row(|this| this.transaction.resolve_key(&key))?;
+        self.read_record(slot)
+    }
+}

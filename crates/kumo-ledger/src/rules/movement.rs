@@ -1,0 +1,129 @@
+//! The stock postings of movements, and the checks of claims.
+
+use super::{Executor, Mode, describe_stock};
+use crate::operation::{EARLIER_RULES_PERIOD, Movement, MovementKind, Operation, Posting};
+use crate::reason::INSUFFICIENT_STOCK;
+use crate::rows::{RecountCauses, StockRow};
+use crate::tag;
+
+impl Executor<'_> {
+    #[inline(always)]
+    pub(super) fn execute_movement(&mut self, movement: &Movement<'_>, operation: &Operation<'_>) {
+        let mut causes = self.entry_causes | operation.observed.recount_causes;
+        if movement.options.requests_recount {
+            causes |= RecountCauses::REQUESTED;
+        }
+        self.check_movement_sites(movement);
+        if !matches!(movement.kind, MovementKind::Stock) {
+            causes = self.execute_other_postings(movement, operation, causes);
+        }
+        for line in movement.lines.iter() {
+            for posting in [movement.get_outflow(line), movement.get_inflow(line)]
+                .iter()
+                .flatten()
+            {
+                self.execute_posting(posting, movement, operation, causes);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn execute_posting(
+        &mut self,
+        posting: &Posting<'_>,
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+        mut causes: RecountCauses,
+    ) {
+        let slot = self.take_slot(|| crate::rows::Table::Stock.encode_key(&posting.key.names()));
+        let mut row = self.read_stock(slot);
+        row.advance_to(self.period);
+        if row.has_missed_count(posting.observed_counts, self.writer_period) {
+            causes |= RecountCauses::CONCURRENT;
+        }
+        row.add_causes(causes, self.context.id);
+        row.reports.current += 1;
+        if !self.is_rejected() {
+            if posting.nominal_delta < 0 {
+                self.withdraw_stock(posting, movement, operation, &mut row);
+            }
+            row.balance = self.add_quantity(row.balance, posting.delta);
+            self.record_effect(posting.key, None, [posting.nominal_delta, posting.delta]);
+        }
+        self.write_stock(slot, &row);
+    }
+
+    /// Draws an outflow from the writer's reservation, and checks the rest if it is a claim.
+    #[inline(always)]
+    fn withdraw_stock(
+        &mut self,
+        posting: &Posting<'_>,
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+        row: &mut StockRow,
+    ) {
+        let is_completed = movement.options.is_completed
+            || (operation.observed.is_guaranteed && !self.is_refused_earlier_entry());
+        let is_claim = posting.delta != 0 && (!is_completed || matches!(self.mode, Mode::Precheck));
+        let (key, mut quantity) = (posting.key, posting.nominal_delta.unsigned_abs());
+        let is_in_other_escrow = movement.reservation.is_none() && self.is_in_other_escrow(key);
+        if movement.reservation.is_some() || is_in_other_escrow {
+            let drawn_quantity = match movement.reservation {
+                Some(name) => {
+                    self.draw_reservation(name, posting, operation.observed.instance, is_claim)
+                }
+                None => self.draw_share(posting),
+            };
+            if is_claim && matches!(self.mode, Mode::Precheck) && drawn_quantity > row.quantity() {
+                let on_hand = row.quantity();
+                self.reject(INSUFFICIENT_STOCK, || {
+                    format!(
+                        "only {on_hand} of the reserved {} are on hand",
+                        describe_stock(key)
+                    )
+                });
+            }
+            row.reserved = row.reserved.saturating_sub(drawn_quantity);
+            quantity -= drawn_quantity;
+        }
+        if !is_claim {
+            return;
+        }
+        if operation.type_tag != tag::STOCK_ADJUST {
+            self.check_hold(key);
+        }
+        if is_in_other_escrow && quantity > 0 && !movement.options.overrides_escrow {
+            self.reject_escrow(key, quantity);
+        }
+        self.check_unreserved(key, quantity, row);
+    }
+
+    #[inline(always)]
+    pub(super) fn check_unreserved(
+        &mut self,
+        key: crate::rows::StockKey<'_>,
+        quantity: u64,
+        row: &StockRow,
+    ) {
+        let (available, reserved) = (row.unreserved_quantity(), row.reserved);
+        if quantity > available {
+            self.reject(INSUFFICIENT_STOCK, move || {
+                let reserved = if reserved > 0 {
+                    format!(", and {reserved} reserved")
+                } else {
+                    String::new()
+                };
+                format!(
+                    "it takes {quantity} of {}, which has {available} available{reserved}",
+                    describe_stock(key)
+                )
+            });
+        }
+    }
+
+    /// Versions 1 and 2 did not record whether a reservation covered an issue, but rejected it otherwise.
+    fn is_refused_earlier_entry(&self) -> bool {
+        self.writer_period.period == EARLIER_RULES_PERIOD
+            && self.transaction.is_rejected_by_writer()
+    }
+}

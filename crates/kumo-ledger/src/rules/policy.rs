@@ -1,0 +1,195 @@
+//! The policies that admins set, and their checks.
+
+use kumo_log::codec;
+
+use super::{Executor, describe_stock, quote_name};
+use crate::operation::{Movement, MovementKind, Policy, SiteList};
+use crate::reason::{ALREADY_EXISTS, LOT_HELD, NOT_FOUND, NOT_OWNER, SITE_NOT_ALLOWED};
+use crate::rows::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockKey, Table};
+
+/// Updates the `count` of rows with a property, for one whose value has changed from `was_set` to `is_set`.
+fn update_count(count: &mut u64, was_set: bool, is_set: bool) {
+    *count = (*count + u64::from(is_set)).saturating_sub(was_set.into());
+}
+
+impl Executor<'_> {
+    pub(super) fn set_policy(&mut self, policy: &Policy<'_>) {
+        if !self.context.writer.is_admin {
+            self.reject(NOT_OWNER, || "only an admin may change a policy".into());
+        }
+        let mut counts = *self.load_policy_counts();
+        match *policy {
+            Policy::SetItem(item, row) => {
+                let slot = self.resolve_row(Table::Item, &[item]);
+                let old_row: ItemRow<'_> = self.read_record(slot).unwrap_or_default();
+                update_count(
+                    &mut counts.protected_item_count,
+                    old_row.is_protected,
+                    row.is_protected,
+                );
+                update_count(
+                    &mut counts.catalogue_item_count,
+                    old_row.starts_catalogue,
+                    row.starts_catalogue,
+                );
+                self.transaction.put(slot, &codec::encode(&row));
+            }
+            Policy::SetSite(site, row) => {
+                let slot = self.resolve_row(Table::Site, &[site]);
+                let old_row: SiteRow<'_> = self.read_record(slot).unwrap_or_default();
+                update_count(
+                    &mut counts.catalogue_site_count,
+                    old_row.starts_catalogue(),
+                    row.starts_catalogue(),
+                );
+                self.transaction.put(slot, &codec::encode(&row));
+            }
+            Policy::SetLot {
+                item,
+                lot,
+                expires_on,
+            } => self.update_lot([item, lot], |row| row.expires_on = Some(expires_on)),
+            Policy::HoldLot { hold, item, lot } => {
+                self.hold_lot(hold, HoldRow { item, lot });
+                update_count(&mut counts.hold_count, false, true);
+            }
+            Policy::ReleaseHold(hold) => {
+                update_count(&mut counts.hold_count, self.release_hold(hold), false)
+            }
+            Policy::SetMemberSites { member, sites } => {
+                let slot = self.resolve_row(Table::MemberSites, &[member]);
+                update_count(
+                    &mut counts.limited_member_count,
+                    self.transaction.get(slot).is_some(),
+                    sites.is_some(),
+                );
+                match sites {
+                    Some(sites) => self.transaction.put(slot, sites.0),
+                    None => self.transaction.delete(slot),
+                }
+            }
+        }
+        let slot = self.transaction.resolve_key(PolicyCounts::KEY);
+        self.write_record(slot, counts);
+        self.policy_counts = Some(counts);
+    }
+
+    fn hold_lot(&mut self, name: &[u8], hold: HoldRow<'_>) {
+        let slot = self.resolve_row(Table::Hold, &[name]);
+        if self.transaction.get(slot).is_some() {
+            self.reject(ALREADY_EXISTS, || {
+                format!("a hold named {} is open", quote_name(name))
+            });
+        }
+        self.transaction.put(slot, &codec::encode(&hold));
+        self.update_lot([hold.item, hold.lot], |row| row.hold_count += 1);
+    }
+
+    /// Returns whether the hold was open.
+    fn release_hold(&mut self, name: &[u8]) -> bool {
+        let slot = self.resolve_row(Table::Hold, &[name]);
+        let Some([item, lot]) = self
+            .read_record(slot)
+            .map(|HoldRow { item, lot }| [item, lot].map(<[u8]>::to_vec))
+        else {
+            self.reject(NOT_FOUND, || {
+                format!("no hold named {} is open", quote_name(name))
+            });
+            return false;
+        };
+        self.transaction.delete(slot);
+        self.update_lot([&item, &lot], |row| {
+            update_count(&mut row.hold_count, true, false)
+        });
+        true
+    }
+
+    fn update_lot(&mut self, names: [&[u8]; 2], update: impl FnOnce(&mut LotRow)) {
+        let slot = self.resolve_row(Table::Lot, &names);
+        let mut row = self.read_record(slot).unwrap_or_default();
+        update(&mut row);
+        self.write_record(slot, row);
+    }
+
+    #[inline(always)]
+    pub(crate) fn load_policy_counts(&mut self) -> &PolicyCounts {
+        self.policy_counts.get_or_insert_with(|| {
+            let slot = self.transaction.resolve_key(PolicyCounts::KEY);
+            let value = self.transaction.get(slot);
+            value
+                .and_then(|value| crate::rows::decode_record(value).ok())
+                .unwrap_or_default()
+        })
+    }
+
+    #[inline(always)]
+    pub(super) fn check_movement_sites(&mut self, movement: &Movement<'_>) {
+        if self.load_policy_counts().limited_member_count > 0 {
+            movement
+                .source
+                .into_iter()
+                .chain(movement.destination)
+                .for_each(|site| self.check_site(site));
+            if let MovementKind::AcknowledgeLoss(site) = movement.kind {
+                self.check_site(site);
+            }
+        }
+    }
+
+    pub(super) fn check_site(&mut self, site: &[u8]) {
+        if !self.is_site_allowed(site) {
+            let writer = self.writer();
+            self.reject(SITE_NOT_ALLOWED, || format!(
+                "member {} may not change the stock of {}; an admin allows that with `member.set_sites`", quote_name(writer), quote_name(site)));
+        }
+    }
+
+    pub(super) fn is_site_allowed(&mut self, site: &[u8]) -> bool {
+        self.load_policy_counts().limited_member_count == 0 || {
+            let slot = self.resolve_row(Table::MemberSites, &[self.writer()]);
+            self.transaction
+                .get(slot)
+                .is_none_or(|sites| SiteList(sites).contains(site))
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn check_hold(&mut self, key: StockKey<'_>) {
+        if self.load_policy_counts().hold_count > 0 && self.find_lot(key).hold_count > 0 {
+            self.reject(LOT_HELD, move || {
+                format!("an admin has put {} on hold", describe_stock(key))
+            });
+        }
+    }
+
+    pub(crate) fn find_lot(&mut self, key: StockKey<'_>) -> LotRow {
+        self.find_record(Table::Lot, &[key.item, key.lot])
+            .unwrap_or_default()
+    }
+
+    /// Whether only another member may claim the unreserved stock of `key`.
+    #[inline(always)]
+    pub(crate) fn is_in_other_escrow(&mut self, key: StockKey<'_>) -> bool {
+        self.load_policy_counts().protected_item_count > 0
+            && self
+                .find_record(Table::Item, &[key.item])
+                .is_some_and(|item: ItemRow<'_>| item.is_protected)
+            && self.is_escrow_owner(key.site) == Some(false)
+    }
+
+    /// Whether the writer is the escrow owner of `site`, if that has one.
+    pub(super) fn is_escrow_owner(&mut self, site: &[u8]) -> Option<bool> {
+        let writer = self.writer();
+        Some(
+            self.find_record::<SiteRow<'_>>(Table::Site, &[site])?
+                .escrow_owner?
+                == writer,
+        )
+    }
+
+    #[cold]
+    pub(super) fn reject_escrow(&mut self, key: StockKey<'_>, quantity: u64) {
+        self.reject(NOT_OWNER, || format!(
+            "{} is protected, and this member's share lacks {quantity}; ask the site's escrow owner, or set `override_escrow`", describe_stock(key)));
+    }
+}

@@ -1,0 +1,148 @@
+//! Reservations, and the shares of protected stock.
+
+use super::{Executor, describe_stock, quote_name};
+use crate::operation::{Instance, Observed, Posting};
+use crate::reason::{ALREADY_EXISTS, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER};
+use crate::rows::{Reservation, StockKey, Table, format_share_name};
+
+impl Executor<'_> {
+    pub(super) fn is_share(&self, name: &[u8], holder: Option<&[u8]>, stock: StockKey<'_>) -> bool {
+        name == format_share_name(holder.unwrap_or(self.writer()), stock).as_bytes()
+    }
+
+    /// Opens a reservation, or adds to a share.
+    pub(super) fn reserve_stock(
+        &mut self,
+        name: &[u8],
+        stock: StockKey<'_>,
+        quantity: u64,
+        holder: Option<&[u8]>,
+    ) {
+        self.check_site(stock.site);
+        let is_share = self.is_share(name, holder, stock);
+        let holder = holder.unwrap_or(self.writer());
+        let mut reservation = Reservation {
+            stamp: self.compute_stamp(),
+            drawn_quantity: 0,
+            quantity,
+            stock,
+            holder,
+        };
+        let slot = self.resolve_row(Table::Reservation, &[name]);
+        match self.transaction.get(slot).map(Reservation::decode) {
+            None => {}
+            Some(Ok(old)) if is_share && (old.holder, old.stock) == (holder, stock) => {
+                (reservation.stamp, reservation.drawn_quantity) = (old.stamp, old.drawn_quantity);
+                reservation.quantity = quantity.saturating_add(old.quantity);
+            }
+            Some(_) => self.reject(ALREADY_EXISTS, || {
+                format!("a reservation named {} is open", quote_name(name))
+            }),
+        }
+        self.transaction.put(slot, &reservation.encode());
+        self.check_hold(stock);
+        if self.is_in_other_escrow(stock) {
+            self.reject(NOT_OWNER, || {
+                format!(
+                    "only the site's escrow owner may reserve {}",
+                    describe_stock(stock)
+                )
+            });
+        }
+        self.update_stock(stock, &mut |this, row| {
+            this.check_unreserved(stock, quantity, row);
+            row.reserved = row.reserved.saturating_add(quantity);
+        });
+    }
+
+    pub(super) fn release_reservation(&mut self, name: &[u8], observed: &Observed) {
+        let slot = self.resolve_row(Table::Reservation, &[name]);
+        let value = self.transaction.get(slot).unwrap_or_default().to_vec();
+        let Some(reservation) = decode_instance(&value, observed.instance) else {
+            return self.reject(NOT_FOUND, || {
+                format!("no reservation named {} is open", quote_name(name))
+            });
+        };
+        let is_permitted = reservation.holder == self.writer()
+            || self.context.writer.is_admin
+            || (self.is_share(name, Some(reservation.holder), reservation.stock)
+                && self.is_escrow_owner(reservation.stock.site) == Some(true));
+        if !is_permitted {
+            self.reject_holder(name, &reservation);
+        }
+        self.transaction.delete(slot);
+        self.update_stock(reservation.stock, &mut |_, row| {
+            row.reserved = row.reserved.saturating_sub(reservation.quantity)
+        });
+    }
+
+    #[inline(never)]
+    pub(super) fn draw_share(&mut self, posting: &Posting<'_>) -> u64 {
+        self.draw_reservation(
+            format_share_name(self.writer(), posting.key).as_bytes(),
+            posting,
+            None,
+            false,
+        )
+    }
+
+    /// Takes from the writer's reservation as much of an outflow as it has, and returns that quantity. With
+    /// `must_cover`, anything but the whole outflow rejects the entry.
+    #[inline(never)]
+    pub(super) fn draw_reservation(
+        &mut self,
+        name: &[u8],
+        posting: &Posting<'_>,
+        instance: Option<Instance>,
+        must_cover: bool,
+    ) -> u64 {
+        let slot = self.resolve_row(Table::Reservation, &[name]);
+        let value = self.transaction.get(slot).unwrap_or_default().to_vec();
+        let quantity = posting.nominal_delta.unsigned_abs();
+        match decode_instance(&value, instance)
+            .filter(|reservation| reservation.stock == posting.key)
+        {
+            Some(mut reservation) if reservation.holder == self.writer() => {
+                let drawn_quantity = quantity.min(reservation.quantity);
+                if must_cover && drawn_quantity < quantity {
+                    self.reject(INSUFFICIENT_STOCK, || format!("it takes {quantity} from reservation {}, which has {drawn_quantity} left", quote_name(name)));
+                }
+                reservation.quantity -= drawn_quantity;
+                reservation.drawn_quantity =
+                    reservation.drawn_quantity.wrapping_add(drawn_quantity);
+                match reservation.quantity {
+                    0 => self.transaction.delete(slot),
+                    _ => self.transaction.put(slot, &reservation.encode()),
+                }
+                return drawn_quantity;
+            }
+            _ if !must_cover => {}
+            Some(reservation) => self.reject_holder(name, &reservation),
+            None => self.reject(NOT_FOUND, || {
+                format!(
+                    "no reservation named {} has {}",
+                    quote_name(name),
+                    describe_stock(posting.key)
+                )
+            }),
+        }
+        0
+    }
+
+    fn reject_holder(&mut self, name: &[u8], reservation: &Reservation<'_>) {
+        self.reject(NOT_OWNER, || {
+            format!(
+                "reservation {} belongs to {}",
+                quote_name(name),
+                quote_name(reservation.holder)
+            )
+        });
+    }
+}
+
+/// A writer that saw no reservation means whichever has the name.
+fn decode_instance(value: &[u8], instance: Option<Instance>) -> Option<Reservation<'_>> {
+    Reservation::decode(value)
+        .ok()
+        .filter(|reservation| instance.is_none_or(|instance| reservation.is_instance(instance)))
+}

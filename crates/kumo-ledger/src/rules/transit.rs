@@ -1,0 +1,311 @@
+//! The transit and loss postings of shipments.
+
+use kumo_ledger_frozen::formats::{RowBuffer, compute_row_stamp};
+use kumo_view::Slot;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Executor, describe_stock, quote_name};
+use crate::operation::{
+    EARLIER_RULES_PERIOD, HandoffEnd, Movement, MovementKind, Operation, Shipment,
+};
+use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, INSUFFICIENT_STOCK, NOT_FOUND, OVERFLOW};
+use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow};
+use crate::{MAX_TRANSIT_ROW_BYTES, tag};
+
+/// The causes that put the rows at both ends of a shipment in doubt.
+const ROUTE_CAUSES: RecountCauses = RecountCauses::REPEATED_RECEIPT
+    .union(RecountCauses::POSSIBLE_RETRY)
+    .union(RecountCauses::EXCESS_GOODS);
+
+/// Returns the [digests](ReceiptRow::digests) of `receipt`. They do not depend on the order of its lines.
+pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u8; 2] {
+    let mut digests = [0_u8; 2];
+    for line in receipt.lines.iter() {
+        let goods_hash = xxh3_64_with_seed(line.lot, xxh3_64_with_seed(line.item, 0));
+        for (digest, quantity) in digests.iter_mut().zip([line.expected, line.quantity]) {
+            *digest = digest
+                .wrapping_add(xxh3_64_with_seed(&quantity.to_le_bytes(), goods_hash) as u8)
+                & 0x7f;
+        }
+    }
+    digests
+}
+
+impl Executor<'_> {
+    /// Executes the transit and loss postings of `movement`. Returns `causes` with those that it adds.
+    pub(super) fn execute_other_postings(
+        &mut self,
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+        mut causes: RecountCauses,
+    ) -> RecountCauses {
+        let transit_slot = (movement.shipment())
+            .and_then(|shipment| self.take_large_slot(Table::Transit, shipment.name));
+        let mut needs_transit = false;
+        if let MovementKind::Receipt(shipment) = movement.kind {
+            let slot =
+                self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
+            let receipt_count = self.count_receipt(slot, Some(compute_digests(movement)));
+            if self.writer_period.is_outdated
+                || operation.observed.counter.unwrap_or(0) != receipt_count
+            {
+                causes |= RecountCauses::REPEATED_RECEIPT;
+                // Earlier rules left no counter, but a writer that saw the offer cannot have received it early.
+                needs_transit = receipt_count > 0
+                    || (self.writer_period.period == EARLIER_RULES_PERIOD
+                        && operation.observed.instance.is_some());
+            }
+        }
+        if causes.intersects(ROUTE_CAUSES) {
+            self.flag_route(movement, causes & ROUTE_CAUSES);
+        }
+        if !self.is_rejected() {
+            if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
+                self.check_transit(slot, shipment, movement, needs_transit);
+                self.post_transit(slot, shipment.name, movement.transit_postings());
+                self.mark_return(shipment, movement);
+            }
+            let line = movement.lines[0];
+            if operation.type_tag == tag::HANDOFF_ACCEPT && line.quantity > line.expected {
+                self.reject(EXCESS_QUANTITY, || {
+                    format!(
+                        "{} were offered; `shipment.receive` records a greater quantity",
+                        line.expected
+                    )
+                });
+            }
+            self.post_losses(movement, 1);
+        }
+        causes
+    }
+
+    fn check_transit(
+        &mut self,
+        slot: Slot,
+        shipment: Shipment<'_>,
+        movement: &Movement<'_>,
+        needs_transit: bool,
+    ) {
+        if needs_transit && !self.is_in_transit(slot, movement) {
+            self.reject(NOT_FOUND, || {
+                format!("{} has been received", quote_name(shipment.name))
+            });
+        }
+        if matches!(movement.kind, MovementKind::Dispatch(_))
+            && self.read_transit(slot).open_lines().next().is_some()
+        {
+            self.reject(ALREADY_EXISTS, || {
+                format!(
+                    "a shipment named {} is in transit",
+                    quote_name(shipment.name)
+                )
+            });
+        }
+    }
+
+    /// Adds a receipt to the counter in `slot`, and returns the number of earlier ones since the writer period began.
+    fn count_receipt(&mut self, slot: Slot, digests: Option<[u8; 2]>) -> u64 {
+        let old_row = self.read_receipts(slot);
+        let mut row = ReceiptRow {
+            period: self.period,
+            receipts: old_row.receipts.advance(self.period - old_row.period),
+            digests: digests.unwrap_or(old_row.digests),
+            is_rejected: self.is_rejected(),
+        };
+        let receipt_count = row.count_since(self.writer_period.period);
+        row.receipts.current += 1;
+        self.transaction.put(slot, row.encode(&mut [0; _]));
+        receipt_count
+    }
+
+    pub(crate) fn read_receipts(&mut self, slot: Slot) -> ReceiptRow {
+        self.transaction
+            .get(slot)
+            .and_then(|value| ReceiptRow::decode(value).ok())
+            .unwrap_or_default()
+    }
+
+    fn read_transit(&mut self, slot: Slot) -> TransitRow<'_> {
+        self.transaction
+            .get(slot)
+            .and_then(|value| TransitRow::decode(value).ok())
+            .unwrap_or_default()
+    }
+
+    /// Returns the slot and a copy of the transit row of `name`, which the operation has not declared.
+    pub(crate) fn copy_transit(&mut self, name: &[u8]) -> Option<(Slot, RowBuffer)> {
+        let slot = self.measure_row(|this| this.resolve_row(Table::Transit, &[name]))?;
+        Some((slot, self.transaction.get(slot).unwrap_or_default().into()))
+    }
+
+    /// Whether the transit row in `slot` has everything that `receipt` expects.
+    pub(crate) fn is_in_transit(&mut self, slot: Slot, receipt: &Movement<'_>) -> bool {
+        let mut row = self.read_transit(slot);
+        receipt
+            .transit_postings()
+            .all(|posting| row.add_posting(posting).1 >= 0)
+    }
+
+    pub(super) fn post_transit<'b>(
+        &mut self,
+        slot: Slot,
+        name: &[u8],
+        postings: impl Iterator<Item = TransitLine<'b>>,
+    ) {
+        let old_value = RowBuffer::from_slice(self.transaction.get(slot).unwrap_or_default());
+        let mut row = TransitRow::decode(&old_value).unwrap_or_else(|_| TransitRow {
+            stamp: compute_row_stamp(name, self.context.id),
+            lines: Vec::new(),
+        });
+        for posting in postings {
+            let (old_quantity, new_quantity) = row.add_posting(posting);
+            self.add_quantity(new_quantity, 0);
+            let change = i64::from(new_quantity < 0) - i64::from(old_quantity < 0);
+            for key in posting.stock_keys().into_iter().filter(|_| change != 0) {
+                self.update_stock(key, &mut |_, row| {
+                    row.early_receipt_count = row.early_receipt_count.saturating_add_signed(change)
+                });
+            }
+        }
+        if row.lines.is_empty() {
+            return self.transaction.delete(slot);
+        }
+        match row.encode() {
+            value if value.len() <= MAX_TRANSIT_ROW_BYTES => self.transaction.put(slot, &value),
+            _ => self.reject(OVERFLOW, || {
+                format!(
+                    "the lines of {} would exceed {MAX_TRANSIT_ROW_BYTES} bytes",
+                    quote_name(name)
+                )
+            }),
+        }
+    }
+
+    /// Adds `sign` times the loss postings of `movement`.
+    pub(super) fn post_losses(&mut self, movement: &Movement<'_>, sign: i64) {
+        for (key, delta) in movement.loss_postings() {
+            let slot = self.resolve_row(Table::Loss, &key.names());
+            let old_loss = self.read_record(slot).unwrap_or(0);
+            let loss = self.add_quantity(old_loss, sign * delta);
+            if matches!(movement.kind, MovementKind::AcknowledgeLoss(_)) && sign > 0 && loss < 0 {
+                self.reject(INSUFFICIENT_STOCK, || {
+                    format!("the loss of {} is {}", describe_stock(key), old_loss.max(0))
+                });
+            }
+            self.write_record(slot, loss);
+        }
+    }
+
+    /// A return may cancel goods that an early receipt with a mistyped name has delivered. The mark flags both rows
+    /// for as long as they have an early receipt, whichever of the two is ordered first.
+    pub(super) fn mark_return(&mut self, shipment: Shipment<'_>, movement: &Movement<'_>) {
+        if movement.destination.is_some_and(|site| site != shipment.to) {
+            for key in movement
+                .transit_postings()
+                .flat_map(|posting| posting.stock_keys())
+            {
+                self.update_stock(key, &mut |_, row| row.has_return = true);
+            }
+        }
+    }
+
+    /// Flags the rows of each line of `movement` at both ends of its shipment.
+    pub(super) fn flag_route(&mut self, movement: &Movement<'_>, causes: RecountCauses) {
+        for key in movement
+            .transit_postings()
+            .flat_map(|posting| posting.stock_keys())
+        {
+            self.flag_stock(key, causes);
+        }
+    }
+
+    /// Calls `visit` with the receipt of the only open line that fits `end`, and returns whether there is one.
+    pub(super) fn visit_open_line(
+        &mut self,
+        end: &HandoffEnd<'_>,
+        visit: &mut dyn FnMut(&mut Self, &Movement<'_>),
+    ) -> bool {
+        let value = self
+            .copy_transit(end.name)
+            .map(|(_, value)| value)
+            .unwrap_or_default();
+        let row = TransitRow::decode(&value).unwrap_or_default();
+        let mut lines = row.open_lines().filter(|line| {
+            end.destination
+                .is_none_or(|key| key == line.stock_keys()[1])
+        });
+        let line = lines.next().filter(|_| lines.next().is_none());
+        line.inspect(|line| visit(self, &end.build_receipt(**line)))
+            .is_some()
+    }
+
+    #[inline(never)]
+    pub(super) fn end_handoff(&mut self, end: &HandoffEnd<'_>, operation: &Operation<'_>) {
+        let next_slot = self.next_slot.take();
+        let is_open = self.visit_open_line(end, &mut |this, receipt| {
+            this.execute_movement(receipt, operation)
+        });
+        self.next_slot = next_slot;
+        if !is_open || self.writer_period.period != EARLIER_RULES_PERIOD {
+            self.reject(NOT_FOUND, || format!("no single handoff named {} is open; give its `from`, `to`, `item` and `quantity`, or use `shipment.receive`", quote_name(end.name)));
+        }
+        if let Some(key) = end.destination.filter(|_| !is_open) {
+            self.flag_stock(key, RecountCauses::REPEATED_RECEIPT);
+        }
+    }
+
+    /// Moves the early receipts with the name `receipt` to the name `shipment`, whose open lines must cover them.
+    pub(super) fn join_receipt(&mut self, shipment: &[u8], receipt: &[u8]) {
+        let Some(((shipment_slot, shipment_value), (receipt_slot, receipt_value))) =
+            self.copy_transit(shipment).zip(self.copy_transit(receipt))
+        else {
+            return;
+        };
+        let dispatched = TransitRow::decode(&shipment_value).unwrap_or_default();
+        let mut lines = TransitRow::decode(&receipt_value).unwrap_or_default().lines;
+        lines.retain(|line| line.quantity < 0);
+        if lines.is_empty()
+            || lines
+                .iter()
+                .any(|line| dispatched.get_quantity(line) < -line.quantity)
+        {
+            return self.reject(NOT_FOUND, || {
+                format!(
+                    "{} is no early receipt whose route and goods {} has in transit",
+                    quote_name(receipt),
+                    quote_name(shipment)
+                )
+            });
+        }
+        self.post_transit(shipment_slot, shipment, lines.iter().copied());
+        self.post_transit(
+            receipt_slot,
+            receipt,
+            lines.iter().map(|line| TransitLine {
+                quantity: -line.quantity,
+                ..*line
+            }),
+        );
+        for route_lines in
+            lines.chunk_by(|first, second| [first.from, first.to] == [second.from, second.to])
+        {
+            let TransitLine { from, to, .. } = route_lines[0];
+            if !self.is_site_allowed(from) {
+                self.check_site(to);
+            }
+            let [receipt_slot, shipment_slot] = [receipt, shipment].map(|name| {
+                self.transaction
+                    .resolve_key(&ReceiptRow::encode_key(name, to))
+            });
+            let digests = self.read_receipts(receipt_slot).digests;
+            self.count_receipt(receipt_slot, None);
+            self.count_receipt(shipment_slot, Some(digests));
+        }
+        for key in lines.iter().flat_map(TransitLine::stock_keys) {
+            self.update_stock(key, &mut |this, row| {
+                row.reports.current += 1;
+                row.add_causes(RecountCauses::STRAY_RECEIPT, this.context.id);
+            });
+        }
+    }
+}

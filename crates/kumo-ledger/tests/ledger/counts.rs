@@ -1,0 +1,210 @@
+//! Counts, late records and reconciles.
+
+use kumo_ledger::rows::RecountCauses;
+use serde_json::json;
+
+use crate::fixture::*;
+
+fn build_reconcile(view: &View, delta: i64) -> serde_json::Value {
+    let row = view.get_row(["north", "rice", ""]);
+    json!({"type": "stock.reconcile", "period": 0, "lines": [
+        {"site": "north", "item": "rice", "delta": delta, "counts": row.counts.current, "flags": row.flags.current, "needs_recount": false}
+    ]})
+}
+
+/// One tablet issues 30 of 100, and another then counts 70 without having seen that.
+fn merge_concurrent_count(is_count_first: bool) -> View {
+    let mut view = View::new().with_stock(100);
+    let mut entries = [
+        view.write_offline("ana", build_issue(30)),
+        view.write_offline("bo", build_count(70)),
+    ];
+    entries.rotate_left(is_count_first.into());
+    assert_eq!(entries.map(|entry| view.merge(&entry)), [APPLIED; 2]);
+    view
+}
+
+#[test]
+fn count_beside_an_offline_tablet_is_flagged_and_then_reconciled() {
+    for is_count_first in [false, true] {
+        let mut view = merge_concurrent_count(is_count_first);
+        assert_eq!(view.get_state("north"), (40, RecountCauses::CONCURRENT));
+        let second_reconcile = view.write_offline("hub", build_reconcile(&view, 30));
+        view.write("hub", build_reconcile(&view, 30));
+        assert_eq!(view.merge(&second_reconcile), APPLIED);
+        assert_eq!(view.get_exact_balances(), [70, 0]);
+    }
+}
+
+#[test]
+fn reconcile_needs_a_confirmer_and_yields_to_a_later_count() {
+    let mut view = merge_concurrent_count(false);
+    view.assert_refused("admin", build_reconcile(&view, 30), "not_owner");
+    let reconcile = view.write_offline("hub", build_reconcile(&view, 30));
+    view.write("ana", build_count(68));
+    view.merge(&reconcile);
+    assert_eq!(view.get_exact_balances(), [68, 0]);
+}
+
+#[test]
+fn reconcile_keeps_the_other_causes() {
+    let mut view = merge_concurrent_count(false);
+    view.write(
+        "ana",
+        build_stock("issue", json!({"quantity": 1, "requests_recount": true})),
+    );
+    view.write("hub", build_reconcile(&view, 30));
+    assert_eq!(view.get_state("north"), (69, RecountCauses::REQUESTED));
+}
+
+#[test]
+fn count_misses_movements_that_cancel_out_or_are_rejected() {
+    let mut view = View::new().with_stock(100);
+    let count = view.write_offline("bo", build_count(90));
+    let mut other = view.clone();
+    other.force("ana", build_issue(500));
+    other.merge(&count);
+    assert!(
+        other
+            .get_state("north")
+            .1
+            .contains(RecountCauses::CONCURRENT)
+    );
+    view.write("ana", build_issue(10));
+    view = view.with_stock(10);
+    view.merge(&count);
+    assert_eq!(view.get_state("north"), (90, RecountCauses::CONCURRENT));
+}
+
+#[test]
+fn second_of_two_concurrent_counts_is_a_conflict() {
+    let mut view = View::new().with_stock(100);
+    let second = view.write_offline("bo", build_count(70));
+    view.write("ana", build_count(70));
+    assert_eq!(
+        (view.merge(&second), view.is_conflict(&second)),
+        ("concurrent_count", true)
+    );
+    assert_eq!(view.get_state("north"), (70, RecountCauses::CONCURRENT));
+}
+
+#[test]
+fn operations_of_a_batch_have_seen_each_other() {
+    let mut view = View::new().with_stock(100);
+    view.write(
+        "ana",
+        build_batch([
+            build_issue(5),
+            build_count(90),
+            build_issue(5),
+            build_count(80),
+        ]),
+    );
+    assert_eq!(view.get_exact_balances(), [80, 0]);
+}
+
+#[test]
+fn count_clears_a_shortfall() {
+    let mut view = View::new();
+    view.force(
+        "ana",
+        build_stock("issue", json!({"quantity": 5, "completed": true})),
+    );
+    view.write(
+        "ana",
+        build_stock("count", json!({"counted": 3, "observed_quantity": 0})),
+    );
+    assert_eq!(view.get_exact_balances(), [3, 0]);
+}
+
+#[test]
+fn stale_form_or_resent_count_flags_the_row() {
+    let mut view = View::new().with_stock(100);
+    let instance = view.get_row(["north", "rice", ""]).compute_instance();
+    let count = build_stock(
+        "count",
+        json!({"counted": 90, "observed_quantity": 100, "instance": instance}),
+    );
+    let mut fresh = view.clone();
+    let recorded = fresh.write("ana", count.clone());
+    assert_eq!(fresh.get_exact_balances(), [90, 0]);
+
+    view.write("bo", build_issue(10));
+    let resent_bytes = view.sign_bytes("ana", recorded.bytes.clone());
+    for (entry, balance) in [
+        (view.write_offline("ana", count), 80),
+        (view.write_offline("ana", recorded.to_json()), 90),
+        (resent_bytes, 90),
+    ] {
+        let mut view = view.clone();
+        view.merge(&entry);
+        assert_eq!(
+            view.get_state("north"),
+            (balance, RecountCauses::STALE_COUNT)
+        );
+    }
+}
+
+#[test]
+fn movement_that_a_count_includes_is_not_posted_again() {
+    let mut counted = View::new().with_stock(100);
+    counted.write("ana", build_count(20));
+    for (fields, expected) in [
+        (
+            json!({"quantity": 80, "before_count": ["north"]}),
+            (20, RecountCauses::empty()),
+        ),
+        (
+            json!({"quantity": 80, "occurred_at": "2027-01-09T13:00:00+02:00"}),
+            (20, RecountCauses::empty()),
+        ),
+        (
+            json!({"quantity": 5, "occurred_at": "2027-01-09T11:55:00Z"}),
+            (20, RecountCauses::UNCERTAIN_TIME),
+        ),
+        (
+            json!({"quantity": 5, "occurred_at": "2027-01-09T12:00:01Z"}),
+            (15, RecountCauses::empty()),
+        ),
+    ] {
+        let mut view = counted.clone();
+        view.write("ana", build_stock("issue", fields.clone()));
+        assert_eq!(view.get_state("north"), expected, "{fields}");
+    }
+    counted.assert_refused(
+        "ana",
+        build_stock("issue", json!({"quantity": 1, "before_count": ["nort"]})),
+        "malformed",
+    );
+}
+
+#[test]
+fn count_from_the_future_does_not_hide_later_movements() {
+    let mut view = View::new().with_stock(100);
+    view.timestamp_ms += 86_400_000;
+    view.write("ana", build_count(20));
+    view.timestamp_ms -= 86_000_000;
+    view.write(
+        "bo",
+        build_stock(
+            "issue",
+            json!({"quantity": 5, "occurred_at": "2027-01-09T12:05:00Z"}),
+        ),
+    );
+    assert_eq!(view.get_state("north"), (15, RecountCauses::UNCERTAIN_TIME));
+}
+
+#[test]
+fn late_move_is_posted_only_at_the_uncounted_site() {
+    let mut view = View::new().with_stock(100);
+    view.write(
+        "ana",
+        build_stock("count", json!({"site": "south", "counted": 30})),
+    );
+    let fields = json!({"type": "stock.move", "from": "north", "to": "south", "item": "rice", "quantity": 30});
+    view.write(
+        "ana",
+        merge_objects(fields, json!({"occurred_at": "2027-01-08T12:00:00Z"})),
+    );
+    assert_eq!(view.get_exact_balances(), [70, 30]);
+}

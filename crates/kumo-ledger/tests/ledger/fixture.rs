@@ -1,0 +1,341 @@
+//! A view that prepares and applies JSON operations as a node does. A clone of it is an offline device.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kumo_ledger::rows::{RecountCauses, StockRow, Table, TransitRow, decode_record};
+use kumo_ledger::{
+    Ledger, RULES_VERSION, format_operation, parse_operation, parse_recorded_operation,
+};
+use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_view::reference::Replay;
+use kumo_view::{
+    Application, Conflict, Context, OrderedOperation, Periods, Raise, Refusal, RequestPart, Writer,
+    WriterView,
+};
+use serde_json::{Value, json};
+
+pub const APPLIED: &str = "applied";
+/// 2027-01-09T12:00:00Z.
+const START_TIME_MS: i64 = 1_799_496_000_000;
+
+/// An operation as its writer signed it.
+#[derive(Clone)]
+pub struct Signed {
+    pub id: EntryId,
+    pub bytes: Vec<u8>,
+    pub refusal: Option<Refusal>,
+    pub may_be_duplicate: bool,
+    writer: String,
+    timestamp_ms: i64,
+    checkpoint_count: u64,
+    is_applied_by_writer: bool,
+}
+
+impl Signed {
+    pub fn to_json(&self) -> Value {
+        serde_json::from_str(format_operation(&self.bytes).get()).unwrap()
+    }
+}
+
+#[derive(Clone)]
+pub struct View {
+    pub replay: Replay<'static>,
+    pub timestamp_ms: i64,
+    /// The request that the next entries carry under rules versions 3 and 4.
+    pub request: Option<RequestPart>,
+    pub revoked_writer: Option<&'static str>,
+    confirmed: Replay<'static>,
+    history: BTreeMap<EntryId, OrderedOperation>,
+    rules_version: u32,
+    /// 0 under earlier rules, and then the period plus 1.
+    checkpoint_count: u64,
+}
+
+impl View {
+    pub fn new() -> Self {
+        Self::with_version(RULES_VERSION)
+    }
+
+    pub fn with_version(rules_version: u32) -> Self {
+        let replay = Replay::new(&Ledger).with_rules_version(rules_version);
+        Self {
+            confirmed: replay.clone(),
+            replay,
+            timestamp_ms: START_TIME_MS,
+            request: None,
+            revoked_writer: None,
+            history: BTreeMap::new(),
+            rules_version,
+            checkpoint_count: (rules_version == RULES_VERSION).into(),
+        }
+    }
+
+    /// Adds `quantity` of rice at the site `north`.
+    pub fn with_stock(mut self, quantity: u64) -> Self {
+        self.write("ana", build_stock("receive", json!({"quantity": quantity})));
+        self
+    }
+
+    /// The writers `admin` and `hub` have those roles.
+    fn build_writer(&self, name: &str) -> Writer {
+        Writer {
+            is_admin: name == "admin",
+            is_confirmer: name == "hub",
+            is_revoked: self.revoked_writer == Some(name),
+            periods: Periods::from_starts(1..=self.checkpoint_count),
+            ..Writer::new(PublicKey::default(), name, self.rules_version)
+        }
+    }
+
+    pub fn sign_bytes(&self, writer: &str, mut bytes: Vec<u8>) -> Signed {
+        static NEXT_INDEX: AtomicU64 = AtomicU64::new(0);
+        let id = EntryId {
+            log: LogId([0xab; 16]),
+            index: NEXT_INDEX.fetch_add(1, Ordering::Relaxed),
+        };
+        let writer = self.build_writer(writer);
+        bytes = self
+            .request
+            .and_then(|request| Ledger.attach_request(&bytes, request, &writer))
+            .unwrap_or(bytes);
+        bytes = Ledger
+            .normalize_operation(&bytes, &self.replay, &|_| false)
+            .unwrap()
+            .unwrap_or(bytes);
+        let view = WriterView {
+            latest: &self.replay,
+            confirmed: &self.confirmed,
+            read_operation: &|id| Ok(self.history.get(&id).cloned()),
+        };
+        let context = Context {
+            timestamp_ms: self.timestamp_ms,
+            ..Context::new(id, &writer)
+        };
+        let preparation = self.replay.prepare_entry(&context, &bytes, view).unwrap();
+        Signed {
+            id,
+            bytes: preparation.operation.unwrap_or(bytes),
+            refusal: preparation.refusal,
+            may_be_duplicate: false,
+            writer: writer.name,
+            timestamp_ms: self.timestamp_ms,
+            checkpoint_count: self.checkpoint_count,
+            is_applied_by_writer: false,
+        }
+    }
+
+    /// Prepares `operation`, and checks that its JSON in history has all of its bytes.
+    fn sign(&self, writer: &str, operation: Value) -> Signed {
+        let signed = self.sign_bytes(
+            writer,
+            parse_operation(operation.to_string().as_bytes()).unwrap(),
+        );
+        let json = format_operation(&signed.bytes);
+        assert_eq!(
+            parse_recorded_operation(json.get().as_bytes()).as_ref(),
+            Ok(&signed.bytes),
+            "{json}"
+        );
+        signed
+    }
+
+    /// Saves `operation` without the precheck, and returns its outcome.
+    pub fn force(&mut self, writer: &str, operation: Value) -> (Signed, &'static str) {
+        let mut signed = self.sign(writer, operation);
+        let outcome = self.merge(&signed);
+        signed.is_applied_by_writer = outcome == APPLIED;
+        (signed, outcome)
+    }
+
+    /// Saves an operation that must pass the precheck.
+    #[track_caller]
+    pub fn write(&mut self, writer: &str, operation: Value) -> Signed {
+        let (signed, outcome) = self.force(writer, operation);
+        assert_eq!((outcome, &signed.refusal), (APPLIED, &None));
+        signed
+    }
+
+    /// Saves an operation on a device that has this view, and is offline.
+    #[track_caller]
+    pub fn write_offline(&self, writer: &str, operation: Value) -> Signed {
+        self.clone().write(writer, operation)
+    }
+
+    /// Asserts that the precheck refuses `operation` for `reason`, and returns its message.
+    #[track_caller]
+    pub fn assert_refused(&self, writer: &str, operation: Value, reason: &str) -> String {
+        let refusal = self
+            .sign(writer, operation)
+            .refusal
+            .expect("the precheck passed");
+        assert_eq!(refusal.reason.name(), reason, "{}", refusal.message);
+        refusal.message
+    }
+
+    /// Applies the next entry of the order. Returns [`APPLIED`] or the reason.
+    pub fn merge(&mut self, signed: &Signed) -> &'static str {
+        let writer = self.build_writer(&signed.writer);
+        let Signed {
+            timestamp_ms,
+            checkpoint_count,
+            may_be_duplicate,
+            ..
+        } = *signed;
+        let context = Context {
+            timestamp_ms,
+            checkpoint_count,
+            may_be_duplicate,
+            ..Context::new(signed.id, &writer)
+        };
+        let outcome =
+            self.replay
+                .apply_operation(&context, &signed.bytes, signed.is_applied_by_writer);
+        self.history.insert(
+            signed.id,
+            OrderedOperation {
+                bytes: signed.bytes.clone(),
+                writer: writer.key,
+                checkpoint_count,
+                outcome,
+            },
+        );
+        outcome.reason().map_or(APPLIED, |reason| reason.name())
+    }
+
+    pub fn is_guaranteed(&self, signed: &Signed) -> bool {
+        let writer = self.build_writer(&signed.writer);
+        Ledger
+            .is_guaranteed(
+                &signed.bytes,
+                &Context::new(signed.id, &writer),
+                &self.confirmed,
+            )
+            .unwrap()
+    }
+
+    pub fn confirm_entries(&mut self) {
+        self.confirmed = self.replay.clone();
+    }
+
+    pub fn start_periods(&mut self, period_count: u64) {
+        self.checkpoint_count += period_count;
+        self.replay.collect_garbage(&self.build_writer("hub"));
+    }
+
+    pub fn raise_rules(&mut self) {
+        let old_version = std::mem::replace(&mut self.rules_version, RULES_VERSION);
+        self.replay.migrate_rows(Raise {
+            old_version,
+            new_version: RULES_VERSION,
+            last_period: 0,
+        });
+        self.start_periods(1);
+        self.confirm_entries();
+    }
+
+    pub fn get_value(&self, table: Table, names: &[&str]) -> Option<&[u8]> {
+        let names: Vec<_> = names.iter().map(|name| name.as_bytes()).collect();
+        self.replay
+            .rows()
+            .get(&table.encode_key(&names))
+            .map(Vec::as_slice)
+    }
+
+    pub fn get_row(&self, names: [&str; 3]) -> StockRow {
+        self.get_value(Table::Stock, &names)
+            .map_or(StockRow::new(0), |value| StockRow::decode(value).unwrap())
+    }
+
+    /// Returns the balance of rice at `site`, and why it needs a recount.
+    pub fn get_state(&self, site: &str) -> (i64, RecountCauses) {
+        let row = self.get_row([site, "rice", ""]);
+        (row.balance, row.recount_causes())
+    }
+
+    /// Returns the balance of rice at `north` and at `south`, neither of which may be flagged.
+    #[track_caller]
+    pub fn get_exact_balances(&self) -> [i64; 2] {
+        let states = ["north", "south"].map(|site| self.get_state(site));
+        assert!(
+            states.iter().all(|(_, causes)| causes.is_empty()),
+            "{states:?}"
+        );
+        states.map(|(balance, _)| balance)
+    }
+
+    pub fn list_transit(&self, name: &str) -> Vec<i64> {
+        let row = self
+            .get_value(Table::Transit, &[name])
+            .map(|value| TransitRow::decode(value).unwrap());
+        row.unwrap_or_default()
+            .lines
+            .iter()
+            .map(|line| line.quantity)
+            .collect()
+    }
+
+    /// Returns the rice that was lost on its way to `south`.
+    pub fn get_loss(&self) -> Option<i64> {
+        self.get_value(Table::Loss, &["south", "rice", ""])
+            .map(|value| decode_record(value).unwrap())
+    }
+
+    pub fn is_conflict(&self, signed: &Signed) -> bool {
+        self.replay
+            .rows()
+            .contains_key(&Conflict::encode_key(signed.id)[..])
+    }
+
+    /// Returns the first byte of each of the ledger's keys.
+    pub fn list_tables(&self) -> String {
+        self.replay
+            .rows()
+            .keys()
+            .map(|key| char::from(key[0]))
+            .filter(char::is_ascii)
+            .collect()
+    }
+}
+
+pub fn merge_objects(mut object: Value, fields: Value) -> Value {
+    object
+        .as_object_mut()
+        .unwrap()
+        .extend(fields.as_object().unwrap().clone());
+    object
+}
+
+/// Builds `stock.{verb}` of rice at the site `north`.
+pub fn build_stock(verb: &str, fields: Value) -> Value {
+    merge_objects(
+        json!({"type": format!("stock.{verb}"), "site": "north", "item": "rice"}),
+        fields,
+    )
+}
+
+pub fn build_issue(quantity: u64) -> Value {
+    build_stock("issue", json!({"quantity": quantity}))
+}
+
+pub fn build_count(counted: u64) -> Value {
+    build_stock("count", json!({"counted": counted}))
+}
+
+/// Builds `handoff.{verb}` of rice from `north` to `south`.
+pub fn build_handoff(verb: &str, name: &str, quantity: u64) -> Value {
+    json!({"type": format!("handoff.{verb}"), "handoff": name, "from": "north", "to": "south", "item": "rice", "quantity": quantity})
+}
+
+/// Builds `handoff.{verb}` with nothing but its name.
+pub fn build_handoff_end(verb: &str, name: &str) -> Value {
+    json!({"type": format!("handoff.{verb}"), "handoff": name})
+}
+
+pub fn build_decision(operation_type: &str, target: &Signed) -> Value {
+    json!({"type": operation_type, "id": target.id.to_string()})
+}
+
+pub fn build_batch(operations: impl IntoIterator<Item = Value>) -> Value {
+    json!({"type": "batch", "operations": operations.into_iter().collect::<Value>()})
+}

@@ -1,0 +1,13 @@
+//! Tests of the current rules, one module for each kind of operation.
+
+mod counts;
+mod decisions;
+mod encoding;
+mod fixture;
+mod migration;
+mod periods;
+mod policies;
+mod reservations;
+mod shipments;
+mod stock;
+mod tasks_and_values;

@@ -1,0 +1,196 @@
+//! Site rights, holds, expiry and the catalogue.
+
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+fn build_hold(name: &str, lot: &str) -> Value {
+    json!({"type": "lot.hold", "hold": name, "item": "rice", "lot": lot})
+}
+
+#[test]
+fn only_an_admin_sets_policies() {
+    for operation in [
+        build_hold("recall", ""),
+        json!({"type": "lot.release", "hold": "recall"}),
+        json!({"type": "lot.set", "item": "rice", "expires_on": "2027-01-01"}),
+        json!({"type": "item.set", "item": "rice"}),
+        json!({"type": "site.set", "site": "north"}),
+        json!({"type": "member.set_sites", "member": "ana"}),
+    ] {
+        assert_eq!(View::new().force("ana", operation).1, "not_owner");
+    }
+}
+
+#[test]
+fn entry_for_another_site_is_a_conflict_that_only_others_can_correct() {
+    let mut view = View::new().with_stock(10);
+    let issue = view.write_offline(
+        "bo",
+        build_stock("issue", json!({"quantity": 3, "completed": true})),
+    );
+    view.write(
+        "admin",
+        json!({"type": "member.set_sites", "member": "bo", "sites": ["south", "east"]}),
+    );
+    assert_eq!(
+        (view.merge(&issue), view.is_conflict(&issue)),
+        ("site_not_allowed", true)
+    );
+    let reserve = build_stock("reserve", json!({"reservation": "r", "quantity": 1}));
+    for operation in [
+        build_decision("conflict.correct", &issue),
+        build_decision("conflict.resolve", &issue),
+        build_count(0),
+        reserve,
+    ] {
+        view.assert_refused("bo", operation, "site_not_allowed");
+    }
+    view.write("admin", build_decision("conflict.correct", &issue));
+    view.write("ana", build_handoff("offer", "WB-1", 2));
+    view.assert_refused(
+        "bo",
+        build_handoff_end("cancel", "WB-1"),
+        "site_not_allowed",
+    );
+    view.write("bo", build_handoff_end("accept", "WB-1"));
+    view.write(
+        "admin",
+        json!({"type": "member.set_sites", "member": "bo", "sites": []}),
+    );
+    view.assert_refused(
+        "bo",
+        build_stock("issue", json!({"site": "south", "quantity": 1})),
+        "site_not_allowed",
+    );
+    view.write("admin", json!({"type": "member.set_sites", "member": "bo"}));
+    view.write("bo", build_issue(1));
+    assert_eq!(
+        (view.get_exact_balances(), view.list_tables()),
+        ([4, 2], "RXss".into())
+    );
+}
+
+#[test]
+fn lot_is_held_until_each_hold_is_released() {
+    let mut view = View::new().with_stock(10);
+    let [claim, completed] = [false, true].map(|flag| {
+        view.write_offline(
+            "bo",
+            build_stock("issue", json!({"quantity": 1, "completed": flag})),
+        )
+    });
+    view.write(
+        "admin",
+        build_batch([build_hold("recall", ""), build_hold("audit", "")]),
+    );
+    view.assert_refused("admin", build_hold("audit", "B"), "already_exists");
+    assert_eq!(
+        [view.merge(&claim), view.merge(&completed)],
+        ["lot_held", APPLIED]
+    );
+    view.write("ana", build_stock("adjust", json!({"delta": -1})));
+    for hold in ["recall", "audit"] {
+        view.assert_refused("ana", completed.to_json(), "lot_held");
+        view.write("admin", json!({"type": "lot.release", "hold": hold}));
+    }
+    view.write("ana", build_issue(8));
+    assert_eq!(view.list_tables(), "s");
+}
+
+/// Returns a view with 10 of each lot. `old` expired yesterday, and `held` is on hold.
+fn create_lots() -> View {
+    let mut view = View::new().with_stock(10);
+    for (lot, date) in [
+        ("old", "2027-01-08"),
+        ("today", "2027-01-09"),
+        ("held", "2027-01-10"),
+        ("later", "2028-02-29"),
+    ] {
+        view.write(
+            "ana",
+            build_stock("receive", json!({"lot": lot, "quantity": 10})),
+        );
+        view.write(
+            "admin",
+            json!({"type": "lot.set", "item": "rice", "lot": lot, "expires_on": date}),
+        );
+    }
+    view.write("admin", build_hold("recall", "held"));
+    view
+}
+
+#[test]
+fn only_the_precheck_enforces_expiry() {
+    let mut view = create_lots();
+    let issue = build_stock("issue", json!({"lot": "old", "quantity": 1}));
+    assert!(
+        view.assert_refused("ana", issue.clone(), "lot_expired")
+            .contains("expired on 2027-01-08")
+    );
+    assert_eq!(view.force("ana", issue).1, APPLIED);
+    view.write(
+        "ana",
+        build_stock("adjust", json!({"lot": "old", "delta": -9})),
+    );
+}
+
+#[test]
+fn node_selects_the_usable_lots_that_expire_first() {
+    let mut view = create_lots();
+    let build = |quantity| {
+        build_stock(
+            "issue",
+            json!({"quantity": quantity, "first_expiring": true}),
+        )
+    };
+    view.assert_refused("ana", build(31), "insufficient_stock");
+    View::new().assert_refused("ana", build(1), "insufficient_stock");
+    view.write("ana", build(13));
+    let balances = ["old", "today", "held", "later", ""]
+        .map(|lot| view.get_row(["north", "rice", lot]).balance);
+    assert_eq!(balances, [10, 0, 10, 7, 10]);
+}
+
+#[test]
+fn catalogue_refuses_new_names_and_suggests_similar_ones() {
+    let mut view = View::new().with_stock(10);
+    let receive =
+        |site, item| json!({"type": "stock.receive", "site": site, "item": item, "quantity": 1});
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "morphine", "protected": true}),
+    );
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "depot", "escrow_owner": "hub"}),
+    );
+    view.write("ana", receive("north", "nets"));
+    view.write("admin", json!({"type": "item.set", "item": "insulin", "name": "Insulin 100 IU", "unit": "vial", "barcode": "0123"}));
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "name": "North camp"}),
+    );
+    for item in ["insu", "Insuline"] {
+        assert!(
+            view.assert_refused("ana", receive("north", item), "unknown_item")
+                .ends_with("did you mean `insulin`?")
+        );
+    }
+    assert!(
+        view.assert_refused("ana", receive("nroth", "insulin"), "unknown_site")
+            .ends_with("did you mean `north`?")
+    );
+    assert!(
+        view.assert_refused("ana", build_handoff("offer", "WB-1", 1), "unknown_site")
+            .contains("no site `south`")
+    );
+    view.write(
+        "ana",
+        build_batch([
+            receive("north", "insulin"),
+            receive("depot", "morphine"),
+            build_issue(10),
+        ]),
+    );
+}

@@ -1,0 +1,123 @@
+//! Reservations, guarantees and escrow.
+
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+fn build_reservation(name: &str, quantity: u64) -> Value {
+    build_stock(
+        "reserve",
+        json!({"reservation": name, "quantity": quantity, "holder": "bo"}),
+    )
+}
+
+fn build_draw(quantity: u64) -> Value {
+    build_stock("issue", json!({"reservation": "r", "quantity": quantity}))
+}
+
+fn get_reserved(view: &View) -> u64 {
+    view.get_row(["north", "rice", ""]).reserved
+}
+
+#[test]
+fn only_the_holder_draws_on_a_reservation() {
+    let mut view = View::new().with_stock(10);
+    view.assert_refused("bo", build_draw(1), "not_found");
+    view.write("ana", build_reservation("r", 6));
+    view.assert_refused("ana", build_reservation("r", 1), "already_exists");
+    view.assert_refused("ana", build_reservation("other", 5), "insufficient_stock");
+    view.assert_refused("ana", build_issue(5), "insufficient_stock");
+    view.assert_refused("ana", build_draw(1), "not_owner");
+    view.assert_refused(
+        "ana",
+        json!({"type": "stock.release", "reservation": "r"}),
+        "not_owner",
+    );
+    view.assert_refused("ana", build_count(5), "insufficient_stock");
+    view.assert_refused("bo", build_draw(7), "insufficient_stock");
+    view.write("bo", build_draw(6));
+    assert_eq!((get_reserved(&view), view.list_tables()), (0, "s".into()));
+    view.write("ana", build_reservation("r", 4));
+}
+
+#[test]
+fn only_a_draw_on_a_confirmed_reservation_survives_its_release() {
+    let mut view = View::new().with_stock(10);
+    view.write("ana", build_reservation("r", 6));
+    let claim = view.write_offline("bo", build_draw(2));
+    view.confirm_entries();
+    let guaranteed = view.write_offline("bo", build_draw(3));
+    assert_eq!(
+        [&claim, &guaranteed].map(|draw| view.is_guaranteed(draw)),
+        [false, true]
+    );
+    view.write(
+        "admin",
+        json!({"type": "stock.release", "reservation": "r"}),
+    );
+    view.write("ana", build_reservation("r", 6));
+    assert_eq!(
+        [view.merge(&claim), view.merge(&guaranteed)],
+        ["not_found", APPLIED]
+    );
+    assert_eq!(
+        (view.get_exact_balances(), get_reserved(&view)),
+        ([7, 0], 6)
+    );
+}
+
+#[test]
+fn holder_that_sees_missing_goods_cannot_draw_them() {
+    let mut view = View::new().with_stock(10);
+    view.write("ana", build_reservation("r", 6));
+    assert_eq!(view.force("ana", build_count(2)).1, APPLIED);
+    view.assert_refused("bo", build_draw(3), "insufficient_stock");
+}
+
+#[test]
+fn protected_stock_has_one_spender_for_each_unit() {
+    let mut view = View::new().with_stock(10);
+    let claim = view.write_offline("cy", build_issue(1));
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "rice", "protected": true}),
+    );
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
+    );
+    assert_eq!(view.merge(&claim), "not_owner");
+    let stock = kumo_ledger::rows::StockKey {
+        site: b"north",
+        item: b"rice",
+        lot: b"",
+    };
+    let share = kumo_ledger::rows::format_share_name(b"bo", stock);
+    view.assert_refused("bo", build_reservation(&share, 3), "not_owner");
+    view.write("ana", build_reservation(&share, 3));
+    view.confirm_entries();
+    view.write("ana", build_reservation(&share, 2));
+    view.assert_refused("ana", build_issue(6), "insufficient_stock");
+    view.assert_refused(
+        "bo",
+        build_stock("issue", json!({"quantity": 6, "completed": true})),
+        "not_owner",
+    );
+    let draws = [2, 1, 1].map(|quantity| view.write("bo", build_issue(quantity)));
+    assert_eq!(
+        draws.map(|draw| view.is_guaranteed(&draw)),
+        [true, true, false]
+    );
+    view.write_offline(
+        "ana",
+        json!({"type": "stock.release", "reservation": share}),
+    );
+    view.write(
+        "bo",
+        build_stock("issue", json!({"quantity": 3, "override_escrow": true})),
+    );
+    assert_eq!(
+        (view.get_exact_balances(), get_reserved(&view)),
+        ([3, 0], 0)
+    );
+}

@@ -1,0 +1,208 @@
+//! Shipments, handoffs and losses.
+
+use kumo_ledger::rows::RecountCauses;
+use serde_json::json;
+
+use crate::fixture::*;
+
+fn build_shipment(verb: &str, fields: serde_json::Value) -> serde_json::Value {
+    merge_objects(
+        json!({"type": format!("shipment.{verb}"), "shipment": "S-1", "from": "north", "to": "south"}),
+        fields,
+    )
+}
+
+fn build_receipt(expected: u64, quantity: u64) -> serde_json::Value {
+    build_shipment(
+        "receive",
+        json!({"site": "south", "lines": [{"item": "rice", "expected": expected, "quantity": quantity}]}),
+    )
+}
+
+/// Returns a view in which `S-1` carries 40 of 100.
+fn dispatch_rice() -> View {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_handoff("offer", "S-1", 40));
+    view
+}
+
+#[test]
+fn shipment_of_the_most_lines_arrives() {
+    let mut view = View::new();
+    let lines: Vec<_> = (0..1000).map(|index| json!({"item": format!("{index:0>128}"), "lot": "L".repeat(128), "quantity": 2})).collect();
+    view.write(
+        "ana",
+        build_batch(
+            lines
+                .iter()
+                .map(|line| build_stock("receive", line.clone())),
+        ),
+    );
+    view.write(
+        "ana",
+        build_shipment("dispatch", json!({"lines": lines, "waybill": "WB-1"})),
+    );
+    assert_eq!(view.list_transit("S-1"), [2; 1000]);
+    view.assert_refused("bo", build_handoff_end("accept", "S-1"), "not_found");
+    let lines: Vec<_> = lines
+        .into_iter()
+        .map(|line| merge_objects(line, json!({"expected": 2})))
+        .collect();
+    view.write(
+        "bo",
+        build_shipment("receive", json!({"site": "south", "lines": lines})),
+    );
+    assert_eq!(view.list_tables(), format!("R{}", "s".repeat(2000)));
+    assert_eq!(
+        view.get_row(["south", &format!("{:0>128}", 999), &"L".repeat(128)])
+            .balance,
+        2
+    );
+}
+
+#[test]
+fn partial_deliveries_leave_a_loss_that_can_be_acknowledged() {
+    let mut view = dispatch_rice();
+    view.assert_refused("ana", build_handoff("offer", "S-1", 500), "already_exists");
+    view.write("bo", build_receipt(25, 25));
+    assert_eq!(view.list_transit("S-1"), [15]);
+    view.write("bo", build_receipt(15, 12));
+    assert_eq!(
+        (view.get_exact_balances(), view.get_loss()),
+        ([60, 37], Some(3))
+    );
+    let acknowledge = |quantity| json!({"type": "loss.acknowledge", "site": "south", "item": "rice", "quantity": quantity});
+    view.assert_refused("bo", acknowledge(4), "insufficient_stock");
+    view.write("bo", acknowledge(3));
+    assert_eq!(view.list_tables(), "Rss");
+}
+
+#[test]
+fn handoff_ends_by_name() {
+    let short = merge_objects(build_handoff_end("accept", "S-1"), json!({"quantity": 0}));
+    for (operation, expected) in [
+        (build_handoff_end("accept", "S-1"), ([60, 40], None)),
+        (build_handoff_end("cancel", "S-1"), ([100, 0], None)),
+        (build_handoff("accept", "S-1", 39), ([60, 39], Some(1))),
+        (short, ([60, 0], Some(40))),
+    ] {
+        let mut view = dispatch_rice();
+        view.write("bo", operation.clone());
+        assert_eq!((view.get_exact_balances(), view.get_loss()), expected);
+        view.assert_refused("bo", operation, "not_found");
+        view.assert_refused("bo", build_handoff("accept", "S-1", 40), "not_found");
+    }
+}
+
+#[test]
+fn excess_goods_are_recorded_and_flag_both_sites() {
+    let mut view = dispatch_rice();
+    view.assert_refused("bo", build_handoff("accept", "S-1", 45), "excess_quantity");
+    view.write("bo", build_receipt(40, 45));
+    assert_eq!(view.get_state("north"), (60, RecountCauses::EXCESS_GOODS));
+    assert_eq!(view.get_state("south"), (45, RecountCauses::EXCESS_GOODS));
+}
+
+#[test]
+fn early_receipt_counts_once_and_marks_both_rows_until_its_dispatch() {
+    let mut view = View::new().with_stock(100);
+    let offer = view.write_offline("ana", build_handoff("offer", "S-1", 40));
+    view.write("bo", build_receipt(40, 40));
+    let count_marks = |view: &View| {
+        ["north", "south"].map(|site| view.get_row([site, "rice", ""]).early_receipt_count)
+    };
+    assert_eq!(
+        (view.list_transit("S-1"), count_marks(&view)),
+        (vec![-40], [1, 1])
+    );
+    assert_eq!(view.merge(&offer), APPLIED);
+    assert_eq!(
+        (view.get_exact_balances(), count_marks(&view)),
+        ([60, 40], [0, 0])
+    );
+}
+
+#[test]
+fn dispatch_after_its_receipt_flags_a_counted_source() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_count(60));
+    view.write("bo", build_receipt(40, 40));
+    view.write("ana", build_handoff("offer", "S-1", 40));
+    assert_eq!(view.get_state("north"), (20, RecountCauses::LATE_DISPATCH));
+}
+
+#[test]
+fn concurrent_receipts_count_once_even_if_corrected() {
+    let mut view = dispatch_rice();
+    let second = view.write_offline("cy", build_receipt(40, 40));
+    view.write("bo", build_receipt(40, 40));
+    assert_eq!(view.merge(&second), "not_found");
+    view.write("bo", build_decision("conflict.correct", &second));
+    assert_eq!(
+        view.get_state("north"),
+        (60, RecountCauses::REPEATED_RECEIPT)
+    );
+    view.write("bo", build_decision("entry.reverse", &second));
+    assert_eq!(
+        view.get_state("south"),
+        (40, RecountCauses::REPEATED_RECEIPT)
+    );
+}
+
+#[test]
+fn reused_name_needs_no_recount_and_refuses_a_stale_form() {
+    let mut view = dispatch_rice();
+    let row = kumo_ledger::rows::TransitRow::decode(
+        view.get_value(kumo_ledger::rows::Table::Transit, &["S-1"])
+            .unwrap(),
+    )
+    .unwrap();
+    let form = merge_objects(
+        build_handoff_end("accept", "S-1"),
+        json!({"instance": row.compute_instance(&row.lines[0])}),
+    );
+    assert_eq!(
+        view.write("bo", form.clone()).to_json().get("instance"),
+        None
+    );
+    view.write("ana", build_handoff("offer", "S-1", 40));
+    view.assert_refused("bo", form, "not_found");
+    view.write("bo", build_handoff_end("accept", "S-1"));
+    assert_eq!(view.get_exact_balances(), [20, 80]);
+}
+
+#[test]
+fn cancellation_beside_a_mistyped_receipt_flags_both_sites_in_either_order() {
+    for is_cancelled_first in [false, true] {
+        let mut view = View::new().with_stock(457);
+        let receipt = view.write_offline("bo", build_handoff("accept", "WB-1002", 100));
+        view.write("ana", build_handoff("offer", "WB-1002/02", 100));
+        let mut entries = [
+            receipt,
+            view.write_offline("ana", build_handoff_end("cancel", "WB-1002/02")),
+        ];
+        entries.rotate_left(is_cancelled_first.into());
+        assert_eq!(entries.map(|entry| view.merge(&entry)), [APPLIED; 2]);
+        assert_eq!(view.get_state("north"), (457, RecountCauses::STRAY_RECEIPT));
+        assert_eq!(view.get_state("south"), (100, RecountCauses::STRAY_RECEIPT));
+        view.write("ana", build_handoff("offer", "WB-1002", 100));
+        assert_eq!(view.get_exact_balances(), [357, 100]);
+    }
+}
+
+#[test]
+fn join_closes_a_mistyped_receipt_and_its_dispatch() {
+    let mut view = dispatch_rice();
+    let join = |receipt| json!({"type": "shipment.join", "shipment": "S-1", "receipt": receipt});
+    view.assert_refused("ana", join("S-7"), "not_found");
+    let mut other = view.clone();
+    other.write("bo", build_handoff("accept", "S-7", 41));
+    other.assert_refused("ana", join("S-7"), "not_found");
+    view.write("bo", build_handoff("accept", "S-7", 40));
+    let cancellation = view.write_offline("cy", build_handoff_end("cancel", "S-1"));
+    view.write("ana", join("S-7"));
+    assert_eq!(view.list_tables(), "RRss");
+    assert_eq!(view.get_state("north"), (60, RecountCauses::STRAY_RECEIPT));
+    view.assert_refused("bo", build_handoff("accept", "S-1", 40), "not_found");
+    assert_eq!(view.merge(&cancellation), "not_found");
+}
