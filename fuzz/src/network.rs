@@ -62,6 +62,7 @@ pub fn create_genesis(confirmer_count: usize) -> Genesis {
         nonce: [0; 16],
         application: Ledger.name().into(),
         rules_version: Ledger.default_rules_version(),
+        parameters: Default::default(),
         members: (0..=STOLEN_WRITER).map(create_member).collect(),
     }
 }

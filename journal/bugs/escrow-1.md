@@ -6,6 +6,6 @@
 - **Fix.** `kumo rules upgrade` is a 409 `old_admin` until every other admin has reported this release. The automatic raise already waited.
 - **Test.** `the_rules_are_raised_only_once_every_admin_has_reported_this_release`.
 - **Cost.** An absent admin must be upgraded, or lose its role, before the raise. Behind a 0.1.0 relay, the command works only for the sole admin that is no hub.
-- **Open.** An old inviter accepts a revoked token in the seconds in which it catches up. Its entry then has the current count too, so no hub can
-  recognize it. The same holds for good if an old node becomes an admin again after the raise, or an embedding program raises the rules itself.
-  Those answers are the old build's, so there is no test.
+- **The remaining case.** An old inviter also accepted a revoked token while it caught up, and its entry then had the current count.
+  Such an entry has format 1, to which the hubs now [give no effect](../protocol-version.md):
+  `the_first_checkpoint_raises_the_protocol_version_and_rejects_entries_of_format_1`.

@@ -133,12 +133,20 @@ pub struct LogUpdate {
 /// The consequence of one confirmed membership entry or fork proof. A rejected one has none.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Effect {
-    /// The entry.
+    /// The entry, or [`Self::NO_ENTRY`].
     pub entry: EntryId,
     /// The changes to membership.
     pub changes: Vec<Change>,
     /// The forked log that ends at its confirmed length.
     pub closed_log: Option<LogHeader>,
+}
+
+impl Effect {
+    /// The `entry` of the raise of the protocol version, which the leader derives from no entry.
+    pub const NO_ENTRY: EntryId = EntryId {
+        log: LogId([0; 16]),
+        index: 0,
+    };
 }
 
 #[cfg(test)]

@@ -7,7 +7,11 @@
 
 mod certificate;
 mod checkpoint;
+mod effects;
+mod genesis;
 mod membership;
+mod membership_entry;
+mod parameters;
 mod period;
 mod role;
 mod snapshot;
@@ -15,16 +19,15 @@ mod state;
 
 pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote};
 pub use checkpoint::{Checkpoint, Cut, Effect, LogUpdate, MAX_CUTS};
+pub use genesis::{DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, UNPLANNED_CONFIRMER_COUNT};
 pub use membership::{
     Change, ChangeError, MAX_CHANGES, MAX_CONFIRMERS, MAX_NAME_BYTES, Member, Membership,
-    decode_changes, iter_effective_changes, mark_checked_promotion,
 };
+pub use membership_entry::{MembershipEntry, decode_changes, iter_effective_changes};
+pub use parameters::{DEFAULT_PERIOD_LENGTH, FIRST_PROTOCOL_VERSION, PROTOCOL_VERSION, Parameters};
 pub use period::Periods;
 pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
 };
-pub use state::{
-    ChainError, ChainState, DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, LogState,
-    UNPLANNED_CONFIRMER_COUNT,
-};
+pub use state::{ChainError, ChainState, LogState};

@@ -1,10 +1,12 @@
 //! Members, their roles at every checkpoint count, and changes to them.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
-use kumo_log::{DecodeError, PublicKey, codec};
+use kumo_log::{PublicKey, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Role, Roles};
+use crate::{PROTOCOL_VERSION, Parameters, Role, Roles, parameters::VersionedField};
 
 /// The longest member name.
 pub const MAX_NAME_BYTES: usize = 128;
@@ -33,6 +35,10 @@ pub enum Change {
     Remove(String),
     /// Raises the version of the application's rules.
     SetRulesVersion(u32),
+    /// Raises the version of the engine's rules. The confirmers do that by themselves, and no admin may.
+    SetProtocolVersion(u32),
+    /// Sets the number of confirmed entries in one period.
+    SetPeriodLength(u64),
 }
 
 impl Change {
@@ -40,42 +46,14 @@ impl Change {
     pub fn member_name(&self) -> Option<&str> {
         match self {
             Self::Put(Member { name, .. }) | Self::Remove(name) => Some(name),
-            Self::SetRulesVersion(_) => None,
+            _ => None,
         }
     }
-}
 
-/// Omits each `Put` that the next change removes. It only states the key that the removal is for: the
-/// entry is rejected if another key has the name. Also omits the mark of [`mark_checked_promotion`].
-pub fn iter_effective_changes(changes: &[Change]) -> impl Iterator<Item = &Change> {
-    changes.iter().enumerate().filter_map(|(index, change)| {
-        let is_precondition = matches!(&changes[index..],
-            [Change::Put(member), Change::Remove(name), ..] if member.name == *name);
-        (!is_precondition && !starts_with_promotion_mark(&changes[index..])).then_some(change)
-    })
-}
-
-/// Repeats the first of `changes` that adds a confirmer to `membership`. From rules version 3 on, that states that
-/// the admin's node has checked the plan and the new confirmers' rules, which earlier releases do not.
-pub fn mark_checked_promotion(membership: &Membership, changes: &mut Vec<Change>) {
-    if let Some(index) = changes
-        .iter()
-        .position(|change| membership.is_promotion(change))
-    {
-        changes.insert(index, changes[index].clone());
+    /// Whether a membership entry may have this change.
+    pub fn is_permitted_for_admin(&self) -> bool {
+        !matches!(self, Self::SetProtocolVersion(_))
     }
-}
-
-pub(crate) fn starts_with_promotion_mark(changes: &[Change]) -> bool {
-    matches!(changes, [Change::Put(mark), Change::Put(member), ..]
-        if mark == member && member.roles.contains(Role::Confirmer))
-}
-
-/// Decodes the body of a membership entry.
-pub fn decode_changes(body: &[u8]) -> Result<Vec<Change>, DecodeError> {
-    let (change_count, _) = codec::decode_prefix("change_count", body)?;
-    codec::check_limit("change_count", change_count, MAX_CHANGES)?;
-    codec::decode("membership changes", body)
 }
 
 /// Why a list of changes is refused.
@@ -84,11 +62,6 @@ pub enum ChangeError {
     /// The name is empty or too long.
     #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes")]
     InvalidName(String),
-    /// The entry would exceed [`MAX_CHANGES`].
-    #[error(
-        "the request needs {0} changes, since a promotion or removal adds one, and the limit is {MAX_CHANGES}; divide it"
-    )]
-    TooManyChanges(usize),
     /// The key cannot verify signatures.
     #[error("public_key of member {0:?} is not a valid Ed25519 key")]
     InvalidKey(String),
@@ -121,6 +94,20 @@ pub enum ChangeError {
     /// The admin's node could not apply entries under this version.
     #[error("rules_version {0} is above the version that this node's application implements")]
     UnsupportedRulesVersion(u32),
+    /// The protocol version would not increase.
+    #[error("protocol_version {0} is not above the current one")]
+    ProtocolVersion(u32),
+    /// This release does not implement the protocol version.
+    #[error(
+        "protocol_version {0} is above {PROTOCOL_VERSION}, which this program implements; upgrade it"
+    )]
+    UnsupportedProtocolVersion(u32),
+    /// An admin requested a change that only the leader makes.
+    #[error("only the hubs make this change, by themselves")]
+    LeaderOnly,
+    /// A period would have no entries.
+    #[error("period_length must be at least 1")]
+    PeriodLength,
 }
 
 /// The history of every key's roles. Cloning is O(1).
@@ -128,8 +115,41 @@ pub enum ChangeError {
 pub struct Membership {
     records: OrdMap<PublicKey, Record>,
     current_names: OrdMap<String, PublicKey>,
-    /// Each version of the rules, with the checkpoint count from which it applies.
+    settings: Settings,
+}
+
+/// Each value of the database's settings, with the checkpoint count from which it applies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SettingsRecord", into = "SettingsRecord")]
+struct Settings {
     rules_versions: Vec<(u64, u32)>,
+    /// [`Parameters::FIRST`] precedes these.
+    parameters: Vec<(u64, Parameters)>,
+}
+
+/// The encoding of [`Settings`], which under protocol version 1 is that of earlier releases.
+type SettingsRecord = VersionedField<(u64, u32), (Vec<(u64, Parameters)>, Vec<(u64, u32)>)>;
+
+impl From<Settings> for SettingsRecord {
+    fn from(settings: Settings) -> Self {
+        match settings.parameters.is_empty() && !settings.rules_versions.is_empty() {
+            true => Self::First(settings.rules_versions),
+            false => Self::Later((settings.parameters, settings.rules_versions)),
+        }
+    }
+}
+
+impl From<SettingsRecord> for Settings {
+    fn from(record: SettingsRecord) -> Self {
+        let (parameters, rules_versions) = match record {
+            VersionedField::First(rules_versions) => (Vec::new(), rules_versions),
+            VersionedField::Later(fields) => fields,
+        };
+        Self {
+            rules_versions,
+            parameters,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,11 +160,16 @@ struct Record {
 }
 
 /// The value of a history at `checkpoint_count`.
-fn get_value_at<T: Copy + Default>(history: &[(u64, T)], checkpoint_count: u64) -> T {
+fn find_value_at<T: Copy>(history: &[(u64, T)], checkpoint_count: u64) -> Option<T> {
     let item = history
         .iter()
         .rfind(|(first_count, _)| *first_count <= checkpoint_count);
-    item.map(|(_, value)| *value).unwrap_or_default()
+    item.map(|(_, value)| *value)
+}
+
+/// Like [`find_value_at`], with the default before the first value.
+fn get_value_at<T: Copy + Default>(history: &[(u64, T)], checkpoint_count: u64) -> T {
+    find_value_at(history, checkpoint_count).unwrap_or_default()
 }
 
 impl Membership {
@@ -256,7 +281,30 @@ impl Membership {
 
     /// The rules' version for entries that follow `checkpoint_count` checkpoints.
     pub fn get_rules_version_at(&self, checkpoint_count: u64) -> u32 {
-        get_value_at(&self.rules_versions, checkpoint_count)
+        get_value_at(&self.settings.rules_versions, checkpoint_count)
+    }
+
+    /// The engine's settings for entries that follow `checkpoint_count` checkpoints.
+    pub fn get_parameters_at(&self, checkpoint_count: u64) -> Parameters {
+        find_value_at(&self.settings.parameters, checkpoint_count).unwrap_or(Parameters::FIRST)
+    }
+
+    /// The first checkpoint count whose protocol version is at least `version`.
+    pub fn find_protocol_start(&self, version: u32) -> Option<u64> {
+        let mut history = [(0, Parameters::FIRST)]
+            .iter()
+            .chain(&self.settings.parameters);
+        let item = history.find(|(_, parameters)| parameters.protocol_version >= version);
+        item.map(|(count, _)| *count)
+    }
+
+    /// The present key of each name that `changes` remove.
+    pub fn collect_removed_keys(&self, changes: &[Change]) -> BTreeSet<PublicKey> {
+        let find_key = |change: &Change| match change {
+            Change::Remove(name) => Some(self.find_member(name)?.key),
+            _ => None,
+        };
+        changes.iter().filter_map(find_key).collect()
     }
 
     /// The keys that currently have `role`, in ascending order.
@@ -269,7 +317,7 @@ impl Membership {
 
     /// The checkpoint counts from which the set of confirmers differs, in ascending order.
     pub fn list_epoch_starts(&self) -> Vec<u64> {
-        let mut counts = std::collections::BTreeSet::new();
+        let mut counts = BTreeSet::new();
         for Record { history, .. } in self.records.values() {
             let is_confirmer = |count| get_value_at(history, count).contains(Role::Confirmer);
             let changes = history.iter().map(|(count, _)| *count);
@@ -281,11 +329,12 @@ impl Membership {
         counts.into_iter().collect()
     }
 
-    /// The indexes of the checkpoints that changed a member or the rules' version.
-    pub fn list_change_indexes(&self) -> std::collections::BTreeSet<u64> {
+    /// The indexes of the checkpoints that changed a member or a setting.
+    pub fn list_change_indexes(&self) -> BTreeSet<u64> {
         let histories = self.records.values().flat_map(|record| &record.history);
         (histories.map(|(count, _)| count))
-            .chain(self.rules_versions.iter().map(|(count, _)| count))
+            .chain(self.settings.rules_versions.iter().map(|(count, _)| count))
+            .chain(self.settings.parameters.iter().map(|(count, _)| count))
             .filter_map(|count| count.checked_sub(1))
             .collect()
     }
@@ -323,21 +372,44 @@ impl Membership {
                 }
             }
             Change::SetRulesVersion(version) => {
-                if self
-                    .rules_versions
-                    .last()
-                    .is_some_and(|(_, current)| version <= current)
-                {
+                let versions = &mut self.settings.rules_versions;
+                if (versions.last()).is_some_and(|(_, current)| version <= current) {
                     return Err(ChangeError::RulesVersion(*version));
                 }
-                self.rules_versions.push((checkpoint_count, *version));
+                versions.push((checkpoint_count, *version));
                 return Ok(());
+            }
+            Change::SetProtocolVersion(_) | Change::SetPeriodLength(_) => {
+                return self.change_parameters(change, checkpoint_count);
             }
         };
         let previous = self.records.remove(&member.key);
         let mut history = previous.map(|record| record.history).unwrap_or_default();
         history.push((checkpoint_count, member.roles));
         self.records.insert(member.key, Record { member, history });
+        Ok(())
+    }
+
+    fn change_parameters(
+        &mut self,
+        change: &Change,
+        checkpoint_count: u64,
+    ) -> Result<(), ChangeError> {
+        let mut parameters = self.get_parameters_at(checkpoint_count);
+        match *change {
+            Change::SetProtocolVersion(version) if version > PROTOCOL_VERSION => {
+                return Err(ChangeError::UnsupportedProtocolVersion(version));
+            }
+            Change::SetProtocolVersion(version) if version <= parameters.protocol_version => {
+                return Err(ChangeError::ProtocolVersion(version));
+            }
+            Change::SetProtocolVersion(version) => parameters.protocol_version = version,
+            Change::SetPeriodLength(length @ 1..) => parameters.period_length = length,
+            _ => return Err(ChangeError::PeriodLength),
+        }
+        let history = &mut self.settings.parameters;
+        history.pop_if(|(count, _)| *count == checkpoint_count);
+        history.push((checkpoint_count, parameters));
         Ok(())
     }
 

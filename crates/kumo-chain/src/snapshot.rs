@@ -163,7 +163,7 @@ fn apply_change(keys_by_name: &mut BTreeMap<String, PublicKey>, change: &Change)
         }
         Change::Put(member) => drop(keys_by_name.remove(&member.name)),
         Change::Remove(name) => drop(keys_by_name.remove(name)),
-        Change::SetRulesVersion(_) => {}
+        _ => {}
     }
 }
 

@@ -60,6 +60,7 @@ fn create_chain() -> (ChainState, [EpochProof; 3]) {
         nonce: [0; 16],
         application: "test".into(),
         rules_version: 1,
+        parameters: Default::default(),
         members,
     };
     let mut chain = ChainState::new(genesis).unwrap();

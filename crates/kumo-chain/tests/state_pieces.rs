@@ -42,6 +42,7 @@ fn new_logs_replace_only_the_first_and_the_last_piece() {
         nonce: [0; 16],
         application: String::new(),
         rules_version: 1,
+        parameters: Default::default(),
         members: vec![Member {
             name: "hub".to_owned(),
             key: Keypair::from_seed([1; 32]).public_key(),

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use kumo_chain::{Change, decode_changes, iter_effective_changes};
+use kumo_chain::{Change, decode_changes};
 use kumo_log::{Anchor, LogId, Payload, PublicKey, codec};
 use kumo_view::ViewReader;
 use serde_json::value::RawValue;
@@ -150,10 +150,11 @@ fn write_payload(output: &mut Vec<u8>, payload: Payload<'_>) {
             return write_text(output, r#","writer_outcome":"#, outcome);
         }
         Payload::Membership(body) => {
-            let changes: Vec<Value> =
-                iter_effective_changes(&decode_changes(body).unwrap_or_default())
-                    .map(describe_change)
-                    .collect();
+            let changes: Vec<Value> = decode_changes(body)
+                .unwrap_or_default()
+                .iter()
+                .map(describe_change)
+                .collect();
             operation = json!({"type": "membership", "changes": changes});
             output.extend_from_slice(br#","kind":"membership""#);
         }
@@ -199,5 +200,7 @@ fn describe_change(change: &Change) -> Value {
         }
         Change::Remove(name) => json!({"type": "member.remove", "name": name}),
         Change::SetRulesVersion(version) => json!({"type": "rules.set", "version": version}),
+        Change::SetPeriodLength(length) => json!({"type": "period.set", "length": length}),
+        _ => json!({"type": "invalid"}),
     }
 }

@@ -40,6 +40,7 @@ impl Hub {
             nonce: [0; 16],
             application: String::new(),
             rules_version: 2,
+            parameters: Default::default(),
             members: members.collect(),
         })?);
         Ok(Self {

@@ -149,6 +149,7 @@ pub fn create_genesis(
         nonce: generate_random_bytes(),
         application: application.to_owned(),
         rules_version,
+        parameters: Default::default(),
         members,
     };
     genesis.set_planned_confirmer_count(kumo_chain::UNPLANNED_CONFIRMER_COUNT);

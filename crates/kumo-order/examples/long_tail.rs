@@ -64,6 +64,7 @@ impl Workload {
             nonce: [0; 16],
             application: "benchmark".to_owned(),
             rules_version: 1,
+            parameters: Default::default(),
             members: vec![member],
         };
         let chain = ChainState::new(genesis).expect("the genesis record is valid");

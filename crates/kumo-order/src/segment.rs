@@ -161,13 +161,8 @@ pub(crate) fn derive_effects(
     logs: &[LogUpdate],
     slices: &[Slice],
     order: &[EntryLocation],
-    allows_second_rules: bool,
 ) -> Vec<Effect> {
-    let entries = iter_entries(base, logs, slices, order);
-    match allows_second_rules {
-        true => base.derive_effects(entries),
-        false => base.derive_effects_skipping_second_rules(entries),
-    }
+    base.derive_effects(iter_entries(base, logs, slices, order))
 }
 
 /// The entries at `order`, with their writers. `slices` correspond to `logs`.

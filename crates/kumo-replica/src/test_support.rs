@@ -22,6 +22,7 @@ pub fn create_graph() -> Graph {
         nonce: [0; 16],
         application,
         rules_version: 1,
+        parameters: Default::default(),
         members: members.into(),
     };
     Graph::new(&ChainState::new(genesis).unwrap())

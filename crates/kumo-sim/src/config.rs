@@ -27,6 +27,8 @@ pub struct ClusterConfig {
     pub allows_growth_past_plan: bool,
     /// Replaces the rules version of the genesis record.
     pub rules_version: Option<u32>,
+    /// The engine's settings in the genesis record.
+    pub parameters: kumo_chain::Parameters,
     /// Writers of the genesis record.
     pub device_count: usize,
     /// Running nodes that are not members at first.
@@ -131,6 +133,7 @@ impl ClusterConfig {
             max_event_count: u64::MAX,
             defect: None,
             rules_version: None,
+            parameters: Default::default(),
         }
     }
 

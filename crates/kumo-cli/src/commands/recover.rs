@@ -174,7 +174,7 @@ fn describe_change(change: &Change) -> String {
             format!("\n  {:?} has the roles: {}", member.name, roles.join(", "))
         }
         Change::Remove(name) => format!("\n  {name:?} is removed"),
-        Change::SetRulesVersion(version) => format!("\n  the rules have version {version}"),
+        _ => String::new(),
     }
 }
 

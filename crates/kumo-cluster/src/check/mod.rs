@@ -130,6 +130,7 @@ impl CheckArguments {
         if let Some(path) = &self.upgrade_from {
             config.executable.clone_from(path);
             config.plan.rules_version = 1;
+            config.plan.parameters = kumo_chain::Parameters::FIRST;
         }
         if !is_local {
             config.plan.secret = self.hosts.secret.clone().unwrap_or_default();

@@ -119,6 +119,7 @@ impl Cluster {
             plan.has_single_founder = stored.plan.has_single_founder;
             plan.states_planned_count = stored.plan.states_planned_count;
             plan.rules_version = stored.plan.rules_version;
+            plan.parameters = stored.plan.parameters;
         }
         let subnet = Subnet::claim(stored.as_ref().map(|stored| stored.subnet_number))?;
         let http = create_connection_pool()?;

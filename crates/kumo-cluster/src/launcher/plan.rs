@@ -36,6 +36,14 @@ pub struct ClusterPlan {
     /// The version of the ledger's rules in the genesis record.
     #[serde(default = "get_first_rules_version")]
     pub rules_version: u32,
+    /// The engine's settings in the genesis record.
+    #[serde(default = "get_first_parameters")]
+    pub parameters: kumo_chain::Parameters,
+}
+
+/// The parameters of a plan that a release up to 0.2.0 stored.
+fn get_first_parameters() -> kumo_chain::Parameters {
+    kumo_chain::Parameters::FIRST
 }
 
 /// The rules version of a plan that release 0.1.0 stored.
@@ -74,6 +82,7 @@ impl ClusterPlan {
             planned_hub_count: None,
             secret,
             rules_version: Ledger.default_rules_version(),
+            parameters: Default::default(),
         })
     }
 
@@ -135,6 +144,7 @@ impl ClusterPlan {
             nonce: std::array::from_fn(|index| nonce[index]),
             application: Ledger.name().to_owned(),
             rules_version: self.rules_version,
+            parameters: self.parameters,
             members: (0..founder_count).map(create_member).collect(),
         };
         if let Some(count) = self.planned_hub_count {

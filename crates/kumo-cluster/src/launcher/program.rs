@@ -13,6 +13,9 @@ pub struct ProgramArgs {
     /// The ledger's rules version of a new database. Release 0.1.0 needs 1 [default: the newest].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rules_version: Option<u32>,
+    /// The chain's protocol version of a new database. Releases up to 0.2.0 need 1 [default: the newest].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=kumo_chain::PROTOCOL_VERSION as i64))]
+    protocol_version: Option<u32>,
 }
 
 impl ProgramArgs {
@@ -20,6 +23,9 @@ impl ProgramArgs {
     pub fn configure(&self, mut config: ClusterConfig) -> ClusterConfig {
         config.executable = self.node_binary.clone().unwrap_or(config.executable);
         config.plan.rules_version = self.rules_version.unwrap_or(config.plan.rules_version);
+        if let Some(version) = self.protocol_version {
+            config.plan.parameters.protocol_version = version;
+        }
         config
     }
 }

@@ -338,6 +338,7 @@ impl Node {
             nonce: [0; 16],
             application: "test".into(),
             rules_version: 1,
+            parameters: Default::default(),
             members: members.collect(),
         };
         let chain = Chain(ChainState::new(genesis).expect("valid genesis"));

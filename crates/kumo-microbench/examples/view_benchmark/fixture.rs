@@ -75,6 +75,7 @@ impl Fixture {
             nonce: [0; 16],
             application: Ledger.name().into(),
             rules_version: Ledger.rules_version(),
+            parameters: Default::default(),
             members: members.collect(),
         })?;
         let open_log = |keypair| LogWriter::new(keypair, *chain.database(), [0; 16]);

@@ -45,8 +45,6 @@ pub struct ProposalLimits {
     /// Whether a checkpoint with a waiver also takes the staged entries that this releases. They have
     /// the other limits to themselves.
     pub applies_waivers: bool,
-    /// Whether a raise of the rules to version 2 takes effect. See [`ChainState::derive_effects_skipping_second_rules`].
-    pub allows_second_rules: bool,
 }
 
 impl Default for ProposalLimits {
@@ -57,7 +55,6 @@ impl Default for ProposalLimits {
             max_cuts: MAX_CUTS,
             max_loose_entries: usize::MAX,
             applies_waivers: true,
-            allows_second_rules: true,
         }
     }
 }
@@ -489,13 +486,7 @@ impl<'a> OrderPrefix<'a> {
             index: self.base.checkpoint_count(),
             parent: self.base.last_hash(),
             confirmed_length: self.base.confirmed_length() + order.len() as u64,
-            effects: derive_effects(
-                self.base,
-                &logs,
-                &slices,
-                &order,
-                self.limits.allows_second_rules,
-            ),
+            effects: derive_effects(self.base, &logs, &slices, &order),
             logs,
             inner_cuts: self.cuts,
             pack_hash: Hash::default(),

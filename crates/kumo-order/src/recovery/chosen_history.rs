@@ -133,7 +133,8 @@ impl<F: Fn(u64) -> Option<Checkpoint>> ChosenHistory<F> {
                 (self.missing_indexes.intersection(&self.marker_indexes)).any(has_result)
             }
             Change::SetRulesVersion(version) => chosen.rules_version() >= *version,
-            Change::Remove(_) => false,
+            Change::SetPeriodLength(length) => chosen.parameters().period_length == *length,
+            _ => false,
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{
-    ChainState, Change, Checkpoint, ConfirmerSet, Member, Role, Roles, decode_changes,
+    ChainState, Change, Checkpoint, ConfirmerSet, Effect, Member, MembershipEntry, Role, Roles,
     iter_effective_changes,
 };
 use kumo_log::{EntryId, Hash, Payload, PublicKey};
@@ -30,13 +30,14 @@ pub(super) struct LostMembers {
     pub enrolled_keys: BTreeSet<PublicKey>,
 }
 
-/// The changes of `payload`, if all of them are removals.
-pub(super) fn decode_removals(payload: Payload<'_>) -> Option<Vec<Change>> {
+/// The membership entry in `payload`, if all of its changes are removals.
+pub(super) fn decode_removals(payload: Payload<'_>) -> Option<MembershipEntry> {
     let Payload::Membership(body) = payload else {
         return None;
     };
     let is_removal = |change: &Change| matches!(change, Change::Remove(_));
-    (decode_changes(body).ok()).filter(|changes| iter_effective_changes(changes).all(is_removal))
+    let entry = MembershipEntry::decode_any_format(body).ok();
+    entry.filter(|entry| entry.changes.iter().all(is_removal))
 }
 
 impl LostMembers {
@@ -77,7 +78,8 @@ impl LostMembers {
             return Vec::new();
         }
         let confirmers = self.collect_confirmers();
-        let effects = checkpoint.effects.iter().map(|effect| {
+        let effects = (checkpoint.effects.iter()).filter(|effect| effect.entry != Effect::NO_ENTRY);
+        let effects = effects.map(|effect| {
             let changes = iter_effective_changes(&effect.changes);
             (
                 super::get_effect_source(effect),
@@ -100,10 +102,16 @@ impl LostMembers {
         let removals = decode_removals(payload)?;
         let author = self.members.values().find(|member| member.key == *writer)?;
         author.roles.permits(&payload).then_some(())?;
-        let has_other_key = |change: &Change| matches!(change, Change::Put(member) if self.members.get(&member.name).is_none_or(|other| other.key != member.key));
-        (!removals.iter().any(has_other_key)).then_some(())?;
+        let mut members =
+            (removals.changes.iter()).filter_map(|change| self.members.get(change.member_name()?));
+        // Release 0.1.0 states no keys.
+        let keys = &removals.removed_keys;
+        (keys.is_empty() || members.all(|member| keys.contains(&member.key))).then_some(())?;
         let mut next = self.clone();
-        let changes = iter_effective_changes(&removals).map(|change| next.apply_change(change));
+        let changes = removals
+            .changes
+            .iter()
+            .map(|change| next.apply_change(change));
         let changes = changes.collect::<Option<_>>()?;
         *self = next;
         Some(changes)
@@ -124,7 +132,7 @@ impl LostMembers {
                     ..self.members.remove(name)?
                 }));
             }
-            Change::SetRulesVersion(_) => {}
+            _ => {}
         }
         Some(change.clone())
     }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kumo_chain::{
     CertificateError, ChainState, Change, ChangeError, Checkpoint, Cut, Effect, LogUpdate,
-    MAX_NAME_BYTES, Member, Membership, Role, Roles,
+    MAX_NAME_BYTES, Member, Membership, MembershipEntry, Role, Roles,
 };
 use kumo_log::{
     DecodeError, EntriesBuilder, EntryFields, EntryId, ForkProof, Hash, Head, LogHeader, LogId,
@@ -384,7 +384,8 @@ pub fn build_membership_checkpoint(
     changes: Vec<Change>,
 ) -> Result<Proposal, ChangeError> {
     (base.membership()).apply(&changes, base.checkpoint_count() + 1)?;
-    let (mut logs, body) = (NewLogs::new(), codec::encode(&changes));
+    let body = MembershipEntry::new(base.membership(), changes.clone()).encode();
+    let mut logs = NewLogs::new();
     let effect = Effect {
         entry: add_marker(&mut logs, base, author, Payload::Membership(&body)),
         changes,

@@ -35,6 +35,7 @@ impl TestChain {
             nonce: [0; 16],
             application: String::new(),
             rules_version: 2,
+            parameters: Default::default(),
             members: vec![
                 create_member("hub", HUB, &Role::ALL),
                 create_member("first", 1, &[Role::Writer]),
@@ -71,7 +72,8 @@ impl TestChain {
     }
 
     fn confirm_changes(&mut self, nonce: u8, changes: &[Change]) {
-        let payload = Payload::Membership(&codec::encode(&changes));
+        let entry = MembershipEntry::new(self.graph.chain().membership(), changes.to_vec());
+        let payload = Payload::Membership(&entry.encode());
         self.confirm_runs(append_entries(
             &mut self.open_log(HUB, nonce),
             1,
@@ -463,7 +465,8 @@ fn a_readmission_is_refused_while_another_key_has_the_name() {
 fn a_confirmed_enrolment_takes_effect_once_after_an_earlier_merge_had_it_unconfirmed() {
     let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
     lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
-    let body = codec::encode(&vec![build_enrolment("tablet", 3)]);
+    let body =
+        MembershipEntry::new(&Membership::default(), vec![build_enrolment("tablet", 3)]).encode();
     let runs = append_entries(&mut lost.open_log(HUB, 1), 1, 1, Payload::Membership(&body));
     lost.confirm_runs(runs.clone());
     assert!(is_member(&lost, 3));

@@ -224,6 +224,7 @@ impl Fleet {
             nonce: [0; 16],
             application: "test".to_owned(),
             rules_version: 1,
+            parameters: Default::default(),
             members: members.collect(),
         })
         .unwrap();
@@ -254,8 +255,9 @@ impl Fleet {
     }
 
     pub fn set_confirmer(&mut self, member_index: usize, is_confirmer: bool) {
-        let changes = codec::encode(&vec![Change::Put(build_member(member_index, is_confirmer))]);
-        self.write_payload(0, &[0], Payload::Membership(&changes));
+        let changes = vec![Change::Put(build_member(member_index, is_confirmer))];
+        let body = kumo_chain::MembershipEntry::new(self.chain.membership(), changes).encode();
+        self.write_payload(0, &[0], Payload::Membership(&body));
     }
 
     /// Appends an anchor if the node has unanchored entries.

@@ -104,7 +104,9 @@ fn many_membership_changes_are_divided_among_checkpoints() {
         Change::Remove("node-1".into()),
         Change::Put(super::fleet::build_member(1, false)),
     ];
-    let changes = codec::encode(&vec![pair; 1500].concat());
+    let changes =
+        kumo_chain::MembershipEntry::new(fleet.chain.membership(), vec![pair; 1500].concat())
+            .encode();
     for _ in 0..4 {
         fleet.write_payload(0, &[0], Payload::Membership(&changes));
     }

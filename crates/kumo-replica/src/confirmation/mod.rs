@@ -9,6 +9,7 @@ mod host;
 pub mod operator_requests;
 pub(crate) mod pack_jobs;
 pub(crate) mod partition_merge;
+pub(crate) mod protocol_raise;
 pub(crate) mod quorum_report;
 pub(crate) mod quorum_report_relay;
 
@@ -144,11 +145,6 @@ impl ConfirmationDriver {
             pack_jobs: PackJobs::default(),
             pending_requests: PendingRequests::default(),
         }
-    }
-
-    /// Sets whether this node's checkpoints give a raise of the rules to version 2 no effect.
-    pub fn set_skips_second_rules(&mut self, skips_second_rules: bool) {
-        self.pack_jobs.skips_second_rules = skips_second_rules;
     }
 
     pub fn machine(&self) -> Option<&Confirmer> {

@@ -26,7 +26,6 @@ const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
     max_cuts: kumo_chain::MAX_CUTS,
     max_loose_entries: usize::MAX,
     applies_waivers: false,
-    allows_second_rules: true,
 };
 /// The most drafts of a leader, and the most packs that a follower encodes ahead.
 const MAX_PACK_JOBS: usize = 4;
@@ -36,8 +35,6 @@ const FOLLOWING_DRAFT_RATIO: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct PackJobs {
-    /// Whether drafts give a raise of the rules to version 2 no effect.
-    pub skips_second_rules: bool,
     /// The hash of the checkpoint that the first draft follows.
     parent: Hash,
     drafts: VecDeque<PendingDraft>,
@@ -152,7 +149,6 @@ impl PackJobs {
         }
         let mut limits = ProposalLimits {
             applies_waivers: can_apply_waivers(context),
-            allows_second_rules: !self.skips_second_rules,
             ..PROPOSAL_LIMITS
         };
         let graph = context.storage.graph_mut();

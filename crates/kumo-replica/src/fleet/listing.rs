@@ -6,7 +6,7 @@ use kumo_chain::Member;
 use kumo_log::{LogId, PublicKey};
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
-use crate::context::{Context, environment::Environment, storage::ChainStorage};
+use crate::context::{environment::Environment, storage::ChainStorage};
 
 /// The most merges in a status.
 const MAX_LISTED_MERGES: usize = 8;
@@ -103,31 +103,6 @@ impl FleetMonitor {
             .members()
             .map(describe_member)
             .collect()
-    }
-
-    /// Whether all confirmers, or a connected majority, have reported a rules version above 2. They accept a checkpoint
-    /// that gives a raise to version 2 no effect, which an earlier release refuses.
-    pub fn can_skip_second_rules(&self, context: &Context) -> bool {
-        let confirmers = context.storage.chain().confirmers();
-        let (mut upgraded_count, mut connected_count) = (1, 1);
-        for key in confirmers
-            .keys
-            .iter()
-            .filter(|key| **key != context.env.key())
-        {
-            if let Some(record) = self.table.records().get(key)
-                && record.profile.clone().take_rules_version() > Some(2)
-            {
-                upgraded_count += 1;
-                connected_count += usize::from(
-                    context
-                        .peers
-                        .iter()
-                        .any(|(_, peer)| peer.key == *key && !peer.is_silent),
-                );
-            }
-        }
-        upgraded_count == confirmers.keys.len() || connected_count >= confirmers.majority()
     }
 
     /// Whether the member `key` has been in contact, and is not now.

@@ -23,7 +23,7 @@ use kumo_chain::ChainState;
 use kumo_log::{PublicKey, codec};
 use kumo_store::Storage;
 use kumo_sync::{
-    replication::{Access, EntryExchange, Peers},
+    replication::{Access, EntryExchange},
     topology::{LinkId, LinkKind},
 };
 use rand::RngExt;
@@ -217,12 +217,7 @@ impl FleetMonitor {
         exchange: &EntryExchange,
         snapshots: &SnapshotManager,
     ) {
-        // A new leader must know the releases of its voters for `can_skip_second_rules`.
-        let is_urgent =
-            context.storage.chain().rules_version() == 1 && self.has_new_mesh_link(&context.peers);
-        if !is_urgent
-            && (self.updated_at).is_some_and(|time| !context.env.is_due(time + UPDATE_INTERVAL))
-        {
+        if (self.updated_at).is_some_and(|time| !context.env.is_due(time + UPDATE_INTERVAL)) {
             return;
         }
         let now = context.env.now();
@@ -240,16 +235,6 @@ impl FleetMonitor {
         } else if !self.links.is_empty() {
             context.env.wake_at(now + IDLE_UPDATE_INTERVAL);
         }
-    }
-
-    fn has_new_mesh_link(&self, peers: &Peers) -> bool {
-        peers.iter().any(|(link, peer)| {
-            (peer.kind, peer.access, peer.is_silent) == (LinkKind::Mesh, Access::Member, false)
-                && self
-                    .links
-                    .get(&link)
-                    .is_none_or(|state| state.live_kind != Some(LinkKind::Mesh))
-        })
     }
 
     /// Compares the links with those of the last update.

@@ -19,8 +19,10 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{ChainState, Change, MAX_CHANGES, Member, Membership, Role, Roles};
-use kumo_log::{EntryId, Payload, PublicKey, codec};
+use kumo_chain::{
+    ChainState, Change, MAX_CHANGES, Member, Membership, MembershipEntry, Role, Roles,
+};
+use kumo_log::{EntryId, Payload, PublicKey};
 use kumo_sync::{
     replication::{Peers, Probe, ProbeReply, ProbeRouter},
     topology::LinkId,
@@ -38,7 +40,6 @@ use crate::{
         writer::{LocalWriter, OwnLog},
     },
     membership::{
-        change_guards::{build_entry_changes, list_removed_keys},
         hub_changes::{HistoryHolders, ProbeAnswer, build_probe, exceeds_plan, read_condition},
         own_changes::OwnChanges,
         rules_support::{
@@ -101,7 +102,7 @@ struct PendingChange {
     earlier_key_count: Option<u64>,
     barrier: Barrier,
     /// The keys that had the removed names when the request arrived.
-    removed_keys: Vec<PublicKey>,
+    removed_keys: BTreeSet<PublicKey>,
     /// Whether the request adds a confirmer, and so waits for that node.
     is_promotion: bool,
     /// Whether this node has appended another request's change of the same members.
@@ -143,8 +144,6 @@ struct Enrolment {
     name: String,
     /// The members that the request names, before and after the entry.
     members: [NamedMembers; 2],
-    /// The number of checkpoints that hide no withdrawal, or `None` once one may.
-    scanned_count: Option<u64>,
 }
 
 /// For each change of a request, its member and the number of changes that have named it.
@@ -155,7 +154,7 @@ fn list_named_members(membership: &Membership, changes: &[Change]) -> NamedMembe
         let member = match change {
             Change::Put(member) => membership.get_member(&member.key),
             Change::Remove(name) => membership.find_member(name),
-            Change::SetRulesVersion(_) => None,
+            _ => None,
         };
         member.map(|member| (member.clone(), membership.count_changes(&member.key)))
     };
@@ -175,7 +174,7 @@ impl PendingChange {
         now: Duration,
         changes: Vec<Change>,
         options: ChangeOptions,
-        removed_keys: Vec<PublicKey>,
+        removed_keys: BTreeSet<PublicKey>,
     ) -> Self {
         Self {
             changes,
@@ -210,7 +209,7 @@ impl PendingChange {
             }
             _ => true,
         };
-        is_invitation_valid && list_removed_keys(membership, &self.changes) == self.removed_keys
+        is_invitation_valid && membership.collect_removed_keys(&self.changes) == self.removed_keys
     }
 
     /// Discards the round trip through the majority, which must be the last step before an append.
@@ -272,7 +271,7 @@ impl MembershipChanges {
         let mut earlier = requests.values().filter(|other| other.changes == changes);
         let enrolment = earlier.find_map(|other| other.enrolment.clone());
         requests.retain(|_, other| !other.is_answered || other.changes != changes);
-        let removed_keys = list_removed_keys(storage.chain().membership(), &changes);
+        let removed_keys = storage.chain().membership().collect_removed_keys(&changes);
         let request = PendingChange {
             earlier_key_count,
             barrier: earlier_key_count.map_or(Barrier::Absent, |_| Barrier::Required),
@@ -292,16 +291,6 @@ impl MembershipChanges {
             let Some(mut request) = self.requests.remove(&id) else {
                 continue;
             };
-            if let Some(enrolment) = &mut request.enrolment {
-                if !enrolment.scan_withdrawals(&context.storage) {
-                    self.requests.insert(id, request);
-                    context.env.wake_now();
-                    continue;
-                }
-                // A stored request has any age, so it continues only if it cannot have been withdrawn.
-                request.is_cancelled |=
-                    matches!(id, RequestKey::Stored(_)) && enrolment.scanned_count.is_none();
-            }
             let probed_count = request.probes.len();
             let result = check_rules_version(view, &request.changes).and_then(|()| {
                 advance_request(
@@ -558,6 +547,7 @@ fn check_rules_version(view: &ViewHandle, changes: &[Change]) -> Result<(), Requ
         Change::SetRulesVersion(version) if version > view.application().rules_version() => {
             Err(kumo_chain::ChangeError::UnsupportedRulesVersion(version).into())
         }
+        _ if !change.is_permitted_for_admin() => Err(kumo_chain::ChangeError::LeaderOnly.into()),
         _ => Ok(()),
     })
 }
@@ -668,8 +658,7 @@ fn advance_request(
             return Ok(None);
         }
         (true, None) if awaited.is_empty() => {
-            let changes = build_entry_changes(storage.chain(), &request.changes);
-            return write_membership_entry(storage, writer, env, &changes).map(Some);
+            return write_membership_entry(storage, writer, env, &request.changes).map(Some);
         }
         (true, Some(member)) if is_expired => {
             let name = member.name.clone();
@@ -730,11 +719,6 @@ fn find_new_confirmers(
         .membership()
         .apply(changes, chain.checkpoint_count() + 1)?;
     options.check_changes(chain.membership(), changes)?;
-    // This precedes the enrolment of readers, so that a refused request changes nothing.
-    let change_count = build_entry_changes(chain, changes).len();
-    if change_count > MAX_CHANGES {
-        return Err(kumo_chain::ChangeError::TooManyChanges(change_count).into());
-    }
     if get_grown_count(storage, &next)
         .is_some_and(|count| exceeds_plan(storage, planned_count, count as u64))
     {
@@ -770,7 +754,6 @@ fn enrol_candidates(
         entry: write_membership_entry(storage, writer, env, &changes)?,
         name: candidates[0].name.clone(),
         members: [membership, next].map(|members| list_named_members(&members, requested_changes)),
-        scanned_count: Some(storage.checkpoint_count()),
     })
 }
 
@@ -791,10 +774,6 @@ fn write_membership_entry(
     heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
     heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
     heads.dedup_by_key(|head| head.log);
-    writer.write_control_entry(
-        storage,
-        env,
-        &heads,
-        Payload::Membership(&codec::encode(changes)),
-    )
+    let entry = MembershipEntry::new(storage.chain().membership(), changes.to_vec());
+    writer.write_control_entry(storage, env, &heads, Payload::Membership(&entry.encode()))
 }

@@ -8,6 +8,7 @@ pub(crate) enum Step {
     PaceBacklog,
     RunConfirmer,
     SaveConfirmerState,
+    RaiseProtocolVersion,
     WriteAnchor,
     ReportForks,
     SearchForks,
@@ -50,6 +51,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::RunConfirmer,
     Step::SaveConfirmerState,
     // 2. Append control entries, which depend on the chain and the leader after step 1.
+    Step::RaiseProtocolVersion,
     Step::WriteAnchor,
     Step::ReportForks,
     Step::SearchForks,

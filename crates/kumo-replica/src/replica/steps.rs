@@ -4,8 +4,9 @@ use kumo_confirm::Confirmer;
 
 use super::Replica;
 use crate::{
-    fleet::links::request_genesis, local_log::startup::advance_readiness,
-    replica::step_order::Step, replication::missing_logs::EntrySources,
+    confirmation::protocol_raise::request_protocol_raise, fleet::links::request_genesis,
+    local_log::startup::advance_readiness, replica::step_order::Step,
+    replication::missing_logs::EntrySources,
 };
 
 impl Replica {
@@ -70,12 +71,6 @@ impl Replica {
                 {
                     self.readiness.record_chain_change(context.env.now());
                 }
-                // Under version 2, devices of the preview would read the legacy rows that this release has deleted.
-                self.confirmation.set_skips_second_rules(
-                    context.storage.chain().rules_version() == 1
-                        && self.view.application().get_legacy_table().is_some()
-                        && self.fleet.can_skip_second_rules(context),
-                );
                 self.confirmation.advance(
                     context,
                     &self.writer,
@@ -84,6 +79,10 @@ impl Replica {
                 )
             }
             Step::SaveConfirmerState => self.confirmation.save_state(context, &mut self.writer),
+            Step::RaiseProtocolVersion => {
+                let role = self.confirmation.get_role(&context.env);
+                request_protocol_raise(role, context, &mut self.writer)
+            }
             Step::WriteAnchor => self.anchoring.advance(
                 self.confirmation.get_role(&context.env),
                 context,

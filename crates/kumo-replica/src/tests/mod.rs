@@ -71,6 +71,7 @@ impl Fixture {
             nonce: [0; 16],
             application: EmptyApplication.name().to_owned(),
             rules_version: 1,
+            parameters: Default::default(),
             members: vec![
                 create_member(HUB, &Role::ALL),
                 create_member(DEVICE, &[Role::Writer]),

@@ -115,7 +115,8 @@ fn membership_changes_count_towards_the_size_of_a_message() {
         Change::Remove("9".into()),
     ];
     // The pack of these changes has about 100 bytes, and their header 39 KB.
-    let changes = kumo_log::codec::encode(&vec![pair; 1000].concat());
+    let changes =
+        kumo_chain::MembershipEntry::new(&Default::default(), vec![pair; 1000].concat()).encode();
     for index in 0..4 {
         let payload = kumo_log::Payload::Membership(&changes);
         writer

@@ -136,7 +136,7 @@ fn find_tag(entry: &ModelEntry) -> Option<Tag> {
 }
 
 fn iter_granted_keys(changes: &[Change]) -> impl Iterator<Item = PublicKey> {
-    kumo_chain::iter_effective_changes(changes).filter_map(|change| match change {
+    changes.iter().filter_map(|change| match change {
         Change::Put(member) => Some(member.key),
         _ => None,
     })

@@ -232,6 +232,7 @@ fn build_genesis(config: &ClusterConfig, nodes: &[Node]) -> Genesis {
         rules_version: config
             .rules_version
             .unwrap_or(Ledger.default_rules_version()),
+        parameters: config.parameters,
         members: members.map(build_member).collect(),
     }
 }

@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. Each `known_issue_*` test fails at its last assertion.
 
 use kumo_chain::{Role, UNPLANNED_CONFIRMER_COUNT};
-use kumo_log::{EntriesBuilder, EntryFields, Hash, LogWriter, Payload, batch::Batch, codec};
+use kumo_log::Hash;
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, Property, Violation, WriteState};
 
@@ -207,54 +207,6 @@ fn known_issue_a_restored_image_confirms_over_confirmed_entries_after_trust_disk
         );
         result.map(drop)
     });
-}
-
-/// Returns the confirmer count after an admin of an earlier release has added two hubs to a full plan of three.
-fn count_confirmers_after_unchecked_promotion(rules_version: Option<u32>) -> usize {
-    let mut cluster = start_cluster_with(ClusterConfig {
-        rules_version,
-        confirmer_count: 3,
-        planned_confirmer_count: Some(3),
-        allows_growth_past_plan: false,
-        ..ClusterConfig::new(5, 0)
-    })
-    .unwrap();
-    // That admin checks no plan, and does not mark its entry.
-    let changes = build_changes(&cluster, &[(3, CONFIRMER_ROLES), (4, CONFIRMER_ROLES)]);
-    let mut builder = EntriesBuilder::default();
-    builder.push(&EntryFields {
-        timestamp_ms: 0,
-        checkpoint_count: cluster.chain().checkpoint_count(),
-        heads: &[],
-        payload: Payload::Membership(&codec::encode(&changes)),
-    });
-    let (keypair, database) = (cluster.get_keypair(0).clone(), *cluster.chain().database());
-    let run = LogWriter::new(keypair, database, [0; 16]).append(&builder.finish());
-    let length = cluster.chain().confirmed_length();
-    cluster
-        .import_batch(0, &Batch::encode(run))
-        .unwrap()
-        .unwrap();
-    (cluster.run_until(TIMEOUT, |cluster| {
-        cluster.chain().confirmed_length() > length
-    }))
-    .unwrap();
-    let get_roles =
-        |hub| (cluster.chain().membership()).get_roles(&cluster.get_keypair(hub).public_key());
-    (0..5)
-        .filter(|hub| get_roles(*hub).contains(Role::Confirmer))
-        .count()
-}
-
-#[test]
-#[should_panic(expected = "the confirmer count exceeds the plan")]
-fn known_issue_an_admin_of_an_earlier_release_adds_hubs_past_the_plan_under_version_2() {
-    assert_eq!(count_confirmers_after_unchecked_promotion(None), 3);
-    assert_eq!(
-        count_confirmers_after_unchecked_promotion(Some(2)),
-        3,
-        "the confirmer count exceeds the plan"
-    );
 }
 
 /// Returns whether an only hub has a view after the loss of its view store and of the file with `deleted_prefix`.

@@ -5,8 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use kumo_chain::{ChainState, Change, Checkpoint, Genesis, Member, Role};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{
-    EntriesBuilder, EntryFields, EntryId, Keypair, LogWriter, Payload, Slice, batch::Batch, codec,
-    pack,
+    EntriesBuilder, EntryFields, EntryId, Keypair, LogWriter, Payload, Slice, batch::Batch, pack,
 };
 use kumo_order::{BatchId, Graph, ProposalLimits, TailSnapshot};
 use kumo_view::{
@@ -181,6 +180,7 @@ impl HistoryBuilder {
             nonce: [0; 16],
             application: Ledger.name().into(),
             rules_version: 1,
+            parameters: kumo_chain::Parameters::FIRST,
             members: vec![Member {
                 name: "hub".into(),
                 key,
@@ -213,7 +213,7 @@ impl HistoryBuilder {
             heads: &[],
             payload,
         });
-        let (id, entries) = (self.get_next_id(), entries.finish());
+        let entries = entries.finish();
         let batch = Batch::encode(self.log.append(&entries));
         self.graph.insert(batch, BatchId(checkpoint_count)).unwrap();
         let proposal = self
@@ -221,9 +221,7 @@ impl HistoryBuilder {
             .propose(&chain, &ProposalLimits::default())
             .unwrap()
             .unwrap();
-        let (mut checkpoint, bytes) = (proposal.checkpoint, proposal.pack.bytes);
-        // The leader runs the preview, which gives effect to a raise to rules version 2.
-        checkpoint.effects = chain.derive_effects([(id, self.writer.key, entries.get(0))]);
+        let (checkpoint, bytes) = (proposal.checkpoint, proposal.pack.bytes);
         let chain = chain.apply(&checkpoint).unwrap();
         self.graph
             .apply_checkpoint(&checkpoint, &bytes, &chain)
@@ -235,9 +233,11 @@ impl HistoryBuilder {
     }
 
     fn raise_rules(&mut self, version: u32) {
-        self.confirm_entry(Payload::Membership(&codec::encode(&vec![
-            Change::SetRulesVersion(version),
-        ])));
+        let entry = kumo_chain::MembershipEntry::new(
+            &Default::default(),
+            vec![Change::SetRulesVersion(version)],
+        );
+        self.confirm_entry(Payload::Membership(&entry.encode()));
         assert_eq!(self.graph.chain().rules_version(), version);
         self.writer.rules_version = version;
     }

@@ -5,7 +5,6 @@
 mod camps;
 mod causal_order;
 mod coded_streams;
-mod concurrent_changes;
 mod confirmation;
 mod diagnosis;
 mod fast_forward;

@@ -1,6 +1,6 @@
 //! Membership changes by an admin that lacks other changes of the same members.
 
-use kumo_chain::{Change, Member, Role, Roles};
+use kumo_chain::{Change, Member, MembershipEntry, Role, Roles};
 use kumo_log::{EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, batch::Batch, codec};
 use kumo_replica::{Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
@@ -170,13 +170,9 @@ fn a_request_for_the_reader_role_ends_a_pending_promotion() -> TestResult {
 
 #[test]
 fn a_delayed_change_does_not_demote_a_confirmer() {
-    check_delayed_demotion(None);
-}
-
-#[test]
-#[should_panic(expected = "a delayed change reverted a promotion")]
-fn known_issue_a_delayed_change_demotes_a_confirmer_under_version_2() {
-    check_delayed_demotion(Some(2));
+    [Some(1), Some(2), None]
+        .into_iter()
+        .for_each(check_delayed_demotion);
 }
 
 fn check_delayed_demotion(rules_version: Option<u32>) {
@@ -317,21 +313,24 @@ fn a_pending_promotion_completes_after_a_restart() -> TestResult {
     Ok(())
 }
 
-/// Confirms an entry with `change_count` changes of the tablet, and none of the spare node, while the laptop is down.
-/// Returns the spare node's final roles.
-fn resume_promotion_after_changes(
+/// Confirms an entry that makes the tablet an admin, and omits the spare node, while the laptop is down.
+fn resume_promotion_after_change(
     rules_version: u32,
-    change_count: usize,
-) -> Result<Roles, Violation> {
+    is_first_format: bool,
+) -> Result<Cluster, Violation> {
     let mut cluster = start_pending_promotion(rules_version)?;
     cluster.stop_node(LAPTOP, true);
-    let changes = vec![cluster.build_change(TABLET, &[Role::Writer]); change_count];
+    let changes = vec![cluster.build_change(TABLET, ADMIN_ROLES)];
+    let body = match is_first_format {
+        true => codec::encode(&changes),
+        false => MembershipEntry::new(cluster.chain().membership(), changes).encode(),
+    };
     let mut builder = EntriesBuilder::default();
     builder.push(&EntryFields {
         timestamp_ms: 0,
         checkpoint_count: cluster.chain().checkpoint_count(),
         heads: &[],
-        payload: Payload::Membership(&codec::encode(&changes)),
+        payload: Payload::Membership(&body),
     });
     let (keypair, database) = (
         cluster.get_keypair(HUB).clone(),
@@ -343,49 +342,30 @@ fn resume_promotion_after_changes(
     cluster.start_node(LAPTOP)?;
     cluster.resume_node(SPARE)?;
     run_seconds(&mut cluster, 30)?;
-    Ok(get_roles(&cluster, SPARE))
+    Ok(cluster)
 }
 
-/// The 0.2.0 preview writes this entry for a request that withdraws the promotion and also changes the tablet.
+/// An admin of an earlier release omits the withdrawn member from its entry, so that entry must be rejected.
 #[test]
-#[should_panic(expected = "the withdrawn promotion completed")]
-fn known_issue_a_promotion_survives_a_withdrawal_that_the_preview_omits_from_a_larger_change() {
-    let roles = resume_promotion_after_changes(3, 1).unwrap();
-    assert!(
-        !roles.contains(Role::Confirmer),
-        "the withdrawn promotion completed"
-    );
-}
-
-/// An admin of an earlier release omits the withdrawn member from its entry, whatever the rules' version.
-#[test]
-fn a_stored_promotion_ends_after_an_entry_that_may_hide_its_withdrawal() -> TestResult {
-    for (rules_version, change_count, is_promotion_expected) in [
-        (2, 0, false),
-        (2, 1, false),
-        (3, 0, false),
-        (3, 1, true),
-        (4, 0, false),
-        (4, 1, true),
-    ] {
-        assert_eq!(
-            resume_promotion_after_changes(rules_version, change_count)?.contains(Role::Confirmer),
-            is_promotion_expected,
-            "rules_version {rules_version}, change_count {change_count}"
-        );
+fn a_stored_promotion_completes_and_no_applied_entry_hides_its_withdrawal() -> TestResult {
+    for rules_version in 1..=4 {
+        for is_first_format in [false, true] {
+            let cluster = resume_promotion_after_change(rules_version, is_first_format)?;
+            assert!(get_roles(&cluster, SPARE).contains(Role::Confirmer));
+            assert_eq!(
+                get_roles(&cluster, TABLET).contains(Role::Admin),
+                !is_first_format
+            );
+        }
     }
     Ok(())
 }
 
 #[test]
 fn a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation() {
-    check_revoked_enrolment(None);
-}
-
-#[test]
-#[should_panic(expected = "the revoked invitation enrolled its holder")]
-fn known_issue_a_pending_enrolment_survives_its_revocation_under_version_2() {
-    check_revoked_enrolment(Some(2));
+    [Some(1), Some(2), None]
+        .into_iter()
+        .for_each(check_revoked_enrolment);
 }
 
 fn check_revoked_enrolment(rules_version: Option<u32>) {
@@ -399,27 +379,6 @@ fn check_revoked_enrolment(rules_version: Option<u32>) {
         cluster.chain().membership().find_member("guest").is_none(),
         "the revoked invitation enrolled its holder"
     );
-}
-
-#[test]
-fn a_promotion_whose_mark_exceeds_the_change_limit_enrols_no_reader() -> TestResult {
-    let mut cluster = start_with_laptop()?;
-    // The simulator appends one change to each request.
-    let mut changes =
-        vec![cluster.build_change(TABLET, &[Role::Writer]); kumo_chain::MAX_CHANGES - 2];
-    changes.push(cluster.build_change(SPARE, CONFIRMER_ROLES));
-    let request = cluster.change_membership(HUB, changes)?;
-    let state = wait_for_reply(&mut cluster, request)?;
-    run_seconds(&mut cluster, 5)?;
-    assert!(
-        !cluster.is_member(SPARE),
-        "a refused request added a reader"
-    );
-    assert!(
-        format!("{state:?}").contains("TooManyChanges(20001)"),
-        "{state:?}"
-    );
-    Ok(())
 }
 
 #[test]
@@ -442,4 +401,80 @@ fn known_issue_a_superseded_request_to_add_a_hub_leaves_a_reader() {
         !cluster.is_member(SPARE),
         "the superseded request left a reader"
     );
+}
+
+/// Returns the confirmer count after an admin of an earlier release has added two hubs to a full plan of three.
+fn count_confirmers_after_unchecked_promotion(rules_version: Option<u32>) -> usize {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        rules_version,
+        confirmer_count: 3,
+        planned_confirmer_count: Some(3),
+        allows_growth_past_plan: false,
+        ..ClusterConfig::new(5, 0)
+    })
+    .unwrap();
+    // That admin checks no plan, and does not mark its entry.
+    let changes = build_changes(&cluster, &[(3, CONFIRMER_ROLES), (4, CONFIRMER_ROLES)]);
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: cluster.chain().checkpoint_count(),
+        heads: &[],
+        payload: Payload::Membership(&codec::encode(&changes)),
+    });
+    let (keypair, database) = (cluster.get_keypair(0).clone(), *cluster.chain().database());
+    let run = LogWriter::new(keypair, database, [0; 16]).append(&builder.finish());
+    let length = cluster.chain().confirmed_length();
+    cluster
+        .import_batch(0, &Batch::encode(run))
+        .unwrap()
+        .unwrap();
+    (cluster.run_until(TIMEOUT, |cluster| {
+        cluster.chain().confirmed_length() > length
+    }))
+    .unwrap();
+    let get_roles =
+        |hub| (cluster.chain().membership()).get_roles(&cluster.get_keypair(hub).public_key());
+    (0..5)
+        .filter(|hub| get_roles(*hub).contains(Role::Confirmer))
+        .count()
+}
+
+#[test]
+fn an_admin_of_an_earlier_release_adds_no_hub_past_the_plan() {
+    for rules_version in [Some(1), Some(2), None] {
+        assert_eq!(count_confirmers_after_unchecked_promotion(rules_version), 3);
+    }
+}
+
+#[test]
+fn a_delayed_role_change_does_not_undo_a_removal_under_the_first_rules() -> TestResult {
+    let mut cluster = start_with_laptop_and_rules(Some(1))?;
+    let change = cluster.build_change(TABLET, ADMIN_ROLES);
+    save_delayed_change(&mut cluster, change)?;
+    confirm_roles(&mut cluster, HUB, &[(TABLET, &[])])?;
+    finish_scenario(&mut cluster)?;
+    assert!(!cluster.is_member(TABLET));
+    Ok(())
+}
+
+#[test]
+fn a_majority_raises_the_protocol_version_of_an_idle_database_once() -> TestResult {
+    let mut cluster = Cluster::start(ClusterConfig {
+        parameters: kumo_chain::Parameters::FIRST,
+        ..ClusterConfig::new(3, 1)
+    })?;
+    cluster.stop_node(1, false);
+    cluster.stop_node(2, false);
+    run_seconds(&mut cluster, 20)?;
+    assert_eq!(cluster.chain().protocol_version(), 1);
+    cluster.start_node(1)?;
+    cluster.run_until(TIMEOUT, |cluster| cluster.chain().protocol_version() == 2)?;
+    cluster.start_node(2)?;
+    run_seconds(&mut cluster, 20)?;
+    assert_eq!(cluster.chain().confirmed_length(), 1);
+    for node in 0..4 {
+        assert_eq!(read_view(&cluster, node).chain().protocol_version(), 2);
+    }
+    finish_scenario(&mut cluster)
 }

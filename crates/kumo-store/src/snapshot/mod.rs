@@ -226,12 +226,11 @@ impl SnapshotStore {
 
 /// Splits the encoding of `chain` into the chunks that [`SnapshotStore::read_chain_state`] joins.
 pub fn split_chain_state(chain: &ChainState) -> Vec<Chunk> {
-    let pieces = match chain
-        .membership()
-        .get_rules_version_at(chain.checkpoint_count())
-    {
-        STABLE_STATE_CHUNKS_RULES_VERSION.. => chain.encode_pieces(),
-        _ => codec::encode(chain)
+    let has_stable_chunks = chain.protocol_version() > kumo_chain::FIRST_PROTOCOL_VERSION
+        || chain.rules_version() >= STABLE_STATE_CHUNKS_RULES_VERSION;
+    let pieces = match has_stable_chunks {
+        true => chain.encode_pieces(),
+        false => codec::encode(chain)
             .chunks(STATE_CHUNK_BYTES)
             .map(<[u8]>::to_vec)
             .collect(),

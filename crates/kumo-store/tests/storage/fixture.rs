@@ -43,6 +43,7 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
         nonce: [2; 16],
         application: "test".into(),
         rules_version: 1,
+        parameters: kumo_chain::Parameters::FIRST,
         members: vec![member],
     };
     let mut writer = LogWriter::new(keypair, genesis.compute_id(), [3; 16]);

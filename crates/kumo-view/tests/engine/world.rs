@@ -127,6 +127,7 @@ impl World {
             nonce: [0; 16],
             application: "accounts".into(),
             rules_version: 1,
+            parameters: Default::default(),
             members: (0..MEMBER_COUNT)
                 .map(|member| describe_member(member, get_roles(member)))
                 .collect(),
@@ -275,7 +276,8 @@ impl World {
     }
 
     pub fn append_changes(&mut self, side: usize, changes: &[Change]) -> EntryId {
-        self.append_entries(side, 0, &[Payload::Membership(&codec::encode(changes))])
+        let entry = kumo_chain::MembershipEntry::new(&Default::default(), changes.to_vec());
+        self.append_entries(side, 0, &[Payload::Membership(&entry.encode())])
     }
 
     pub fn append_anchor(&mut self, side: usize, timestamp_ms: i64) {
