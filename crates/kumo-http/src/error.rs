@@ -23,6 +23,19 @@ pub struct ErrorDetail {
     /// Present if the write may be saved despite the error. Repeat it only with the same `Idempotency-Key`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub possibly_saved: bool,
+    /// With `retry_undecidable`, the entries that may include the write's first attempt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<EntryRange>>)]
+    pub candidates: Option<Box<[EntryRange]>>,
+}
+
+/// Consecutive entries of one log.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct EntryRange {
+    pub log: String,
+    pub first_index: u64,
+    /// The index after the last entry.
+    pub end_index: u64,
 }
 
 /// The body of every response with an error status.
@@ -41,7 +54,7 @@ pub struct ErrorBody {
 #[derive(Debug)]
 pub struct ApiError {
     status: StatusCode,
-    body: ErrorBody,
+    body: Box<ErrorBody>,
     is_history_damaged: bool,
     is_pruned_read: bool,
 }
@@ -56,16 +69,17 @@ impl ApiError {
             message: message.to_string(),
             line: None,
             possibly_saved: false,
+            candidates: None,
         };
         Self {
             status,
             is_history_damaged: false,
             is_pruned_read: false,
-            body: ErrorBody {
+            body: Box::new(ErrorBody {
                 error,
                 confirmed_length: None,
                 length: None,
-            },
+            }),
         }
     }
 
@@ -100,6 +114,12 @@ impl ApiError {
             detail.message = format!("line {line}: {}", detail.message);
             detail.line = Some(line);
         }
+        self
+    }
+
+    /// Names the entries that may include the write's first attempt.
+    pub fn with_candidates(mut self, candidates: impl Iterator<Item = EntryRange>) -> Self {
+        self.body.error.candidates = Some(candidates.collect());
         self
     }
 

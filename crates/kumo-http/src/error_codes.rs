@@ -40,8 +40,21 @@ impl From<RequestError> for ApiError {
                 );
                 return Self::new(StatusCode::CONFLICT, reason.name(), message);
             }
+            RequestError::Refused { refusal, .. } => {
+                let message = format!("nothing was saved: {}", refusal.message);
+                return Self::new(StatusCode::CONFLICT, refusal.reason.name(), message);
+            }
+            RequestError::RetryUndecidable { candidates } => {
+                let ranges = candidates.iter().map(|range| super::error::EntryRange {
+                    log: range.log.to_string(),
+                    first_index: range.indexes.start,
+                    end_index: range.indexes.end,
+                });
+                return Self::new(StatusCode::CONFLICT, "retry_undecidable", &error)
+                    .with_candidates(ranges);
+            }
             RequestError::IdempotencyMismatch => {
-                let message = "this Idempotency-Key was used with another body";
+                let message = "this Idempotency-Key was used with another body, or issued for another body or member";
                 return Self::new(
                     StatusCode::UNPROCESSABLE_ENTITY,
                     "idempotency_mismatch",

@@ -14,6 +14,7 @@ mod events;
 pub mod fleet;
 mod history;
 pub mod hub;
+mod idempotency_keys;
 pub mod invitations;
 mod ledger;
 mod legacy_waybills;
@@ -65,6 +66,7 @@ pub use self::work::divide_blocking_pool;
 fn list_routes() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
         .routes(routes!(operations::post_operations))
+        .routes(routes!(idempotency_keys::issue_idempotency_key))
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))
         .routes(routes!(ledger::list_sites))

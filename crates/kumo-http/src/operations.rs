@@ -259,10 +259,37 @@ pub fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<Hash>> {
             "header Idempotency-Key has {length} bytes; expected 1 to {MAX_IDEMPOTENCY_KEY_BYTES}"
         )));
     }
+    if let Some(key) = super::idempotency_keys::parse_issued_key(key.as_bytes()) {
+        return Ok(Some(key));
+    }
     Ok(Some(Hash::compute(
         "kumo idempotency key 1",
         &[key.as_bytes()],
     )))
+}
+
+/// Returns the number of operations in `body`, and the hash that its idempotency key is bound to.
+pub async fn describe_write(
+    state: &ApiState,
+    headers: &HeaderMap,
+    body: Body,
+) -> ApiResult<(usize, Hash)> {
+    let is_ndjson = has_ndjson_body(headers);
+    let body = read_write_body(state, body, is_ndjson).await?;
+    let cost = Cost::for_write(body.len() > MAX_LIGHT_BODY_BYTES);
+    cost.run(move || {
+        let parsed = ParsedBody::parse(&body, is_ndjson, MAX_BULK_LINE_COUNT)?;
+        Ok((parsed.operations.len(), parsed.compute_hash()))
+    })
+    .await
+}
+
+async fn read_write_body(state: &ApiState, body: Body, is_ndjson: bool) -> ApiResult<Bytes> {
+    let max_bytes = match is_ndjson {
+        true => MAX_NDJSON_BYTES,
+        false => MAX_JSON_BYTES,
+    };
+    state.bodies.read_body(body, max_bytes).await
 }
 
 fn has_ndjson_body(headers: &HeaderMap) -> bool {
@@ -291,17 +318,7 @@ pub async fn post_operations(
     body: Body,
 ) -> ApiResult {
     let is_ndjson = has_ndjson_body(&headers);
-    let body = state
-        .bodies
-        .read_body(
-            body,
-            if is_ndjson {
-                MAX_NDJSON_BYTES
-            } else {
-                MAX_JSON_BYTES
-            },
-        )
-        .await?;
+    let body = read_write_body(&state, body, is_ndjson).await?;
     let Parameters { read, route, .. } = parameters?;
     let key = hash_idempotency_key(&headers)?;
     let parse_cost = Cost::for_write(body.len() > MAX_LIGHT_BODY_BYTES);
@@ -406,6 +423,7 @@ fn convert_write_error(error: NodeError, lines: &[usize]) -> ApiError {
     let line = match &error {
         NodeError::Request(
             RequestError::Rejected { index, .. }
+            | RequestError::Refused { index, .. }
             | RequestError::EntryTooLarge { index, .. }
             | RequestError::RowsTooLarge { index },
         ) => lines.get(*index).copied(),

@@ -30,7 +30,8 @@ pub struct NodeOptions {
 pub struct WriteOptions {
     /// Whether to save nothing if the latest view rejects any of the operations. `true` by default.
     pub precheck: bool,
-    /// Makes a retry on this node, also after a crash, return the first call's entries.
+    /// Makes a retry on this node return the first call's entries. After a wipe or a restore, the retry's own
+    /// entries are rejected as [`Reason::DUPLICATE`](kumo_view::Reason::DUPLICATE) instead.
     pub idempotency: Option<Idempotency>,
 }
 
@@ -201,6 +202,25 @@ impl Node {
             idempotency,
         })
         .await
+    }
+
+    /// Returns an idempotency key for one write of `operation_count` operations, and for its retries. `body` is a hash
+    /// of the request. The key adds almost nothing to entries and views, and is valid until the end of the next period.
+    pub async fn issue_key(
+        &self,
+        operation_count: usize,
+        body: kumo_log::Hash,
+    ) -> Result<Idempotency, NodeError> {
+        match self
+            .send_request(Request::IssueKey {
+                operation_count,
+                body,
+            })
+            .await?
+        {
+            Reply::IssuedKey(idempotency) => Ok(idempotency),
+            _ => unreachable!("the reply to IssueKey is a key"),
+        }
     }
 
     /// Saves `changes` as one membership entry, which takes effect once it is confirmed. Without a
@@ -418,7 +438,8 @@ impl Node {
         }
         let is_read = matches!(
             request,
-            Request::GetStatus
+            Request::IssueKey { .. }
+                | Request::GetStatus
                 | Request::ListFleet
                 | Request::ExportRecords { .. }
                 | Request::QueryHub(_)

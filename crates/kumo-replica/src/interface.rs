@@ -183,6 +183,13 @@ pub enum Request {
         /// Makes a retry save nothing.
         idempotency: Option<Idempotency>,
     },
+    /// Saves nothing. Answered with [`Reply::IssuedKey`].
+    IssueKey {
+        /// The number of operations of the write that the key is for.
+        operation_count: usize,
+        /// The hash of its request's body.
+        body: Hash,
+    },
     /// Saves one membership entry after a round trip through a confirmer majority. Answered with
     /// [`Reply::Written`] once durable; the changes take effect when the entry is confirmed.
     ChangeMembership(Vec<Change>, ChangeOptions),
@@ -240,7 +247,7 @@ pub enum Request {
 /// Identifies a write across retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Idempotency {
-    /// The hash of the client's key.
+    /// The hash of the client's key, or a key that the node issued.
     pub key: Hash,
     /// The hash of the request's body, which a retry must repeat.
     pub body: Hash,
@@ -258,6 +265,8 @@ pub enum Reply {
         /// Whether an earlier request with the same idempotency key saved them.
         is_retry: bool,
     },
+    /// An idempotency key that adds almost nothing to entries and views.
+    IssuedKey(Idempotency),
     /// The node's status.
     Status(Box<Status>),
     /// Every current member, by name.
@@ -305,6 +314,22 @@ pub enum RequestError {
         index: usize,
         /// Why the view rejects it.
         reason: Reason,
+    },
+    /// The precheck failed, and the application explains why.
+    #[error("the operation at index {index} is refused: {}", refusal.message)]
+    Refused {
+        /// The operation's index in the request.
+        index: usize,
+        /// The reason and the explanation.
+        refusal: kumo_view::Refusal,
+    },
+    /// The write may be a retry of an attempt that neither this node nor the view has a record of.
+    #[error(
+        "the idempotency key is too old to tell whether its write was saved; check the history, and repeat a missing write with a new key"
+    )]
+    RetryUndecidable {
+        /// The entries that may include that attempt.
+        candidates: Vec<kumo_sync::replication::LogRange>,
     },
     /// The idempotency key was used with another body.
     #[error("the idempotency key was already used with another body")]

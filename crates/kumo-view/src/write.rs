@@ -93,6 +93,21 @@ impl<'a> WriteGuard<'a> {
         self.published.chain()
     }
 
+    /// The writer of the new entries.
+    pub fn writer(&self) -> &Writer {
+        &self.writer
+    }
+
+    /// The log of the new entries.
+    pub fn log(&self) -> kumo_log::LogId {
+        self.first.log
+    }
+
+    /// The rules of the view.
+    pub fn application(&self) -> &dyn crate::Application {
+        &*self.shared.application
+    }
+
     /// The `checkpoint_count` of the new entries.
     pub fn checkpoint_count(&self) -> u64 {
         self.chain().checkpoint_count()

@@ -26,6 +26,7 @@ mod preview_tombstones;
 mod reads;
 mod recipes;
 mod replication;
+mod retries;
 mod rules_upgrade;
 mod search;
 mod snapshots;

@@ -28,6 +28,8 @@ pub(crate) enum RecordKind {
     Idempotency = b'i',
     /// A reading of the idempotency clock that follows every record of an earlier release.
     IdempotencyClockStart = b'I',
+    /// The number of this member's tagged requests that this disk has saved or reloaded.
+    KnownRequestCount = b'q',
     /// The newest incarnation that has an operation of this node.
     LastLog = b'l',
     /// The final end of an earlier such incarnation, by the log's id.

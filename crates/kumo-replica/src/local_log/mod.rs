@@ -1,7 +1,9 @@
 //! This node's own logs, and what it concludes from its disk at a start.
 
 pub(crate) mod displaced_entries;
+mod entry_builder;
 pub(crate) mod entry_restoration;
+pub(crate) mod idempotency;
 pub(crate) mod local_heads;
 pub(crate) mod log_record_copy;
 pub(crate) mod maintenance;

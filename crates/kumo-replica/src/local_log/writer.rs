@@ -1,30 +1,35 @@
 //! Appending to this process's own logs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::Role;
 use kumo_log::{
-    Entries, EntriesBuilder, EntryFields, EntryId, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
-    MAX_HEADS, Payload, Slice, batch::Batch, codec,
+    Entries, EntriesBuilder, EntryFields, EntryId, Hash, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
+    MAX_HEADS, Payload, Slice, batch::Batch,
 };
 use kumo_store::{RecordChange, Storage, StoreError};
-use kumo_view::{Outcome, Reason, RequestPart, ViewHandle, WriteGuard};
+use kumo_view::{ViewHandle, WriteGuard};
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Idempotency, Reply, RequestError,
     context::{
+        Context,
         environment::Environment,
         event::Event,
         group_commit::{GroupCommit, Waiter},
         records::RecordKind,
         storage::ChainStorage,
     },
-    local_log::{local_heads::LocalHeads, readiness::Readiness},
+    local_log::{
+        entry_builder::build_entries,
+        idempotency::{
+            IssuedKey, RequestEncoder,
+            records::{IdempotencyRecords, find_earlier_write},
+        },
+        local_heads::LocalHeads,
+        readiness::Readiness,
+    },
     replication::removed_upload::build_receiver_records,
 };
 
@@ -34,14 +39,6 @@ pub const MAX_WRITE_OPERATIONS: usize = 250_000;
 pub const MAX_OPERATION_BYTES: usize = MAX_ENTRY_BYTES - (64 << 10);
 /// The most entry bytes in one write.
 pub const MAX_WRITE_BYTES: usize = kumo_log::batch::MAX_BATCH_BYTES;
-
-/// The age from which an idempotency key may be forgotten.
-const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
-/// The number of idempotency keys that are kept whatever their age.
-const MIN_IDEMPOTENCY_RECORDS: usize = 50_000;
-const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
-/// The most deletions in one write to storage.
-const MAX_DELETIONS_PER_WRITE: usize = 16_384;
 
 /// Selects one of a process's two incarnations.
 ///
@@ -74,9 +71,9 @@ pub(crate) struct LocalWriter {
     /// Every log that this process has written, and how much of it is durable. That is `u64::MAX` once all its
     /// writes are, since any further entry is from a clone of this process, and is relayed like any other.
     durable_lengths: BTreeMap<LogId, u64>,
-    sweep_at: Option<Duration>,
-    /// The idempotency clock less the monotonic one, once it has been read.
-    idempotency_offset_ms: Option<i64>,
+    idempotency_records: IdempotencyRecords,
+    /// The first sequence number of the next issued key.
+    next_sequence: u64,
 }
 
 impl LocalWriter {
@@ -89,8 +86,8 @@ impl LocalWriter {
             forked_logs: BTreeSet::new(),
             written_lengths: BTreeMap::new(),
             durable_lengths: BTreeMap::new(),
-            sweep_at: None,
-            idempotency_offset_ms: None,
+            idempotency_records: IdempotencyRecords::default(),
+            next_sequence: 0,
         }
     }
 
@@ -143,20 +140,10 @@ impl LocalWriter {
         env: &mut Environment,
         write: Write<'_>,
     ) -> Result<Reply, RequestError> {
-        let Write {
-            operations,
-            precheck,
-            idempotency,
-        } = write;
-        if let Some(reply) = find_earlier_write(storage, idempotency)? {
+        if let Some(reply) = find_earlier_write(storage, write.idempotency)? {
             return Ok(reply);
         }
-        if !(1..=MAX_WRITE_OPERATIONS).contains(&operations.len()) {
-            return Err(RequestError::ItemCount(operations.len()));
-        }
-        if !readiness.is_writable() {
-            return Err(RequestError::CatchingUp);
-        }
+        check_write(readiness, write.operations.len())?;
         let writer = self.get_appendable_writer(storage, env, OwnLog::Operations);
         let (header, head) = (writer.header(), writer.head());
         let view = self.view.clone();
@@ -176,7 +163,9 @@ impl LocalWriter {
         }
 
         let heads = self.compute_write_heads(storage, &guard, head)?;
-        let entries = build_entries(env, &mut guard, &heads, operations, precheck, idempotency)?;
+        let requests = RequestEncoder::new(storage, &guard, &write, self.next_sequence)?;
+        let timestamp_ms = env.time().compute_timestamp_ms();
+        let entries = build_entries(&mut guard, &write, &requests, timestamp_ms, &heads)?;
         let (first, entry_count) = (
             EntryId {
                 log: head.log,
@@ -188,17 +177,10 @@ impl LocalWriter {
             0 => self.local_heads.prepare_log_start(storage, head.log),
             _ => Vec::new(),
         };
-        if let Some(Idempotency { key, body }) = idempotency {
-            let timestamp_ms = self.read_idempotency_clock_ms(storage, env);
-            let record = IdempotencyRecord {
-                body,
-                first,
-                entry_count,
-                timestamp_ms,
-            };
-            let key = RecordKind::Idempotency.build_key(&key.0);
-            changes.push(RecordChange::put(&key, codec::encode(&record)));
-        }
+        changes.extend(write.idempotency.map(|idempotency| {
+            (self.idempotency_records).build_record(storage, env, idempotency, (first, entry_count))
+        }));
+        changes.extend(requests.build_count_record(&guard)?);
         self.append_own_entries(storage, env, OwnLog::Operations, &entries, changes)?;
         if head.length == 0 {
             storage.record_log_start();
@@ -216,6 +198,29 @@ impl LocalWriter {
             first,
             entry_count,
             is_retry: false,
+        })
+    }
+
+    /// Returns the key for a write of `operation_count` operations whose request has the hash `body`.
+    pub fn issue_key(
+        &mut self,
+        context: &mut Context,
+        readiness: &Readiness,
+        operation_count: usize,
+        body: Hash,
+    ) -> Result<Idempotency, RequestError> {
+        check_write(readiness, operation_count)?;
+        let writer =
+            self.get_appendable_writer(&context.storage, &mut context.env, OwnLog::Operations);
+        let key = IssuedKey {
+            series: writer.head().log.to_series(),
+            sequences: self.next_sequence..self.next_sequence + operation_count as u64,
+            checkpoint_count: context.storage.checkpoint_count(),
+        };
+        self.next_sequence = key.sequences.end;
+        Ok(Idempotency {
+            key: key.encode(&context.env.key(), &body),
+            body,
         })
     }
 
@@ -303,53 +308,8 @@ impl LocalWriter {
         !is_closed && usable_length == length && is_in_view && !self.forked_logs.contains(&log)
     }
 
-    /// The clock of idempotency records. It continues from the newest record and counts only running time, so no
-    /// step of the wall clock changes their order or makes them older.
-    fn read_idempotency_clock_ms(&mut self, storage: &Storage, env: &Environment) -> i64 {
-        let now_ms = env.now().as_millis() as i64;
-        let offset_ms = self.idempotency_offset_ms.get_or_insert_with(|| {
-            let records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
-            let newest_ms = records.iter().map(|(_, record)| record.timestamp_ms).max();
-            newest_ms
-                .unwrap_or(env.time().wall_clock_ms)
-                .saturating_sub(now_ms)
-        });
-        now_ms.saturating_add(*offset_ms)
-    }
-
-    /// Deletes the idempotency records that are both old and surplus.
     pub fn expire_idempotency_records(&mut self, storage: &mut Storage, env: &Environment) {
-        let next_sweep_at = env.now() + IDEMPOTENCY_SWEEP_INTERVAL;
-        if *self.sweep_at.get_or_insert(next_sweep_at) > env.now() {
-            return;
-        }
-        self.sweep_at = Some(next_sweep_at);
-        let mut records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
-        records.sort_by_key(|(_, record)| std::cmp::Reverse(record.timestamp_ms));
-        let Some((_, last_kept)) = records.get(MIN_IDEMPOTENCY_RECORDS - 1) else {
-            return;
-        };
-        let now_ms = self.read_idempotency_clock_ms(storage, env);
-        // Earlier releases stored wall-clock times, which show no age. Their records count as written at `start_ms`.
-        let Some(start_ms) = RecordKind::IdempotencyClockStart.read::<i64>(storage, &[]) else {
-            let key = RecordKind::IdempotencyClockStart.build_key(&[]);
-            if let Err(error) = storage.put_record(&key, codec::encode(&now_ms)) {
-                tracing::warn!("cannot store the start of the idempotency clock: {error}");
-            }
-            return;
-        };
-        let expiry_ms = now_ms.saturating_sub(IDEMPOTENCY_LIFETIME_MS);
-        if expiry_ms < start_ms {
-            return;
-        }
-        let oldest_kept_ms = expiry_ms.min(last_kept.timestamp_ms);
-        records.retain(|(_, record)| record.timestamp_ms < oldest_kept_ms);
-        for expired in records.chunks(MAX_DELETIONS_PER_WRITE) {
-            let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));
-            if let Err(error) = storage.change_records(changes.collect()) {
-                return tracing::warn!("cannot delete expired idempotency records: {error}");
-            }
-        }
+        self.idempotency_records.expire_records(storage, env);
     }
 
     /// The heads of the view, the own ends that it lacks and, for an incarnation's first entry, its link to
@@ -450,102 +410,14 @@ impl LocalWriter {
     }
 }
 
-/// The write that an idempotency key stands for.
-#[derive(Debug, Serialize, Deserialize)]
-struct IdempotencyRecord {
-    body: kumo_log::Hash,
-    first: EntryId,
-    entry_count: u64,
-    timestamp_ms: i64,
-}
-
-fn find_earlier_write(
-    storage: &ChainStorage,
-    idempotency: Option<Idempotency>,
-) -> Result<Option<Reply>, RequestError> {
-    let Some(Idempotency { key, body }) = idempotency else {
-        return Ok(None);
-    };
-    match RecordKind::Idempotency.read::<IdempotencyRecord>(storage, &key.0) {
-        None => Ok(None),
-        Some(record) if record.body != body => Err(RequestError::IdempotencyMismatch),
-        Some(IdempotencyRecord {
-            first, entry_count, ..
-        }) => Ok(Some(Reply::Written {
-            first,
-            entry_count,
-            is_retry: true,
-        })),
+fn check_write(readiness: &Readiness, operation_count: usize) -> Result<(), RequestError> {
+    if !(1..=MAX_WRITE_OPERATIONS).contains(&operation_count) {
+        return Err(RequestError::ItemCount(operation_count));
     }
-}
-
-fn build_entries(
-    env: &Environment,
-    guard: &mut WriteGuard<'_>,
-    heads: &[Head],
-    operations: &[Vec<u8>],
-    precheck: bool,
-    idempotency: Option<Idempotency>,
-) -> Result<Entries, RequestError> {
-    let request_hash = idempotency.map(|Idempotency { key, body }| {
-        let hash = kumo_log::Hash::compute("kumo request 1", &[&env.key().0, &key.0, &body.0]);
-        std::array::from_fn(|index| hash.0[index])
-    });
-    let (timestamp_ms, checkpoint_count) =
-        (env.time().compute_timestamp_ms(), guard.checkpoint_count());
-    let mut builder = EntriesBuilder::default();
-    guard.prefetch(operations.iter().map(Vec::as_slice))?;
-    for (index, operation) in operations.iter().enumerate() {
-        if operation.len() > MAX_OPERATION_BYTES {
-            return Err(RequestError::EntryTooLarge {
-                index,
-                byte_count: operation.len(),
-            });
-        }
-        let request = request_hash.map(|request_hash| RequestPart {
-            request_hash,
-            index: index as u64,
-        });
-        let keyed_operation = request.and_then(|request| guard.attach_request(operation, request));
-        let operation = keyed_operation.as_ref().unwrap_or(operation);
-        let convert_error = |error| match error {
-            kumo_view::ViewError::RowsTooLarge => RequestError::RowsTooLarge { index },
-            error => RequestError::from(error),
-        };
-        let evaluation = guard.evaluate(operation).map_err(convert_error)?;
-        // A retry is saved whole, because only the first entries of its write may have survived.
-        if let (true, Outcome::Rejected(reason)) = (precheck, evaluation.outcome)
-            && reason != Reason::DUPLICATE
-        {
-            return Err(RequestError::Rejected { index, reason });
-        }
-        let bytes = evaluation.prepared.as_deref().unwrap_or(operation);
-        if precheck
-            && evaluation.outcome.is_applied()
-            && let Some(reason) = guard.find_refusal(bytes)?
-        {
-            return Err(RequestError::Rejected { index, reason });
-        }
-        (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;
-        let payload = Payload::Operation {
-            bytes,
-            writer_applied: evaluation.outcome.is_applied(),
-            request: None,
-        };
-        let heads = if index == 0 { heads } else { &[] };
-        let start = builder.byte_count();
-        builder.push(&EntryFields {
-            timestamp_ms,
-            checkpoint_count,
-            heads,
-            payload,
-        });
-        let byte_count = builder.byte_count();
-        if byte_count - start > MAX_ENTRY_BYTES || byte_count > MAX_WRITE_BYTES {
-            return Err(RequestError::EntryTooLarge { index, byte_count });
-        }
+    match readiness.is_writable() {
+        true => Ok(()),
+        false => Err(RequestError::CatchingUp),
     }
-    Ok(builder.finish())
 }
 
 fn open_log(env: &mut Environment) -> LogWriter {

@@ -92,6 +92,15 @@ impl Replica {
                     )
                     .map(Some);
             }
+            Request::IssueKey {
+                operation_count,
+                body,
+            } => Reply::IssuedKey((self.writer).issue_key(
+                context,
+                &self.readiness,
+                operation_count,
+                body,
+            )?),
             Request::ChangeMembership(changes, options) => {
                 self.membership.start_request(
                     &context.storage,

@@ -1,0 +1,112 @@
+//! Retries on a node that has lost its records of idempotency keys.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::{Response, TestNode, build_receive, copy_directory, send_request};
+
+fn start_pair(arguments: &[&str]) -> (TestNode, TestNode) {
+    let mut hub =
+        TestNode::initialize(&[&["--name", "hub", "--rules-version", "5"], arguments].concat());
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    let device = hub.start_member("tablet", &["writer"]);
+    (hub, device)
+}
+
+fn issue_key(node: &TestNode, operation: &Value) -> String {
+    let body = node.post("/v1/idempotency-keys", operation).expect_ok();
+    body["key"].as_str().unwrap().to_owned()
+}
+
+fn post_with_key(node: &TestNode, key: &str, operation: &Value) -> Response {
+    let request = node.build_request(Method::POST, "/v1/operations");
+    send_request(request.header("idempotency-key", key).json(operation))
+}
+
+fn wipe_node(node: &mut TestNode, hub: &TestNode) {
+    node.wait_for_same_view(hub);
+    assert!(node.terminate());
+    std::fs::remove_dir_all(node.data_directory().join("data")).unwrap();
+    node.start(&["--peer", &hub.listen_address]);
+    node.wait_for_same_view(hub);
+}
+
+fn assert_rice(node: &TestNode, quantity: u64) {
+    let row = &node.get_items("/v1/stock?item=rice")[0];
+    assert!(
+        row["quantity"] == quantity && row["needs_recount"] != true,
+        "{row}"
+    );
+    assert_eq!(node.get_items("/v1/conflicts"), json!([]));
+}
+
+#[test]
+fn an_issued_key_counts_once_after_a_wipe_and_is_bound_to_its_body() {
+    let (hub, mut device) = start_pair(&[]);
+    let operation = build_receive("north", "rice", 10);
+    let [unused_key, key] = [(); 2].map(|()| issue_key(&device, &operation));
+    let first = post_with_key(&device, &key, &operation).expect_ok();
+    assert_eq!(
+        post_with_key(&device, &key, &operation).expect_ok()["id"],
+        first["id"]
+    );
+
+    wipe_node(&mut device, &hub);
+    for (node, quantity) in [(&device, 11), (&hub, 10)] {
+        post_with_key(node, &key, &build_receive("north", "rice", quantity)).assert_error(
+            422,
+            "idempotency_mismatch",
+            "another body",
+        );
+    }
+    assert_eq!(
+        post_with_key(&device, &key, &operation).expect_ok()["reason"],
+        "duplicate"
+    );
+    assert_eq!(
+        post_with_key(&device, &unused_key, &operation).expect_ok()["outcome"],
+        "applied"
+    );
+    device.wait_for_same_view(&hub);
+    assert_rice(&hub, 20);
+}
+
+#[test]
+fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
+    let (hub, mut device) = start_pair(&[]);
+    let (data_path, backup_path) = (
+        device.data_directory().join("data"),
+        device.get_path("backup"),
+    );
+    assert!(device.terminate());
+    copy_directory(&data_path, &backup_path);
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_for_same_view(&hub);
+    let operation = build_receive("north", "rice", 10);
+    let keys = [issue_key(&device, &operation), "chosen".to_owned()];
+    let post_both = |device: &TestNode| {
+        for key in &keys {
+            assert_eq!(
+                post_with_key(device, key, &operation).expect_ok()["outcome"],
+                "applied"
+            );
+        }
+    };
+    device.disconnect();
+    post_both(&device);
+    let bundle_path = device.get_path("writes.kumo");
+    let bundle_path = bundle_path.to_str().unwrap();
+    device.run_json(&["bundle", "export", bundle_path]);
+    hub.run_json(&["bundle", "import", bundle_path]);
+
+    assert!(device.terminate());
+    std::fs::remove_dir_all(&data_path).unwrap();
+    copy_directory(&backup_path, &data_path);
+    device.start(&[]);
+    device.wait_until_ready();
+    post_both(&device);
+    device.reconnect(&hub);
+    assert_eq!(hub.count_operations(), 4);
+    assert_rice(&hub, 20);
+}

@@ -1,0 +1,76 @@
+//! Evaluates the operations of a write, and encodes their entries.
+
+use kumo_log::{Entries, EntriesBuilder, EntryFields, Head, MAX_ENTRY_BYTES, Payload};
+use kumo_view::{Evaluation, Reason, ViewError, WriteGuard};
+
+use super::{
+    idempotency::RequestEncoder,
+    writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, Write},
+};
+use crate::RequestError;
+
+/// Returns one entry for each operation of `write`, of which the first has `heads`.
+pub(super) fn build_entries(
+    guard: &mut WriteGuard<'_>,
+    write: &Write<'_>,
+    requests: &RequestEncoder,
+    timestamp_ms: i64,
+    mut heads: &[Head],
+) -> Result<Entries, RequestError> {
+    guard.check_memory_budget()?;
+    guard.set_timestamp_ms(timestamp_ms);
+    guard.prefetch(write.operations.iter().map(Vec::as_slice))?;
+    let mut builder = EntriesBuilder::default();
+    for (index, operation) in write.operations.iter().enumerate() {
+        let byte_count = operation.len();
+        if byte_count > MAX_OPERATION_BYTES {
+            return Err(RequestError::EntryTooLarge { index, byte_count });
+        }
+        let convert_error = |error| match error {
+            ViewError::RowsTooLarge => RequestError::RowsTooLarge { index },
+            error => RequestError::from(error),
+        };
+        let (operation, request) = requests.encode_request(guard, operation, index as u64)?;
+        let evaluation = (guard.evaluate_request(&operation, request)).map_err(convert_error)?;
+        let bytes = evaluation.prepared.as_deref().unwrap_or(&operation);
+        if write.precheck {
+            check_evaluation(guard, &evaluation, bytes, index)?;
+        }
+        (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;
+        let start = builder.byte_count();
+        builder.push(&EntryFields {
+            timestamp_ms,
+            checkpoint_count: guard.checkpoint_count(),
+            heads: std::mem::take(&mut heads),
+            payload: Payload::Operation {
+                bytes,
+                writer_applied: evaluation.outcome.is_applied(),
+                request,
+            },
+        });
+        let byte_count = builder.byte_count();
+        if byte_count - start > MAX_ENTRY_BYTES || byte_count > MAX_WRITE_BYTES {
+            return Err(RequestError::EntryTooLarge { index, byte_count });
+        }
+    }
+    Ok(builder.finish())
+}
+
+/// The precheck of the operation at `index`, whose prepared form is `bytes`.
+fn check_evaluation(
+    guard: &WriteGuard<'_>,
+    evaluation: &Evaluation,
+    bytes: &[u8],
+    index: usize,
+) -> Result<(), RequestError> {
+    let reason = match (evaluation.outcome.reason(), evaluation.refusal.clone()) {
+        // A retry is saved whole, because only the first entries of its write may have survived.
+        (Some(Reason::DUPLICATE), _) => None,
+        (_, Some(refusal)) => return Err(RequestError::Refused { index, refusal }),
+        (Some(reason), None) => Some(reason),
+        (None, None) => guard.find_refusal(bytes)?,
+    };
+    reason.map_or(Ok(()), |reason| {
+        Err(RequestError::Rejected { index, reason })
+    })
+}

@@ -1,0 +1,67 @@
+//! Idempotency keys that a node issues. Their sequence numbers cost almost nothing in entries and views.
+
+use std::ops::Range;
+
+use kumo_log::{Hash, PublicKey, codec};
+
+use crate::RequestError;
+
+/// The first bytes of an issued key. The hash of a client's key has them with a probability of 2^-48.
+const PREFIX: &[u8] = b"issued";
+const INTEGER_BYTES: usize = 6;
+
+/// The content of an [`Idempotency::key`](crate::Idempotency::key) that a node issued.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct IssuedKey {
+    /// See [`LogId::to_series`](kumo_log::LogId::to_series).
+    pub series: u64,
+    /// One number for each operation.
+    pub sequences: Range<u64>,
+    /// The number of checkpoints that the node had.
+    pub checkpoint_count: u64,
+}
+
+impl IssuedKey {
+    /// Returns the prefix, three integers, and a checksum that binds them to `member` and `body`.
+    pub fn encode(&self, member: &PublicKey, body: &Hash) -> Hash {
+        let integers = [self.series, self.sequences.start, self.checkpoint_count];
+        let content = codec::encode(&(integers, self.sequences.end));
+        let checksum = Hash::compute("kumo issued key 1", &[&member.0, &body.0, &content]);
+        let [series, start, count] = integers.map(u64::to_le_bytes);
+        let integers = [&series, &start, &count].map(|bytes| &bytes[..INTEGER_BYTES]);
+        let bytes = [PREFIX, &integers.concat(), &checksum.0].concat();
+        Hash(std::array::from_fn(|index| bytes[index]))
+    }
+
+    /// Returns `None` for a client's key, and fails if `key` was issued for another member or request.
+    pub fn decode(
+        key: &Hash,
+        member: &PublicKey,
+        body: &Hash,
+        operation_count: usize,
+    ) -> Result<Option<Self>, RequestError> {
+        let Some(bytes) = key.0.strip_prefix(PREFIX) else {
+            return Ok(None);
+        };
+        let [series, start, checkpoint_count] = std::array::from_fn(|index| {
+            let bytes = bytes[index * INTEGER_BYTES..][..INTEGER_BYTES].iter();
+            bytes.rfold(0, |value, &byte| value << 8 | u64::from(byte))
+        });
+        let issued = Self {
+            series,
+            sequences: start..start + operation_count as u64,
+            checkpoint_count,
+        };
+        match issued.encode(member, body) == *key {
+            true => Ok(Some(issued)),
+            false => Err(RequestError::IdempotencyMismatch),
+        }
+    }
+}
+
+impl crate::Idempotency {
+    /// Whether `key` has the form of the keys that nodes issue.
+    pub fn is_issued_key(key: &Hash) -> bool {
+        key.0.starts_with(PREFIX)
+    }
+}

@@ -1,0 +1,167 @@
+//! Makes the retry of a write count once.
+//!
+//! The node's [`records`] answer a retry with the first attempt's entries. If a wipe or a restore has taken them, the
+//! retry is saved, and every view rejects it by the [`Request`] in its entries.
+
+mod issued_key;
+pub(crate) mod records;
+
+use std::borrow::Cow;
+
+use kumo_log::{Hash, LogId, PublicKey, Request, codec};
+use kumo_store::RecordChange;
+use kumo_sync::replication::LogRange;
+use kumo_view::{Application, RequestPart, ViewError, WriteGuard};
+
+pub(super) use self::issued_key::IssuedKey;
+use super::writer::Write;
+use crate::{Idempotency, RequestError, context::storage::ChainStorage};
+
+/// Derives the request of each operation of one write.
+pub(super) enum RequestEncoder {
+    Unkeyed,
+    /// The key is in the series of the log that is written.
+    Issued(IssuedKey),
+    IssuedEarlier(IssuedKey),
+    Client(ClientKey),
+}
+
+pub(super) struct ClientKey {
+    /// Covers the member, the key and the body.
+    request_hash: Hash,
+    /// Also covers the operations, since one body can ask for others on another view.
+    tag_hash: Hash,
+    is_short: bool,
+    /// The member's tagged requests in the view of which this disk has no record. The entries do not count them as
+    /// observed, since the write may be a retry of one.
+    unknown_count: u64,
+}
+
+impl RequestEncoder {
+    /// Prepares `write`, of whose key `storage` has no record. `next_sequence` is the first number that this process
+    /// has not issued.
+    pub fn new(
+        storage: &ChainStorage,
+        guard: &WriteGuard<'_>,
+        write: &Write<'_>,
+        next_sequence: u64,
+    ) -> Result<Self, RequestError> {
+        let Some(idempotency @ Idempotency { key, body }) = write.idempotency else {
+            return Ok(Self::Unkeyed);
+        };
+        let (member, periods) = (&guard.writer().key, &guard.writer().periods);
+        let Some(key) = IssuedKey::decode(&key, member, &body, write.operations.len())? else {
+            let unknown_count = guard
+                .count_requests()?
+                .saturating_sub(records::count_known_requests(storage));
+            let key = ClientKey::new(guard.application(), member, idempotency, write.operations);
+            return Ok(Self::Client(ClientKey {
+                unknown_count,
+                ..key
+            }));
+        };
+        let is_own = key.series == guard.log().to_series();
+        // No other process has used an own key, and its record would not have expired yet.
+        let is_unused =
+            is_own && next_sequence < key.sequences.end + records::MIN_RECORD_COUNT as u64;
+        if !is_unused && periods.find_index(key.checkpoint_count) + 1 < periods.index() {
+            let candidates = list_series_entries(storage, member, key.series);
+            return Err(RequestError::RetryUndecidable { candidates });
+        }
+        Ok(if is_own {
+            Self::Issued(key)
+        } else {
+            Self::IssuedEarlier(key)
+        })
+    }
+
+    /// Returns the bytes and the request with which `guard` evaluates `operation`, which is at `index` in the write.
+    pub fn encode_request<'a>(
+        &self,
+        guard: &WriteGuard<'_>,
+        operation: &'a [u8],
+        index: u64,
+    ) -> Result<(Cow<'a, [u8]>, Option<Request>), ViewError> {
+        let request = match self {
+            Self::Unkeyed => return Ok((operation.into(), None)),
+            Self::Issued(key) => Request::Issued {
+                sequence: key.sequences.start + index,
+            },
+            Self::IssuedEarlier(key) => Request::IssuedEarlier {
+                series: key.series,
+                sequence: key.sequences.start + index,
+                checkpoint_count: key.checkpoint_count,
+            },
+            Self::Client(key) => {
+                let request_hash = std::array::from_fn(|index| key.request_hash.0[index]);
+                if let Some(bytes) = guard.attach_request(
+                    operation,
+                    RequestPart {
+                        request_hash,
+                        index,
+                    },
+                ) {
+                    return Ok((bytes.into(), None));
+                }
+                let observed_count = guard.count_requests()? - key.unknown_count;
+                Request::from_client_hash(&key.tag_hash, index, observed_count, key.is_short)
+            }
+        };
+        Ok((operation.into(), Some(request)))
+    }
+
+    /// Counts the requests that `guard` has evaluated as known to this disk.
+    pub fn build_count_record(
+        &self,
+        guard: &WriteGuard<'_>,
+    ) -> Result<Option<RecordChange>, ViewError> {
+        let Self::Client(key) = self else {
+            return Ok(None);
+        };
+        let known_count = guard.count_requests()? - key.unknown_count;
+        Ok((known_count > 0).then(|| records::build_count_record(known_count)))
+    }
+}
+
+impl ClientKey {
+    fn new(
+        application: &dyn Application,
+        member: &PublicKey,
+        Idempotency { key, body }: Idempotency,
+        operations: &[Vec<u8>],
+    ) -> Self {
+        let request_hash = Hash::compute("kumo request 1", &[&member.0, &key.0, &body.0]);
+        let hashes = Vec::from_iter(
+            operations
+                .iter()
+                .map(|bytes| application.hash_client_fields(bytes)),
+        );
+        Self {
+            request_hash,
+            tag_hash: Hash::compute(
+                "kumo request tag 1",
+                &[&request_hash.0, &codec::encode(&hashes)],
+            ),
+            is_short: matches!(hashes[..], [Some(_)]),
+            unknown_count: 0,
+        }
+    }
+}
+
+/// The entries of the log of `member` whose process issued the keys of `series`.
+fn list_series_entries(storage: &ChainStorage, member: &PublicKey, series: u64) -> Vec<LogRange> {
+    let graph = storage.graph();
+    let first_id = LogId(u128::from(series).to_le_bytes());
+    let confirmed_log = graph
+        .chain()
+        .logs()
+        .range(first_id..)
+        .next()
+        .map(|(log, _)| *log);
+    let mut logs = (graph.tail().iter_writer_ends(*member).map(|end| end.log)).chain(confirmed_log);
+    let log = logs.find(|log| log.to_series() == series);
+    Vec::from_iter(log.map(|log| LogRange {
+        log,
+        indexes: 0..graph.get_held_length(&log),
+    }))
+}

@@ -1,0 +1,143 @@
+//! The stored writes that idempotency keys stand for.
+
+use std::time::Duration;
+
+use kumo_log::{EntryId, codec};
+use kumo_store::{RecordChange, Storage};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Idempotency, Reply, RequestError,
+    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+};
+
+/// The age from which an idempotency key may be forgotten.
+const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
+/// The number of idempotency keys that are kept whatever their age.
+pub(super) const MIN_RECORD_COUNT: usize = 50_000;
+const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+/// The most deletions in one write to storage.
+const MAX_DELETIONS_PER_WRITE: usize = 16_384;
+
+/// Stamps and expires the records.
+#[derive(Default)]
+pub(crate) struct IdempotencyRecords {
+    sweep_at: Option<Duration>,
+    /// The idempotency clock less the monotonic one, once it has been read.
+    clock_offset_ms: Option<i64>,
+}
+
+impl IdempotencyRecords {
+    /// Makes `idempotency` stand for `entry_count` entries from `first` on.
+    pub fn build_record(
+        &mut self,
+        storage: &Storage,
+        env: &Environment,
+        idempotency: Idempotency,
+        (first, entry_count): (EntryId, u64),
+    ) -> RecordChange {
+        let record = IdempotencyRecord {
+            body: idempotency.body,
+            first,
+            entry_count,
+            timestamp_ms: self.read_clock_ms(storage, env),
+        };
+        RecordChange::put(
+            &RecordKind::Idempotency.build_key(&idempotency.key.0),
+            codec::encode(&record),
+        )
+    }
+
+    /// The clock of idempotency records. It continues from the newest record and counts only running time, so no
+    /// step of the wall clock changes their order or makes them older.
+    fn read_clock_ms(&mut self, storage: &Storage, env: &Environment) -> i64 {
+        let now_ms = env.now().as_millis() as i64;
+        let offset_ms = self.clock_offset_ms.get_or_insert_with(|| {
+            let records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
+            let newest_ms = records.iter().map(|(_, record)| record.timestamp_ms).max();
+            newest_ms
+                .unwrap_or(env.time().wall_clock_ms)
+                .saturating_sub(now_ms)
+        });
+        now_ms.saturating_add(*offset_ms)
+    }
+
+    /// Deletes the idempotency records that are both old and surplus.
+    pub fn expire_records(&mut self, storage: &mut Storage, env: &Environment) {
+        let next_sweep_at = env.now() + IDEMPOTENCY_SWEEP_INTERVAL;
+        if *self.sweep_at.get_or_insert(next_sweep_at) > env.now() {
+            return;
+        }
+        self.sweep_at = Some(next_sweep_at);
+        let mut records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
+        records.sort_by_key(|(_, record)| std::cmp::Reverse(record.timestamp_ms));
+        let Some((_, last_kept)) = records.get(MIN_RECORD_COUNT - 1) else {
+            return;
+        };
+        let now_ms = self.read_clock_ms(storage, env);
+        // Earlier releases stored wall-clock times, which show no age. Their records count as written at `start_ms`.
+        let Some(start_ms) = RecordKind::IdempotencyClockStart.read::<i64>(storage, &[]) else {
+            let key = RecordKind::IdempotencyClockStart.build_key(&[]);
+            if let Err(error) = storage.put_record(&key, codec::encode(&now_ms)) {
+                tracing::warn!("cannot store the start of the idempotency clock: {error}");
+            }
+            return;
+        };
+        let expiry_ms = now_ms.saturating_sub(IDEMPOTENCY_LIFETIME_MS);
+        if expiry_ms < start_ms {
+            return;
+        }
+        let oldest_kept_ms = expiry_ms.min(last_kept.timestamp_ms);
+        records.retain(|(_, record)| record.timestamp_ms < oldest_kept_ms);
+        for expired in records.chunks(MAX_DELETIONS_PER_WRITE) {
+            let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));
+            if let Err(error) = storage.change_records(changes.collect()) {
+                return tracing::warn!("cannot delete expired idempotency records: {error}");
+            }
+        }
+    }
+}
+
+/// The write that an idempotency key stands for.
+#[derive(Debug, Serialize, Deserialize)]
+struct IdempotencyRecord {
+    body: kumo_log::Hash,
+    first: EntryId,
+    entry_count: u64,
+    timestamp_ms: i64,
+}
+
+/// The reply to the write that has used `idempotency`, if there is a record of it.
+pub(crate) fn find_earlier_write(
+    storage: &ChainStorage,
+    idempotency: Option<Idempotency>,
+) -> Result<Option<Reply>, RequestError> {
+    let Some(Idempotency { key, body }) = idempotency else {
+        return Ok(None);
+    };
+    match RecordKind::Idempotency.read::<IdempotencyRecord>(storage, &key.0) {
+        None => Ok(None),
+        Some(record) if record.body != body => Err(RequestError::IdempotencyMismatch),
+        Some(IdempotencyRecord {
+            first, entry_count, ..
+        }) => Ok(Some(Reply::Written {
+            first,
+            entry_count,
+            is_retry: true,
+        })),
+    }
+}
+
+/// The number of this member's tagged requests that this disk has, or has had, a record of.
+pub(super) fn count_known_requests(storage: &Storage) -> u64 {
+    RecordKind::KnownRequestCount
+        .read(storage, &[])
+        .unwrap_or(0)
+}
+
+pub(super) fn build_count_record(known_count: u64) -> RecordChange {
+    RecordChange::put(
+        &RecordKind::KnownRequestCount.build_key(&[]),
+        codec::encode(&known_count),
+    )
+}
