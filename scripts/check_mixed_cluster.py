@@ -136,11 +136,9 @@ def wait_for_convergence(nodes: list[Node], expected_quantity: int) -> None:
     wait_until(f"equal confirmed views with quantity {expected_quantity}", is_converged)
 
 
-def form_cluster(nodes: list[Node]) -> None:
+def form_cluster(nodes: list[Node], *founder_arguments: str) -> None:
     founder = nodes[0]
-    database = founder.initialize_directory(
-        "--name", founder.name, "--planned-hubs", str(HUB_COUNT)
-    )
+    database = founder.initialize_directory("--name", founder.name, *founder_arguments)
     founder.start_process()
     founder.run_command("status", "--wait")
     for node in nodes[1:]:
@@ -174,7 +172,7 @@ def check_isolated_start(hub: Node, expected_state: str) -> None:
 
 def check_cluster(root: Path, nodes: list[Node], reboot_command: list[str] | None) -> None:
     hub, devices = nodes[0], nodes[HUB_COUNT:]
-    form_cluster(nodes)
+    form_cluster(nodes, "--planned-hubs", str(HUB_COUNT))
     check_directory_lock(hub)
     assert hub.stop_process(signal.SIGINT) == 0, "expected exit code 0 after SIGINT"
     shutil.copytree(root / hub.name, root / "backup")

@@ -91,7 +91,7 @@ impl DataDirectory {
     pub fn initialize(&self, identity: &Identity, settings: &Settings) -> Result<(), SetupError> {
         settings.validate()?;
         create_private_directory(&self.path)?;
-        let lock = self.lock();
+        let lock = self.acquire_lock();
         let has_data = fs::read_dir(self.data_path()).is_ok_and(|mut entries| {
             !entries.all(|entry| {
                 entry.is_ok_and(|entry| {
@@ -207,8 +207,15 @@ impl DataDirectory {
         marker::prepare_marker_path(&self.runtime_directory, identity)
     }
 
-    /// Takes the directory's exclusive lock, which lasts until the file is closed or the process ends.
+    /// Locks the directory, and raises its format version so that this release may change it.
     pub(crate) fn lock(&self) -> Result<File, SetupError> {
+        let lock = self.acquire_lock()?;
+        crate::data_format::raise_format_version(&self.path.join(IDENTITY_FILE))?;
+        Ok(lock)
+    }
+
+    /// Takes the directory's exclusive lock, which lasts until the file is closed or the process ends.
+    fn acquire_lock(&self) -> Result<File, SetupError> {
         kumo_platform::try_lock_path(&self.path)
             .map_err(SetupError::for_file(&self.path))?
             .ok_or_else(|| SetupError::Locked(self.path.clone()))

@@ -8,8 +8,7 @@ use kumo_view::Application;
 use serde::{Deserialize, Serialize};
 
 use crate::SetupError;
-
-const FORMAT_VERSION: u32 = 1;
+use crate::data_format::{FORMAT_VERSION, check_format_version};
 
 /// The content of `identity.json`. It survives a wipe of the node's data.
 #[derive(Clone, Debug)]
@@ -24,7 +23,7 @@ pub struct Identity {
 
 #[derive(Serialize, Deserialize)]
 struct IdentityFile {
-    version: u32,
+    version: u64,
     database_id: DatabaseId,
     public_key: PublicKey,
     secret_key: String,
@@ -109,12 +108,7 @@ impl Identity {
 
     pub(crate) fn parse_json(text: &str) -> Result<Self, String> {
         let file: IdentityFile = serde_json::from_str(text).map_err(|error| error.to_string())?;
-        if file.version != FORMAT_VERSION {
-            return Err(format!(
-                "version is {}; this program reads version {FORMAT_VERSION}",
-                file.version
-            ));
-        }
+        check_format_version(file.version)?;
         let seed = hex::FromHex::from_hex(&file.secret_key)
             .map_err(|_| "secret_key is not 64 hex digits")?;
         let keypair = Keypair::from_seed(seed);

@@ -41,6 +41,7 @@
 //! ```
 
 mod bundle;
+mod data_format;
 mod directory;
 mod error;
 mod first_view;

@@ -5,6 +5,7 @@ mod audit;
 mod commands;
 mod corrections;
 mod damage;
+mod data_format;
 mod derived_reads;
 mod disasters;
 mod events;

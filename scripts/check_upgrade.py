@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Upgrades a cluster of each released program on loopback, one node at a time."""
+
+import argparse
+import hashlib
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from check_mixed_cluster import HUB_COUNT, Node, form_cluster, wait_for_convergence, wait_until
+
+DEVICE_COUNT = 2
+BATCH_OPERATION_COUNT = 20
+# A node's first starts on the new program are killed after these times.
+KILL_DELAYS_SECONDS = [0.002, 0.005, 0.01, 0.02, 0.04, 0.08, 0.16]
+
+
+def hash_files(node: Node) -> dict[Path, str]:
+    paths = (path for path in (node.root / node.name).rglob("*") if path.is_file())
+    return {path: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+
+
+def read_confirmed_outcomes(node: Node) -> list[Any]:
+    items = node.fetch_json("history?view=confirmed&limit=1000")["items"]
+    return [(item["id"], item["outcome"]) for item in items]
+
+
+def list_outdated_members(hub: Node) -> set[str]:
+    items = hub.fetch_json("fleet").get("items", [])
+    return {item["name"] for item in items if item["needs_upgrade"]}
+
+
+def upgrade_node(node: Node, program: list[str], signal_number: int) -> None:
+    """Interrupts the migration, and checks that the old program refuses the migrated directory."""
+    old_program = node.program
+    node.stop_process(signal_number)
+    for delay in KILL_DELAYS_SECONDS:
+        node.process = subprocess.Popen(
+            [*program, "serve", "--data-dir", node.name],
+            cwd=node.root,
+            env=node.environment,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+        time.sleep(delay)
+        node.stop_process()
+    node.program = program
+    node.start_process()
+    node.stop_process()
+
+    node.program, expected_hashes = old_program, hash_files(node)
+    try:
+        node.run_command("serve")
+    except RuntimeError as error:
+        assert "version is 2" in str(error), error
+    else:
+        raise AssertionError(f"the old program opened the migrated directory of {node.name}")
+    assert hash_files(node) == expected_hashes, f"the old program changed a file of {node.name}"
+    node.program = program
+    node.start_process()
+    wait_until(f"{node.name} has a view", lambda: bool(node.fetch_json("digest")))
+
+
+def check_outdated_devices(hubs: list[Node], devices: list[Node], quantity: int) -> int:
+    """Checks that `devices` get no data and are named. Returns the hubs' new `quantity`."""
+    names = {device.name for device in devices}
+    wait_until(
+        f"each hub's fleet names {names}",
+        lambda: all(list_outdated_members(hub) == names for hub in hubs),
+    )
+    for hub in hubs:
+        problems = " ".join(hub.fetch_json("status")["problems"])
+        assert all(name in problems for name in names) and "upgrade" in problems, problems
+    expected_digests = [device.fetch_json("digest") for device in devices]
+    quantity += hubs[0].receive_stock(1, "--wait")
+    wait_for_convergence(hubs, quantity)
+    time.sleep(3)
+    assert [device.fetch_json("digest") for device in devices] == expected_digests
+    assert not any(device.fetch_json("status")["quorum"] for device in devices)
+    return quantity
+
+
+def check_upgrade(nodes: list[Node], program: list[str]) -> None:
+    hubs, devices = nodes[:HUB_COUNT], nodes[HUB_COUNT:]
+    form_cluster(nodes)
+    quantity = sum(node.receive_stock(BATCH_OPERATION_COUNT, "--wait") for node in nodes)
+    wait_for_convergence(nodes, quantity)
+    expected_outcomes = read_confirmed_outcomes(hubs[0])
+    assert len(expected_outcomes) > quantity
+    hubs[0].run_command("bundle", "export", "hub.bundle")
+
+    for hub, signal_number in zip(hubs, [signal.SIGINT, signal.SIGKILL, signal.SIGKILL], strict=True):
+        upgrade_node(hub, program, signal_number)
+        quantity += sum(node.receive_stock(BATCH_OPERATION_COUNT) for node in hubs)
+    wait_for_convergence(hubs, quantity)
+    print("  the hubs are upgraded one at a time, without an operator or a lost write", flush=True)
+
+    backlogs = [device.receive_stock(BATCH_OPERATION_COUNT) for device in devices]
+    quantity = check_outdated_devices(hubs, devices, quantity)
+    print("  old devices keep writing, get no data, and are named", flush=True)
+
+    upgrade_node(devices[0], program, signal.SIGKILL)
+    wait_for_convergence([*hubs, devices[0]], quantity + backlogs[0])
+    quantity += sum(backlogs)
+    devices[1].run_command("bundle", "export", "device.bundle")
+    for name in ["device.bundle", "hub.bundle"]:
+        hubs[1].run_command("bundle", "import", name)
+    wait_for_convergence([*hubs, devices[0]], quantity)
+    upgrade_node(devices[1], program, signal.SIGINT)
+    wait_for_convergence(nodes, quantity)
+    wait_until("no hub names a member", lambda: not any(map(list_outdated_members, hubs)))
+    print("  their backlogs merge once, after an upgrade and by bundle", flush=True)
+
+    hubs[0].run_command("rules", "upgrade")
+    quantity += sum(node.receive_stock(1, "--wait") for node in nodes)
+    wait_for_convergence(nodes, quantity)
+    for node in nodes:
+        outcomes = read_confirmed_outcomes(node)[: len(expected_outcomes)]
+        assert outcomes == expected_outcomes, f"a confirmed outcome has changed on {node.name}"
+    print("  the confirmed outcomes are unchanged under the newest rules", flush=True)
+
+
+def run_cluster(old_program: list[str], program: list[str]) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        root = Path(directory)
+        (root / "runtime").mkdir(mode=0o700)
+        nodes = [Node(root, index, old_program) for index in range(HUB_COUNT + DEVICE_COUNT)]
+        try:
+            check_upgrade(nodes, program)
+        except Exception:
+            for path in sorted(root.glob("*.log")):
+                print(f"{path.name}:", *path.read_text().splitlines()[-15:], sep="\n")
+            raise
+        finally:
+            for node in nodes:
+                node.stop_process()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=os.path.abspath, help="the kumo to upgrade to")
+    parser.add_argument("old_programs", type=os.path.abspath, nargs="+", help="released programs")
+    arguments = parser.parse_args()
+    for old_program in arguments.old_programs:
+        print(f"from {old_program}:", flush=True)
+        run_cluster([old_program], [arguments.program])
+
+
+if __name__ == "__main__":
+    main()
