@@ -199,7 +199,6 @@ impl Network {
                         link,
                         peer,
                         kind,
-                        protocol_version: kumo_sync::replication::LINK_PROTOCOL_VERSION,
                     },
                 );
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
 use kumo_ledger::parse_operation;
 use kumo_log::batch::Batch;
 use kumo_log::{
@@ -155,7 +156,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
 fn read_fixture_messages() -> Vec<Vec<u8>> {
     let directory = concat!(
         env!("CARGO_MANIFEST_DIR"),
-        "/../crates/kumo-cli/tests/fixtures/format-2/messages"
+        "/../crates/kumo-cli/tests/fixtures/messages"
     );
     let entries = std::fs::read_dir(directory).unwrap();
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
@@ -310,12 +311,9 @@ fn encode_branch_query() -> bytes::Bytes {
         header: run.header,
         losing_branch: run.signed_head(),
     };
-    let query = Query {
-        nonce: [0; 16],
-        path: Vec::new(),
-        body: [&b"Branch1"[..], &codec::encode(&proof)].concat().into(),
-    };
-    Message::Query(query).encode()
+let call = BranchRequest { proof, is_known_fork: false }.to_call(Destination::NearestConfirmer);
+let request = SignedRequest::sign(get_keypair(STOLEN_WRITER), &database, [0; 16], &call);
+    request.into_message().encode()
 }
 
 pub(crate) fn export_bundle(network: &mut Network) -> Vec<u8> {
@@ -458,7 +456,6 @@ pub(crate) fn generate_hub_queries() -> impl Iterator<Item = String> {
     ];
     let others = [
         r#""Releases1""#,
-        Node::MISSING_LOGS_QUERY,
         Node::POSSIBLE_HOLDERS_QUERY,
         r#"{"items":[{"balance":35}],"byte_count":14,"cursor":1,"is_full":false}"#,
     ];

@@ -112,24 +112,6 @@ pub struct Message {
     pub body: Body,
 }
 
-impl Message {
-    /// The message for a confirmer of protocol version 1, which has no [`DiskState::Lost`]. It would
-    /// count such a sender towards an election, so it gets no pre-vote reply or promise from one.
-    /// It has no [`Body::SlowLinks`] either, and ignores a [`Body::PromisePending`].
-    pub fn to_version_1(&self) -> Option<Self> {
-        let disk_state = match (self.disk_state, &self.body) {
-            (_, Body::SlowLinks { .. }) => return None,
-            (DiskState::Lost, Body::PreVoteReply { .. } | Body::Promise { .. }) => return None,
-            (DiskState::Lost, _) => DiskState::Unverified,
-            (disk_state, _) => disk_state,
-        };
-        Some(Self {
-            disk_state,
-            ..self.clone()
-        })
-    }
-}
-
 /// The content of a [`Message`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 /// What a confirmer knows about its durable state. Both states other than `Current` are `recovering`.
-///
-/// The first two variants have the encodings of protocol version 1's `is_current` flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskState {
     /// It has no boot marker, so its disk is either intact or an old copy.
@@ -83,7 +81,6 @@ impl QuorumRule {
 
 #[cfg(test)]
 mod tests {
-    use kumo_log::codec;
 
     use super::{DiskState::*, QuorumError::*, *};
 
@@ -123,13 +120,5 @@ mod tests {
                 "{rule:?}, {states:?}"
             );
         }
-    }
-
-    #[test]
-    fn states_of_protocol_version_1_encode_as_its_flag() {
-        assert_eq!(
-            codec::encode(&[Unverified, Current]),
-            codec::encode(&[false, true])
-        );
     }
 }

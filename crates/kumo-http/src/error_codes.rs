@@ -68,7 +68,6 @@ impl From<RequestError> for ApiError {
             | RequestError::UploadInterrupted { .. }
             | RequestError::CopyPossible { .. } => (StatusCode::CONFLICT, "log_not_missing"),
             RequestError::WaiverIneffective => (StatusCode::CONFLICT, "waiver_incomplete"),
-            RequestError::WaiverUnsupported => (StatusCode::CONFLICT, "waiver_unsupported"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
             RequestError::PlanExceeded { .. } => (StatusCode::CONFLICT, "plan_exceeded"),
             RequestError::NotCaughtUp { .. }
@@ -99,7 +98,6 @@ impl From<RequestError> for ApiError {
             RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),
             RequestError::ImportUnfinished => (StatusCode::CONFLICT, "import_unfinished"),
             RequestError::TrustIneffective(_) => (StatusCode::CONFLICT, "trust_ineffective"),
-            RequestError::RecoveryUnsupported => (StatusCode::CONFLICT, "recovery_unsupported"),
             RequestError::RecoveryPending => (StatusCode::SERVICE_UNAVAILABLE, "recovery_pending"),
             RequestError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         };

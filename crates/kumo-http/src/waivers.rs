@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use bytes::Bytes;
 use kumo_log::LogId;
-use kumo_node::{Node, Waiver};
+use kumo_node::Waiver;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -18,9 +17,6 @@ use super::operations::Receipt;
 use super::read::WithLengths;
 use super::request::{Parameters, parse_json};
 use super::state::ApiState;
-
-/// Asks a hub for the logs that it would waive. The answer is a JSON array.
-pub const MISSING_LOGS_QUERY: &str = Node::MISSING_LOGS_QUERY;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -74,16 +70,4 @@ pub async fn post_waiver(
         )),
         None => Ok(response),
     }
-}
-
-/// Answers [`MISSING_LOGS_QUERY`] on a hub.
-pub async fn answer_missing_logs_query(node: &Node) -> Option<Bytes> {
-    let logs = node.list_waivable_logs().await.ok()?;
-    serde_json::to_vec(&logs).ok().map(Bytes::from)
-}
-
-/// Answers [`Node::POSSIBLE_HOLDERS_QUERY`] on a hub.
-pub async fn answer_possible_holders_query(node: &Node) -> Option<Bytes> {
-    let holders = node.list_possible_holders().await.ok()?;
-    serde_json::to_vec(&holders).ok().map(Bytes::from)
 }

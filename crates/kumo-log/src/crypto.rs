@@ -23,14 +23,16 @@ pub enum Domain {
     Outcomes = 6,
     /// A confirmer's report of why it has no quorum, or an admin's word that disks are intact.
     Recovery = 9,
-    /// A confirmer's answer to a member's query.
-    QueryAnswer = 15,
+    /// The response to a member's request.
+    Response = 15,
     /// A member's announcement of its address.
     Address = 16,
-    /// A message between a confirmer and a member that other nodes forward.
-    RoutedMessage = 20,
+    /// A member's request, which other nodes forward.
+    Request = 20,
     /// A confirmer's statement of which entries of a removed member are rejected.
     Revocation = 21,
+    /// A member's signature of a checkpoint hash, which shows a removed member that it is one.
+    MembershipProof = 22,
 }
 
 impl Domain {

@@ -1,9 +1,10 @@
-//! Reads that a device delegates to a hub, because only hubs keep all history.
+//! Requests to other members, such as the reads that a device delegates because only hubs keep all history.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use kumo_replica::{Reply, Request};
+use kumo_log::codec;
+use kumo_replica::{ApplicationQuery, Destination, PingRequest, Reply, Request, RpcRequest};
 
 use crate::{Node, NodeError};
 
@@ -11,25 +12,52 @@ use crate::{Node, NodeError};
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 impl Node {
-    /// Sends `query`, of at most 16 KiB, to the nearest hub, and returns its verified answer. It returns
+    /// Sends `request` to `destination`, and returns the verified response. It returns `None` if the destination is
+    /// unreachable, fails the request, or does not answer within `timeout`.
+    pub(crate) async fn call_member<R: RpcRequest>(
+        &self,
+        destination: Destination,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<Option<R::Response>, NodeError> {
+        let reply = self.send_request(Request::Call(request.to_call(destination)));
+        Ok(
+            match tokio::time::timeout(timeout, reply)
+                .await
+                .ok()
+                .transpose()?
+            {
+                Some(Reply::Answer(Some(body))) => codec::decode("response", &body).ok(),
+                _ => None,
+            },
+        )
+    }
+
+    /// Like [`call_member`](Self::call_member), for the nearest hub. A hub answers itself.
+    pub(crate) async fn call_hub<R: RpcRequest>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<Option<R::Response>, NodeError> {
+        self.call_member(Destination::NearestConfirmer, request, timeout)
+            .await
+    }
+
+    /// Sends `query`, of less than 64 KiB, to the nearest hub, and returns its verified answer. It returns
     /// `None` if no hub is reachable, or none answers within `timeout`.
     pub async fn query_hub(
         &self,
         query: Bytes,
         timeout: Duration,
     ) -> Result<Option<Bytes>, NodeError> {
-        let reply = tokio::time::timeout(timeout, self.send_request(Request::QueryHub(query)));
-        Ok(match reply.await.ok().transpose()? {
-            Some(Reply::Answer(answer)) => answer,
-            _ => None,
-        })
+        self.call_hub(&ApplicationQuery(query), timeout).await
     }
 
     /// Returns the nearest hub's present checkpoint count, even while it is busy with queries. It returns `None`
-    /// if no hub that supports the request answers within `timeout`.
+    /// if no hub answers within `timeout`.
     pub async fn ping_hub(&self, timeout: Duration) -> Result<Option<u64>, NodeError> {
-        let answer = self.query_hub(Request::PING_QUERY.into(), timeout).await?;
-        Ok(answer.and_then(|bytes| Some(u64::from_le_bytes(bytes[..].try_into().ok()?))))
+        let response = self.call_hub(&PingRequest, timeout).await?;
+        Ok(response.map(|response| response.checkpoint_count))
     }
 
     /// Answers members' calls of [`query_hub`](Self::query_hub) one at a time, until the node stops.

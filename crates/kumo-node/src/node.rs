@@ -442,7 +442,7 @@ impl Node {
                 | Request::GetStatus
                 | Request::ListFleet
                 | Request::ExportRecords { .. }
-                | Request::QueryHub(_)
+                | Request::Call(_)
                 | Request::ServeQuery(_)
         );
         let (sender, receiver) = oneshot::channel();

@@ -7,19 +7,13 @@ use std::{
 
 use kumo_chain::Role;
 use kumo_log::{EntryId, LogId};
-use kumo_replica::{Request, RequestError, Waiver};
+use kumo_replica::{MissingLogsRequest, Request, RequestError, Waiver};
 
 use crate::{Node, NodeError};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Node {
-    /// The hub query for [`list_waivable_logs`](Self::list_waivable_logs). The answer is a JSON array.
-    pub const MISSING_LOGS_QUERY: &str = r#""MissingLogs1""#;
-
-    /// The hub query for [`list_possible_holders`](Self::list_possible_holders). The answer is a JSON object.
-    pub const POSSIBLE_HOLDERS_QUERY: &str = r#""PossibleHolders1""#;
-
     /// Saves a waiver of `logs`. The checkpoint that confirms it also confirms the entries that wait for
     /// lost entries of those logs.
     pub async fn waive_logs(&self, logs: BTreeSet<LogId>) -> Result<EntryId, NodeError> {
@@ -74,27 +68,7 @@ impl Node {
     pub async fn list_possible_holders(
         &self,
     ) -> Result<BTreeMap<LogId, BTreeSet<String>>, NodeError> {
-        let status = self.get_status().await?;
-        if status.roles.contains(Role::Confirmer) {
-            let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
-            for writer in status.blocked_writers {
-                for log in writer.missing_logs {
-                    holders
-                        .entry(log)
-                        .or_default()
-                        .extend(writer.possible_holders.clone());
-                }
-            }
-            return Ok(holders);
-        }
-        let query_hub = |query: &'static str| self.query_hub(query.into(), QUERY_TIMEOUT);
-        let holders = match query_hub(Self::POSSIBLE_HOLDERS_QUERY).await? {
-            Some(answer) => serde_json::from_slice(&answer).ok(),
-            // A hub of an earlier release lists only the logs that it would waive.
-            None => (query_hub(Self::MISSING_LOGS_QUERY).await?)
-                .and_then(|answer| serde_json::from_slice::<Vec<LogId>>(&answer).ok())
-                .map(|logs| logs.into_iter().map(|log| (log, BTreeSet::new())).collect()),
-        };
-        Ok(holders.ok_or(RequestError::WaiverUnsupported)?)
+        let holders = self.call_hub(&MissingLogsRequest, QUERY_TIMEOUT).await?;
+        Ok(holders.ok_or(RequestError::NoQuorum)?)
     }
 }

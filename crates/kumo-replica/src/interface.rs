@@ -57,8 +57,6 @@ pub enum Input {
         peer: PublicKey,
         /// Its role in the topology.
         kind: LinkKind,
-        /// The newest link protocol version that both ends support.
-        protocol_version: u8,
     },
     /// The round trip of a link is first known, or has changed.
     LinkMeasured {
@@ -238,8 +236,8 @@ pub enum Request {
         /// Whether one of them had checkpoints.
         has_checkpoints: bool,
     },
-    /// Sends a query to the nearest confirmer. Answered with [`Reply::Answer`].
-    QueryHub(Bytes),
+    /// Sends an [`RpcRequest`](crate::RpcRequest) to another member. Answered with [`Reply::Answer`].
+    Call(crate::OutgoingCall),
     /// Gives the answer, if any, to the previous [`Reply::Query`]. Answered with the next one.
     ServeQuery(Option<Bytes>),
 }
@@ -467,11 +465,6 @@ pub enum RequestError {
         "the waiver would confirm no waiting entry; name every missing log that `kumo status` on a hub lists, once their stored entries are confirmed"
     )]
     WaiverIneffective,
-    /// Some confirmer may refuse the checkpoint that applies a waiver.
-    #[error(
-        "a waiver needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs, or run the command on a hub"
-    )]
-    WaiverUnsupported,
     /// The disk is full or failed. After a failed sync, the write may or may not have been saved.
     #[error("{0}")]
     Storage(String),
@@ -511,11 +504,6 @@ pub enum RequestError {
     /// Trusting the disk would not remove this cause of a confirmer's fault.
     #[error("trusting the disk does not help: {0}")]
     TrustIneffective(String),
-    /// Some confirmer may refuse a recovery checkpoint.
-    #[error(
-        "a recovery needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs"
-    )]
-    RecoveryUnsupported,
     /// A recovery checkpoint was not confirmed in time, and may still be.
     #[error(
         "the hubs have not confirmed the recovery yet; check `kumo status`, and repeat the command on each hub where you ran it"

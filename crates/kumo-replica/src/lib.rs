@@ -25,6 +25,7 @@ mod test_support;
 mod tests;
 
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
+pub use context::calls::Hop;
 pub use context::jobs::{Job, JobResult};
 pub use context::records::copy_idempotency_records;
 pub use fleet::{FleetMember, MemberProfile, MergeProgress, SiteMerge, Transfer, TransferUnit};
@@ -40,8 +41,13 @@ pub use replica::Replica;
 pub use replica::status::{ConfirmerState, PeerStatus, Status};
 pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::divergence::ChainFault;
+pub use replication::forks::BranchRequest;
 pub use replication::message_jobs::MessageJob;
-pub use replication::missing_logs::{BlockedWriter, Waiver};
+pub use replication::missing_logs::{BlockedWriter, MissingLogsRequest, Waiver};
+pub use rpc::application_queries::ApplicationQuery;
+pub use rpc::message::{RpcMessage, SignedRequest, SignedResponse};
+pub use rpc::ping::{PingRequest, PingResponse};
+pub use rpc::{Destination, Method, OutgoingCall, RpcRequest};
 pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
 #[cfg(feature = "fuzzing")]
 pub use {

@@ -16,17 +16,17 @@ use tokio::{
 
 use crate::{
     quic::{BULK_STREAM, CONTROL_STREAM, QuicSession, QuicStreams},
-    tls::{LINK_PROTOCOL, Session},
+    tls::{Protocol, Session},
 };
 
 /// With a shorter round trip, QUIC gains too little to wait for it.
 pub(crate) const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(200);
 
-/// An authenticated connection that speaks the link protocol.
+/// An authenticated connection that is to become a link.
 pub(crate) struct Established {
     pub carrier: Carrier,
     pub peer: PublicKey,
-    pub protocol_version: u8,
+    pub protocol: Protocol,
     pub local_ip: Option<IpAddr>,
     pub remote_address: SocketAddr,
     pub handshake_time: Duration,
@@ -36,7 +36,7 @@ impl From<Session> for Established {
     fn from(session: Session) -> Self {
         Self {
             peer: session.peer,
-            protocol_version: session.find_version(LINK_PROTOCOL).unwrap_or(1),
+            protocol: session.protocol,
             local_ip: Some(session.socket().local_address.ip()),
             remote_address: session.socket().remote_address,
             handshake_time: session.socket().opened_at.elapsed(),
@@ -49,7 +49,7 @@ impl From<QuicSession> for Established {
     fn from(session: QuicSession) -> Self {
         Self {
             peer: session.peer,
-            protocol_version: session.protocol_version,
+            protocol: session.protocol,
             local_ip: session.local_ip,
             remote_address: session.remote_address,
             handshake_time: session.handshake_time,

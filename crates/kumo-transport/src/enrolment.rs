@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     socket::{self, Socket},
-    tls::{ENROLMENT_PROTOCOL, HANDSHAKE_TIMEOUT, Session, Tls},
+    tls::{HANDSHAKE_TIMEOUT, Protocol, Session, Tls},
 };
 
 /// The longest request or response of an enrolment.
@@ -43,7 +43,7 @@ pub async fn request_enrolment(
     addresses: &[Address],
     request: &[u8],
 ) -> io::Result<(Address, Vec<u8>)> {
-    let tls = Tls::new(keypair, database, &[ENROLMENT_PROTOCOL]);
+    let tls = Tls::new(keypair, database, Protocol::Enrolment);
     let mut attempts = JoinSet::new();
     for address in addresses {
         let (tls, address) = (tls.clone(), address.clone());

@@ -18,8 +18,6 @@ pub enum Event {
         peer: PublicKey,
         /// What the peer is to this node.
         kind: LinkKind,
-        /// The newest link protocol version that both ends support.
-        protocol_version: u8,
     },
     /// The kind of a link has changed.
     LinkKindChanged {

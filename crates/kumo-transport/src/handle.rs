@@ -27,7 +27,7 @@ use crate::{
     quic::Quic,
     socket,
     statistics::{LinkInfo, Statistics},
-    tls::{ENROLMENT_PROTOCOL, LINK_PROTOCOL, Tls},
+    tls::{Protocol, Tls},
 };
 
 const MAX_PORT_ATTEMPTS: usize = 16;
@@ -115,11 +115,7 @@ impl Transport {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let on_event = Box::new(on_event);
         let (enrolment_requests, enrolment_receiver) = mpsc::channel(MAX_QUEUED_ENROLMENTS);
-        let tls = Tls::new(
-            &config.keypair,
-            &config.database,
-            &[LINK_PROTOCOL, ENROLMENT_PROTOCOL],
-        );
+        let tls = Tls::new(&config.keypair, &config.database, Protocol::Link);
         let connector = Connector {
             quic: Quic::new(&tls, &config.keypair, statistics.bytes.clone()),
             tls,

@@ -40,6 +40,7 @@ const SECRET_KEY_PREFIX: &[u8] =
 pub(crate) struct Session {
     pub stream: Box<TlsStream<Socket>>,
     pub peer: PublicKey,
+    pub protocol: Protocol,
 }
 
 /// Performs the handshakes of one node.
@@ -49,10 +50,35 @@ pub(crate) struct Tls {
     pub acceptor: TlsAcceptor,
 }
 
-/// The names of the versions of the protocol of links, newest first.
-pub(crate) const LINK_PROTOCOL: &[&str] = &["kumo/2", "kumo/1"];
-/// The name and version of the protocol that redeems an invitation.
-pub(crate) const ENROLMENT_PROTOCOL: &[&str] = &["kumo-enrol/1"];
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    Link,
+    /// Redeems an invitation.
+    Enrolment,
+    /// An older link protocol. The handshake only identifies the key that needs an upgrade, and nothing follows it.
+    OutdatedLink,
+}
+
+/// The ALPN names that a listener accepts, before the database's tag.
+const PROTOCOL_NAMES: [(&str, Protocol); 4] = [
+    ("kumo/3/", Protocol::Link),
+    ("kumo-enrol/2/", Protocol::Enrolment),
+    ("kumo/2/", Protocol::OutdatedLink),
+    ("kumo/1/", Protocol::OutdatedLink),
+];
+
+impl Protocol {
+    /// Parses the ALPN name of a completed handshake.
+    pub fn parse(negotiated: Option<&[u8]>) -> io::Result<Self> {
+        let negotiated = negotiated.unwrap_or_default();
+        (PROTOCOL_NAMES.iter())
+            .find_map(|(name, protocol)| {
+                negotiated.starts_with(name.as_bytes()).then_some(*protocol)
+            })
+            .ok_or_else(|| io::Error::other("the peer named no protocol"))
+    }
+}
 
 /// Names a database in cleartext, without revealing its id.
 pub(crate) fn compute_database_tag(database: &DatabaseId) -> String {
@@ -60,20 +86,14 @@ pub(crate) fn compute_database_tag(database: &DatabaseId) -> String {
 }
 
 impl Tls {
-    /// Creates handshakes that authenticate as `keypair` and agree on one of `protocols`. Outgoing
-    /// connections offer only the versions of the first.
+    /// Creates handshakes that authenticate as `keypair`. Outgoing connections offer only the protocol `offered`.
     ///
     /// The ALPN names include the tag of `database`, so a peer of another database or version is
     /// refused before it learns this node's key. A client that offers no name is refused after the
     /// handshake.
-    pub fn new(keypair: &Keypair, database: &DatabaseId, protocols: &[&[&str]]) -> Self {
+    pub fn new(keypair: &Keypair, database: &DatabaseId, offered: Protocol) -> Self {
         let tag = compute_database_tag(database);
-        let offered_count = protocols.first().map_or(0, |versions| versions.len());
-        let protocols: Vec<_> = protocols
-            .concat()
-            .iter()
-            .map(|name| format!("{name}/{tag}").into_bytes())
-            .collect();
+        let format_name = |(name, _): &(&str, _)| format!("{name}{tag}").into_bytes();
         const VERSION_ERROR: &str = "the ring provider supports TLS 1.3";
         // A post-quantum key exchange would add 2.2 KB to each handshake on a satellite link.
         #[allow(deprecated)]
@@ -98,7 +118,10 @@ impl Tls {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = protocols[..offered_count].to_vec();
+        let offered_names = PROTOCOL_NAMES
+            .iter()
+            .filter(|(_, protocol)| *protocol == offered);
+        client.alpn_protocols = offered_names.map(format_name).collect();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
@@ -106,7 +129,7 @@ impl Tls {
             .expect(VERSION_ERROR)
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = protocols;
+        server.alpn_protocols = PROTOCOL_NAMES.iter().map(format_name).collect();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
         Self {
@@ -129,35 +152,19 @@ impl Tls {
 impl Session {
     fn new(stream: TlsStream<Socket>) -> io::Result<Self> {
         let (_, state) = stream.get_ref();
-        if state.alpn_protocol().is_none() {
-            return Err(io::Error::other("the peer named no protocol"));
-        }
+        let protocol = Protocol::parse(state.alpn_protocol())?;
         let peer = identify_peer(state.peer_certificates())?;
         let stream = Box::new(stream);
-        Ok(Self { stream, peer })
-    }
-
-    pub fn is_enrolment(&self) -> bool {
-        self.find_version(ENROLMENT_PROTOCOL).is_some()
-    }
-
-    /// The negotiated version of `protocol`, or `None` if another protocol was negotiated.
-    pub fn find_version(&self, protocol: &[&str]) -> Option<u8> {
-        find_protocol_version(self.stream.get_ref().1.alpn_protocol()?, protocol)
+        Ok(Self {
+            stream,
+            peer,
+            protocol,
+        })
     }
 
     pub fn socket(&self) -> &Socket {
         self.stream.get_ref().0
     }
-}
-
-/// The version of `protocol` that the ALPN name `negotiated` stands for, if it is one of its names.
-pub(crate) fn find_protocol_version(negotiated: &[u8], protocol: &[&str]) -> Option<u8> {
-    let mut versions = protocol.iter().rev().zip(1..);
-    versions.find_map(|(name, version)| {
-        let suffix = negotiated.strip_prefix(name.as_bytes())?;
-        suffix.starts_with(b"/").then_some(version)
-    })
 }
 
 /// The key that the peer proved to hold, given what it presented in a completed handshake.

@@ -2,7 +2,7 @@
 
 use kumo_log::{Head, LogId, PublicKey, codec};
 use kumo_node::Identity;
-use kumo_sync::replication::Message;
+use kumo_sync::replication::{Message, Topic};
 use serde_json::{Value, json};
 
 use crate::mock_peer::MockPeer;
@@ -130,7 +130,12 @@ fn encode_reports(keys: &[PublicKey], site: &str, log_count: u8) -> bytes::Bytes
         keys.iter()
             .map(|key| (key, 1_u8, Some(profile), Some(&heads), None::<()>)),
     );
-    Message::Fleet(codec::encode(&(0_u8, reports)).into()).encode()
+    Message::Topic {
+        topic: Topic::FLEET,
+        is_bulk: false,
+        body: codec::encode(&(0_u8, reports)).into(),
+    }
+    .encode()
 }
 
 #[test]

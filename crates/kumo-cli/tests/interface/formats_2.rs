@@ -8,9 +8,9 @@ use std::process::Stdio;
 use bytes::Bytes;
 use kumo_log::codec;
 use kumo_node::DataDirectory;
-use kumo_replica::OperatorRequest;
+use kumo_replica::{OperatorRequest, PingRequest, PingResponse, RpcMessage};
 use kumo_store::{BootMarker, FileBootMarker};
-use kumo_sync::replication::Message;
+use kumo_sync::replication::{Message, Topic};
 use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path, get_hashes};
@@ -23,7 +23,7 @@ fn get_path(name: &str) -> PathBuf {
 }
 
 fn read_message(name: &str) -> Bytes {
-    fs::read(get_path("messages").join(name)).unwrap().into()
+    fs::read(get_path("../messages").join(name)).unwrap().into()
 }
 
 /// Starts a copy of the node `name`, and checks that it has the view that it was stopped with.
@@ -126,16 +126,14 @@ fn the_growth_record_has_its_confirmed_length() {
 #[test]
 fn each_message_keeps_its_kind_and_its_encoding() {
     for (name, expected) in [
-        ("answer", "Answer"),
         ("coded-batch", "CodedBatch { index: 3,"),
         (
             "coded-checkpoint-end",
             "CodedCheckpoint { index: 0, item: None",
         ),
-        ("comparison-position", "ChainComparison"),
-        ("fleet-members", "Fleet"),
+        ("comparison-position", "Topic { topic: Topic(1),"),
+        ("fleet-members", "Topic { topic: Topic(8),"),
         ("packs-preferred", "PacksPreferred"),
-        ("query", "Query"),
         ("stream-refused", "StreamRefused"),
         ("upstream-checkpoint-count", "UpstreamCheckpointCount(300)"),
         ("operator-approve-admin", "ApproveAdmin(\"tablet\")"),
@@ -144,7 +142,11 @@ fn each_message_keeps_its_kind_and_its_encoding() {
         let message = Message::decode(&read_message(name)).unwrap();
         assert_eq!(message.encode(), read_message(name));
         let text = match message {
-            Message::OperatorRequest(bytes) => format!(
+            Message::Topic {
+                topic: Topic::OPERATOR_REQUEST,
+                body: bytes,
+                ..
+            } => format!(
                 "{:?}",
                 codec::decode::<OperatorRequest>("request", &bytes).unwrap()
             ),
@@ -167,20 +169,32 @@ fn a_hub_acts_on_the_stored_reports_query_and_comparisons() {
         "fleet-progress",
         "fleet-resend-request",
         "fleet-members",
-        "query",
     ] {
         peer.send_message(read_message(name));
     }
-    let message = peer.receive_message(|message| matches!(message, Message::Answer { .. }));
-    let Message::Answer {
-        answer: Some(answer),
+    // A topic of a later release is skipped, and the link stays open.
+    peer.send_message(
+        Message::Topic {
+            topic: Topic(u16::MAX),
+            is_bulk: true,
+            body: "optional".into(),
+        }
+        .encode(),
+    );
+    peer.send_request(&PingRequest);
+    let message = peer.receive_message(|message| RpcMessage::from_message(message).is_some());
+    let Some(RpcMessage::Response {
+        response: Some(answer),
         ..
-    } = message
+    }) = RpcMessage::from_message(&message)
     else {
         panic!("the hub refused the query");
     };
-    let page: Value = serde_json::from_slice(&zstd::decode_all(&answer.body[..]).unwrap()).unwrap();
-    assert_eq!([&page["items"][0]["balance"], &page["cursor"]], [100, 1]);
+    let answer: PingResponse = codec::decode("response", &answer.body).unwrap();
+    assert_eq!(
+        answer.checkpoint_count,
+        get_status(&hub)["checkpoint_count"]
+    );
     let item = get_fleet_item(&hub);
     assert_eq!([&item["site"], &item["version"]], ["south", "0.2.0"]);
     assert_eq!(item["unconfirmed_count"], 300);

@@ -4,6 +4,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use kumo_node::Identity;
+use kumo_replica::{Destination, RpcRequest, SignedRequest};
 use kumo_sync::replication::Message;
 use kumo_transport::{Event, Lane, LinkId, MemberSet, Transport, TransportConfig};
 use tokio::runtime::Runtime;
@@ -11,6 +12,7 @@ use tokio::runtime::Runtime;
 use crate::support::{TIMEOUT, TestNode};
 
 pub struct MockPeer {
+    identity: Identity,
     transport: Transport,
     events: Receiver<Event>,
     messages: Receiver<Bytes>,
@@ -52,6 +54,7 @@ impl MockPeer {
             panic!("no link to {} opened", node.listen_address);
         };
         Self {
+            identity: identity.clone(),
             transport,
             events,
             messages,
@@ -65,6 +68,16 @@ impl MockPeer {
         self.transport.send(self.link, Lane::Bulk, message);
         let event = self.events.recv_timeout(TIMEOUT);
         assert!(matches!(event, Ok(Event::BulkDrained { .. })), "{event:?}");
+    }
+
+    /// Signs `request`, and sends it to the nearest hub.
+    pub fn send_request(&self, request: &impl RpcRequest) {
+        let (identity, call) = (
+            &self.identity,
+            request.to_call(Destination::NearestConfirmer),
+        );
+        let request = SignedRequest::sign(&identity.keypair, &identity.database, [0; 16], &call);
+        self.send_message(request.into_message().encode());
     }
 
     /// Skips the node's messages up to the first that `predicate` accepts, and returns that.

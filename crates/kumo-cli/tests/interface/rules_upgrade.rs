@@ -3,7 +3,7 @@
 mod legacy_deliveries;
 
 use kumo_node::DataDirectory;
-use kumo_sync::replication::Message;
+use kumo_sync::replication::{Message, Topic};
 use serde_json::{Value, json};
 
 use crate::corrections::correct_all_groups;
@@ -158,7 +158,12 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
         None::<u8>,
     );
     peer.send_message(
-        Message::Fleet(kumo_log::codec::encode(&(0_u8, vec![report])).into()).encode(),
+        Message::Topic {
+            topic: Topic::FLEET,
+            is_bulk: false,
+            body: kumo_log::codec::encode(&(0_u8, vec![report])).into(),
+        }
+        .encode(),
     );
     wait_until("the hub knows the release", || {
         get_fleet_item()["version"] == "0.1.0"

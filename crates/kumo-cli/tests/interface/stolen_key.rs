@@ -8,8 +8,8 @@ use kumo_log::{
     codec,
 };
 use kumo_node::Identity;
-use kumo_sync::replication::{Message, PROTOCOL_VERSION};
-use kumo_sync::snapshot::SnapshotMessage;
+use kumo_replica::{PingRequest, RpcMessage};
+use kumo_sync::replication::{MESSAGE_FORMAT_VERSION, Message, TopicMessage};
 use kumo_transport::MAX_MESSAGE_BYTES;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -219,35 +219,22 @@ fn staged_entries_beyond_the_quota_are_not_stored_and_honest_writes_confirm() {
 }
 
 #[test]
-fn a_replayed_outcome_reply_with_a_long_return_path_is_not_forwarded() {
+fn a_replayed_response_with_a_long_return_path_is_not_forwarded() {
     let hub = TestNode::start_founder();
     let peer = MockPeer::connect(&StolenKey::enrol(&hub).identity, &hub);
-    let is_reply = |message: &_| {
-        matches!(
-            message,
-            Message::Snapshot(SnapshotMessage::OutcomeReply { .. })
-        )
-    };
-    let (return_path, ranges) = (Vec::new(), Vec::new());
-    peer.send_message(
-        Message::Snapshot(SnapshotMessage::OutcomeRequest {
-            return_path,
-            ranges,
-        })
-        .encode(),
-    );
+    let is_reply = |message: &_| RpcMessage::from_message(message).is_some();
+    peer.send_request(&PingRequest);
     let reply = peer.receive_message(is_reply);
     // One of the hub's first link ids is the peer's, so that reply comes back if it is forwarded.
     for (hop_count, link) in [1000, 1]
         .into_iter()
         .flat_map(|count| (0..4).map(move |link| (count, link)))
     {
-        let mut replayed = reply.clone();
-        if let Message::Snapshot(SnapshotMessage::OutcomeReply { return_path, .. }) = &mut replayed
-        {
-            *return_path = vec![link; hop_count];
+        let mut replayed = RpcMessage::from_message(&reply).unwrap();
+        if let RpcMessage::Response { link_ids, .. } = &mut replayed {
+            *link_ids = vec![link; hop_count];
         }
-        peer.send_message(replayed.encode());
+        peer.send_message(replayed.to_message().encode());
     }
     assert_eq!(peer.receive_message(is_reply), reply);
 }
@@ -262,7 +249,7 @@ fn encode_checkpoint_with_changes(change_count: usize) -> Bytes {
         index: 0,
     };
     let start = (
-        PROTOCOL_VERSION,
+        MESSAGE_FORMAT_VERSION,
         variant,
         item_count,
         checkpoint_start,

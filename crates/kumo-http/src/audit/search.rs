@@ -21,7 +21,7 @@ use super::writer::WriterSearch;
 use crate::error::{ApiError, ApiResult};
 use crate::history::explain_history_error;
 use crate::read::run_scan;
-use crate::{rules, waivers};
+use crate::rules;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a failed query, a hub that answers a ping within this time is reachable.
@@ -213,12 +213,6 @@ pub async fn serve_searches(node: Node) {
 async fn answer_query(node: &Node, query: Bytes) -> Option<Bytes> {
     if query == rules::RELEASES_QUERY {
         return rules::answer_releases_query(node).await;
-    }
-    if query == Node::POSSIBLE_HOLDERS_QUERY {
-        return waivers::answer_possible_holders_query(node).await;
-    }
-    if query == waivers::MISSING_LOGS_QUERY {
-        return waivers::answer_missing_logs_query(node).await;
     }
     let HubQuery::Version1 {
         search,

@@ -222,12 +222,7 @@ impl Node {
     }
 
     async fn confirm_entries(&self, entries: &LostEntries) -> Result<(), RecoveryError> {
-        let keys = Vec::from_iter(entries.readmitted_keys.clone());
-        let request = match entries.expected_effect_count {
-            Some(count) => OperatorRequest::ConfirmDeferredChanges(entries.clone(), keys, count),
-            None if keys.is_empty() => OperatorRequest::ConfirmEntries(entries.clone()),
-            None => OperatorRequest::ConfirmReadmissions(entries.clone(), keys),
-        };
+        let request = OperatorRequest::ConfirmEntries(entries.clone());
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         let (mut submit_at, mut checked_count) = (Instant::now(), 0);
         while Instant::now() < deadline {

@@ -29,7 +29,7 @@ pub(super) struct Core {
     pub bulk_inbox: BulkInbox<Permit, JobResult>,
     /// This node's key, if another process on this machine runs with the same one.
     pub duplicate_key: Option<PublicKey>,
-    pub peers: HashMap<LinkId, (PublicKey, u8)>,
+    pub peers: HashMap<LinkId, PublicKey>,
     pub reply_senders: HashMap<u64, ReplySender>,
     pub request_count: u64,
 }
@@ -142,28 +142,13 @@ impl Core {
 
     fn handle_peer_event(&mut self, event: Event) {
         match event {
-            Event::LinkUp {
-                link,
-                peer,
-                kind,
-                protocol_version,
-            } => {
-                self.peers.insert(link, (peer, protocol_version));
-                self.handle_input(Input::LinkUp {
-                    link,
-                    peer,
-                    kind,
-                    protocol_version,
-                });
+            Event::LinkUp { link, peer, kind } => {
+                self.peers.insert(link, peer);
+                self.handle_input(Input::LinkUp { link, peer, kind });
             }
             Event::LinkKindChanged { link, kind } => {
-                if let Some(&(peer, protocol_version)) = self.peers.get(&link) {
-                    self.handle_input(Input::LinkUp {
-                        link,
-                        peer,
-                        kind,
-                        protocol_version,
-                    });
+                if let Some(&peer) = self.peers.get(&link) {
+                    self.handle_input(Input::LinkUp { link, peer, kind });
                 }
             }
             Event::LinkDown { link } => {

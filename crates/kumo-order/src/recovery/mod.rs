@@ -125,12 +125,9 @@ pub struct LostEntries {
     /// have another key on the chosen chain.
     changes: Vec<(EntryId, Vec<Change>)>,
     /// The keys to which `changes` may give roles although the chosen chain has them as removed.
-    /// The encoding omits them.
-    #[serde(skip)]
     pub readmitted_keys: BTreeSet<PublicKey>,
     /// Set if `changes` has **deferred** ones, whose entries the chosen chain has confirmed without an effect.
-    /// They apply only to a chain with this `last_effect_count`, and so only once. The encoding omits it.
-    #[serde(skip)]
+    /// They apply only to a chain with this `last_effect_count`, and so only once.
     pub expected_effect_count: Option<u64>,
     /// The index of the lost checkpoint that has `changes`.
     #[serde(skip)]

@@ -68,7 +68,7 @@ impl EnvelopeRouter {
         Some(OpenedEnvelope { sender, message })
     }
 
-    /// Sends `message` to each recipient in a form that it can read. Without a link, its version is unknown.
+    /// Sends `message` to each recipient.
     ///
     /// Returns whether it is a proposal that some recipient is still receiving, and is therefore not sent again.
     pub fn send_to_confirmers(
@@ -92,16 +92,7 @@ impl EnvelopeRouter {
                 &kumo_confirm::Message { body, ..*message },
             );
         }
-        let (upgraded, others): (Vec<_>, Vec<_>) = recipients.iter().partition(|key| {
-            let peer = peers.find_link(key).and_then(|link| peers.get(link));
-            peer.is_some_and(|peer| peer.protocol_version >= 2)
-        });
-        self.send_envelopes(peers, env, &upgraded, message);
-        if !others.is_empty()
-            && let Some(message) = message.to_version_1()
-        {
-            self.send_envelopes(peers, env, &others, &message);
-        }
+        self.send_envelopes(peers, env, &recipients, message);
         !receiving.is_empty() && matches!(message.body, Body::Propose { .. })
     }
 

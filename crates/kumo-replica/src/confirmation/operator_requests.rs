@@ -15,8 +15,8 @@ use kumo_order::{
 };
 use kumo_store::StoreError;
 use kumo_sync::{
-    replication::{Message, Peers},
-    topology::LinkId,
+    replication::{Peers, Topic, TopicMessage},
+    topology::{Lane, LinkId},
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,6 @@ use crate::{
         Context, chosen_checkpoint::ChosenCheckpoint, environment::Environment,
         records::RecordKind, storage::ChainStorage,
     },
-    replication::missing_logs::can_apply_waivers,
 };
 
 /// How long a hub's approval of a new admin waits for those of a majority.
@@ -42,14 +41,18 @@ pub enum OperatorRequest {
     ConfirmEntries(LostEntries),
     /// Approves the member with this name as an admin. Answered with [`Reply::MissingApprovals`].
     ApproveAdmin(String),
-    /// Like `ConfirmEntries`, with their `readmitted_keys`. A leader that cannot decode it confirms nothing.
-    ConfirmReadmissions(LostEntries, Vec<PublicKey>),
     /// A hub's earlier approval, and its age in milliseconds. Hubs send it on each new link.
     RepeatApproval(ApprovedMember, u64),
-    /// Like `ConfirmReadmissions`, with their `expected_effect_count`.
-    ConfirmDeferredChanges(LostEntries, Vec<PublicKey>, u64),
     /// The index of the first checkpoint in which this chain differs from the abandoned one.
     RecordChosenIndex(u64),
+}
+
+impl TopicMessage for OperatorRequest {
+    const TOPIC: Topic = Topic::OPERATOR_REQUEST;
+
+    fn lane(&self) -> Lane {
+        Lane::Bulk
+    }
 }
 
 /// A member's key, and the number of changes that had named it. Any later change ends the approval.
@@ -153,17 +156,16 @@ impl ConfirmationDriver {
         }
         let hubs = peers.iter().filter(|(_, peer)| {
             storage.is_confirmer(&peer.key)
-                && peer.protocol_version >= 2
                 && peer.is_compatible()
                 && peer.status.is_some_and(|status| !status.is_catching_up)
         });
         let links = BTreeSet::from_iter(hubs.map(|(link, _)| link));
         for link in links.difference(&self.pending_requests.choice_links) {
-            let request = codec::encode(&OperatorRequest::ChooseChain);
-            peers.send(*link, &Message::OperatorRequest(request.into()));
+            let request = OperatorRequest::ChooseChain;
+            peers.send(*link, &request.to_message());
             if let Some(chosen) = &storage.chosen_checkpoint {
-                let request = codec::encode(&OperatorRequest::RecordChosenIndex(chosen.index));
-                peers.send(*link, &Message::OperatorRequest(request.into()));
+                let request = OperatorRequest::RecordChosenIndex(chosen.index);
+                peers.send(*link, &request.to_message());
             }
         }
         self.pending_requests.choice_links = links;
@@ -218,19 +220,13 @@ impl ConfirmationDriver {
             return requests.informed_links.clear();
         };
         let hubs = context.peers.iter().filter(|(_, peer)| {
-            context.storage.is_confirmer(&peer.key)
-                && peer.status.is_some()
-                && peer.protocol_version >= 2
-                && !peer.is_diverged()
+            context.storage.is_confirmer(&peer.key) && peer.status.is_some() && !peer.is_diverged()
         });
         let links = BTreeSet::from_iter(hubs.map(|(link, _)| link));
         for link in links.difference(&requests.informed_links) {
             let age = APPROVAL_LIFETIME.saturating_sub(expires_at - context.env.now());
             let request = OperatorRequest::RepeatApproval(member, age.as_millis() as u64);
-            context.peers.send(
-                *link,
-                &Message::OperatorRequest(codec::encode(&request).into()),
-            );
+            context.peers.send(*link, &request.to_message());
         }
         requests.informed_links = links;
     }
@@ -253,13 +249,7 @@ impl ConfirmationDriver {
             | OperatorRequest::RepeatApproval(..)
             | OperatorRequest::RecordChosenIndex(_) => {}
             _ if !self.has_quorum(context.env.now()) => return Err(RequestError::NoQuorum),
-            // Release 0.1.0 acknowledges neither a waiver's checkpoint nor a recovery checkpoint.
-            _ if !can_apply_waivers(context) => {
-                return Err(RequestError::RecoveryUnsupported);
-            }
-            OperatorRequest::ConfirmEntries(_)
-            | OperatorRequest::ConfirmReadmissions(..)
-            | OperatorRequest::ConfirmDeferredChanges(..) => {
+            OperatorRequest::ConfirmEntries(_) => {
                 recipients = vec![self.get_leader().ok_or(RequestError::NoQuorum)?]
             }
             OperatorRequest::ApproveAdmin(name) => {
@@ -267,22 +257,15 @@ impl ConfirmationDriver {
                 admin = Some(member.ok_or_else(|| ChangeError::NotFound(name.clone()))?);
             }
         }
-        let message = Message::OperatorRequest(codec::encode(&request).into());
+        let message = request.to_message();
         for link in Vec::from_iter(
             recipients
                 .iter()
                 .filter_map(|key| context.peers.find_link(key)),
         ) {
             if context.peers.get(link).is_some_and(|peer| {
-                let is_small = !matches!(
-                    request,
-                    OperatorRequest::ConfirmEntries(_)
-                        | OperatorRequest::ConfirmReadmissions(..)
-                        | OperatorRequest::ConfirmDeferredChanges(..)
-                );
-                peer.protocol_version >= 2
-                    && !peer.is_diverged()
-                    && (is_small || peer.has_bulk_capacity())
+                let is_small = !matches!(request, OperatorRequest::ConfirmEntries(_));
+                !peer.is_diverged() && (is_small || peer.has_bulk_capacity())
             }) {
                 context.peers.send(link, &message);
             }
@@ -296,15 +279,14 @@ impl ConfirmationDriver {
         }))
     }
 
-    /// Handles a [`Message::OperatorRequest`] from the member `sender`, which has this node's chain.
+    /// Handles a request from the member `sender`, which has this node's chain.
     pub fn handle_operator_request(
         &mut self,
         context: &mut Context,
         sender: PublicKey,
-        bytes: &[u8],
+        request: OperatorRequest,
     ) {
         if context.storage.is_confirmer(&sender)
-            && let Ok(request) = codec::decode("operator request", bytes)
             && let Err(error) = self.apply_operator_request(context, sender, request)
         {
             tracing::error!("cannot store the choice of this chain: {error}");
@@ -327,16 +309,6 @@ impl ConfirmationDriver {
             OperatorRequest::RecordChosenIndex(index) => {
                 self.pending_requests.chosen_index = Some(index);
                 self.update_choice_record(&mut context.storage);
-            }
-            OperatorRequest::ConfirmDeferredChanges(mut entries, keys, effect_count) => {
-                entries.expected_effect_count = Some(effect_count);
-                let request = OperatorRequest::ConfirmReadmissions(entries, keys);
-                self.apply_operator_request(context, hub, request)?;
-            }
-            OperatorRequest::ConfirmReadmissions(mut entries, keys) => {
-                entries.readmitted_keys.extend(keys);
-                let request = OperatorRequest::ConfirmEntries(entries);
-                self.apply_operator_request(context, hub, request)?;
             }
             OperatorRequest::ConfirmEntries(entries) => {
                 self.pending_requests.entries =

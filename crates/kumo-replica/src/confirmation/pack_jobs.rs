@@ -16,7 +16,6 @@ use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
 use crate::{
     confirmation::backlog_pacing::BacklogPacer,
     context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
-    replication::missing_logs::can_apply_waivers,
 };
 
 /// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
@@ -25,7 +24,7 @@ const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
     max_bytes: 4 << 20,
     max_cuts: kumo_chain::MAX_CUTS,
     max_loose_entries: usize::MAX,
-    applies_waivers: false,
+    applies_waivers: true,
 };
 /// The most drafts of a leader, and the most packs that a follower encodes ahead.
 const MAX_PACK_JOBS: usize = 4;
@@ -147,10 +146,7 @@ impl PackJobs {
         if (self.pacer.get_next_draft_time()).is_some_and(|time| !context.env.is_due(time)) {
             return Ok(false);
         }
-        let mut limits = ProposalLimits {
-            applies_waivers: can_apply_waivers(context),
-            ..PROPOSAL_LIMITS
-        };
+        let mut limits = PROPOSAL_LIMITS;
         let graph = context.storage.graph_mut();
         let count_excluded = |(log, length): (_, &u64)| {
             let length = graph.chain().get_log_length(log).max(*length);

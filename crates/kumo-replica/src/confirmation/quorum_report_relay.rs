@@ -190,7 +190,7 @@ impl RecoveryRelay {
             !context.storage.is_confirmer(key)
         });
         for (link, bytes) in self.update_links(context.env.now(), report, &links) {
-            context.peers.send(link, &Message::Recovery(bytes));
+            context.peers.send(link, &build_message(bytes));
         }
     }
 
@@ -291,7 +291,7 @@ impl RecoveryRelay {
         }
         if let Some(bytes) = message.encode_next_hop() {
             for link in list_recovery_links(peers, source, |_| true) {
-                peers.send(link, &Message::Recovery(bytes.clone()));
+                peers.send(link, &build_message(bytes.clone()));
             }
         }
         env.emit_event(Event::DisksTrusted {
@@ -331,6 +331,14 @@ impl SignedMessage {
             })
             .into()
         })
+    }
+}
+
+fn build_message(body: Bytes) -> Message {
+    Message::Topic {
+        topic: kumo_sync::replication::Topic::QUORUM_REPORT,
+        is_bulk: false,
+        body,
     }
 }
 
@@ -401,10 +409,7 @@ fn list_recovery_links(
     is_recipient: impl Fn(&PublicKey) -> bool,
 ) -> Vec<LinkId> {
     let peers = peers.iter().filter(|(link, peer)| {
-        Some(*link) != source
-            && peer.access == Access::Member
-            && peer.protocol_version >= 2
-            && is_recipient(&peer.key)
+        Some(*link) != source && peer.access == Access::Member && is_recipient(&peer.key)
     });
     peers.map(|(link, _)| link).collect()
 }

@@ -47,6 +47,8 @@ pub(crate) enum Event {
         admin: PublicKey,
         process_nonces: Vec<u64>,
     },
+    /// A request or a response is to be sent.
+    Rpc(super::calls::RpcCommand),
     /// The peer of `link` broke the protocol or exhausted its quota.
     LinkFailed { link: LinkId, cause: String },
     /// `waiter` needs storage to be durable up to `sequence`.

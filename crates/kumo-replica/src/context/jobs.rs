@@ -38,7 +38,7 @@ pub(crate) enum JobOutput {
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
     /// The answer for this requester, if the history has it.
-    Revocation(kumo_log::PublicKey, Option<kumo_view::Revocation>),
+    Revocation(Option<kumo_view::Revocation>),
     Snapshot(SnapshotJobOutput),
 }
 

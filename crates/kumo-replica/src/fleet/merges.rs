@@ -29,7 +29,7 @@ impl FleetMonitor {
         let target_length = (sources.map(|state| state.received_progress.confirmed_length))
             .fold(context.storage.chain().confirmed_length(), u64::max);
         let download = self.measure_download(context, snapshot, target_length);
-        self.own_merge = self.measure_uplink(context, exchange);
+        self.own_merge = self.find_uplink_merge();
         self.own_merge.download = self.own_merge.download.or(download);
 
         for link in Vec::from_iter(self.links.keys().copied()) {
@@ -55,20 +55,13 @@ impl FleetMonitor {
         snapshot: Option<SnapshotProgress>,
         target_length: u64,
     ) -> Option<Transfer> {
-        let old_source = (context.peers.iter())
-            .find(|(_, peer)| peer.kind == LinkKind::Upstream && peer.protocol_version == 1);
-        let (unit, position, end) = match (snapshot, old_source) {
-            (Some(snapshot), _) => (
+        let (unit, position, end) = match snapshot {
+            Some(snapshot) => (
                 TransferUnit::SnapshotChunks,
                 snapshot.stored_chunk_count,
                 snapshot.chunk_count,
             ),
-            (None, Some((_, peer))) => (
-                TransferUnit::Checkpoints,
-                context.storage.checkpoint_count(),
-                peer.checkpoint_count(),
-            ),
-            (None, None) => (
+            None => (
                 TransferUnit::Entries,
                 context.storage.chain().confirmed_length(),
                 target_length,
@@ -82,30 +75,15 @@ impl FleetMonitor {
         )
     }
 
-    /// The merge that the upstream peer reports. A hub of link protocol version 1 reports none, so its relay counts what it has sent.
-    fn measure_uplink(&mut self, context: &Context, exchange: &EntryExchange) -> MergeProgress {
-        let mut links = self.links.iter_mut();
-        let Some((&link, state)) =
-            links.find(|(_, state)| state.live_kind == Some(LinkKind::Upstream))
-        else {
-            return MergeProgress::default();
-        };
-        let mut merge = state.received_progress.merge;
-        if context.peers.get(link).is_some_and(|peer| {
-            context.storage.is_confirmer(&peer.key) && peer.protocol_version == 1
-        }) {
-            let get_sent_length = |log: &LogId| {
-                exchange
-                    .get_known_length(link, log)
-                    .max(context.storage.chain().get_log_length(log))
-            };
-            merge.upload = (state.upload_meter).record_sample(
-                context.env.now(),
-                exchange.iter_unsent(link),
-                get_sent_length,
-            );
-        }
-        merge
+    /// The merge that the upstream peer reports.
+    fn find_uplink_merge(&self) -> MergeProgress {
+        let uplink = self
+            .links
+            .values()
+            .find(|state| state.live_kind == Some(LinkKind::Upstream));
+        uplink.map_or_else(MergeProgress::default, |state| {
+            state.received_progress.merge
+        })
     }
 
     /// Compares what the site on `link` offers or reports with what this confirmer stores.

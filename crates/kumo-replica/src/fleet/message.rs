@@ -1,8 +1,8 @@
-//! The content of [`Message::Fleet`].
+//! What members tell each other for the fleet page.
 
-use kumo_log::{Head, PublicKey, codec};
+use kumo_log::{Head, PublicKey};
 use kumo_sync::{
-    replication::{Access, Message, Peers},
+    replication::{Access, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ const MAX_TEXT_BYTES: usize = 128;
 const RULES_SEPARATOR: &str = "+rules.";
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum FleetMessage {
+pub(crate) enum FleetMessage {
     /// Changes since the previous reports on the link.
     Members(Vec<MemberReport>),
     /// The sender has discarded reports, because it did not know their members yet.
@@ -27,13 +27,15 @@ pub(super) enum FleetMessage {
     Progress(ProgressReport),
 }
 
+impl TopicMessage for FleetMessage {
+    const TOPIC: Topic = Topic::FLEET;
+}
+
 impl FleetMessage {
-    /// Queues the message, unless the peer of `link` is no member or cannot decode it.
+    /// Queues the message, unless the peer of `link` is no member.
     pub fn send_to(&self, peers: &mut Peers, link: LinkId) {
-        if (peers.get(link))
-            .is_some_and(|peer| peer.access == Access::Member && peer.protocol_version >= 2)
-        {
-            peers.send(link, &Message::Fleet(codec::encode(self).into()));
+        if (peers.get(link)).is_some_and(|peer| peer.access == Access::Member) {
+            peers.send(link, &self.to_message());
         }
     }
 }
@@ -65,7 +67,7 @@ impl MemberProfile {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Contact {
+pub(crate) enum Contact {
     /// The sender only knows of the member's entries.
     Unknown,
     /// It lasts until another report, or until the link fails.
@@ -76,7 +78,7 @@ pub(super) enum Contact {
 
 /// `None` leaves the receiver's value unchanged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct MemberReport {
+pub(crate) struct MemberReport {
     pub key: PublicKey,
     pub contact: Contact,
     pub profile: Option<MemberProfile>,
@@ -98,14 +100,14 @@ impl MemberReport {
 
 /// The monotonic clock of one process.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct ClockReading {
+pub(crate) struct ClockReading {
     pub process_nonce: u64,
     pub monotonic_ms: i64,
 }
 
 /// For a peer that lags, or whose site merges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ProgressReport {
+pub(crate) struct ProgressReport {
     /// The confirmed length that the receiver is to reach.
     pub confirmed_length: u64,
     pub merge: MergeProgress,

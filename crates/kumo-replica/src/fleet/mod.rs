@@ -20,7 +20,7 @@ use std::{
 };
 
 use kumo_chain::ChainState;
-use kumo_log::{PublicKey, codec};
+use kumo_log::PublicKey;
 use kumo_store::Storage;
 use kumo_sync::{
     replication::{Access, EntryExchange},
@@ -52,8 +52,6 @@ const IDLE_UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(15);
 /// A confirmer stores its clock this often, which bounds the error of a contact that its crash ended.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
-/// The only release with link protocol version 1.
-const FIRST_RELEASE: &str = "0.1.0";
 
 #[derive(Default)]
 struct LinkState {
@@ -119,7 +117,7 @@ impl FleetMonitor {
         (self.links.get(&link)).is_some_and(|state| state.members.get(key) == Some(&true))
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, link: LinkId, bytes: &[u8]) {
+    pub fn handle_message(&mut self, context: &mut Context, link: LinkId, message: FleetMessage) {
         let Some(peer) = context.peers.get(link) else {
             return;
         };
@@ -135,9 +133,8 @@ impl FleetMonitor {
             state.resend_from_count = Some(0);
             return;
         };
-        match codec::decode("fleet message", bytes) {
-            Err(error) => context.env.close_link(link, &error),
-            Ok(FleetMessage::Members(reports))
+        match message {
+            FleetMessage::Members(reports)
                 if !reports.iter().all(MemberReport::is_within_limits) =>
             {
                 context.env.close_link(
@@ -145,19 +142,19 @@ impl FleetMonitor {
                     &"a member report exceeds the limit of its site, version or backlog",
                 )
             }
-            Ok(FleetMessage::Members(reports)) => {
+            FleetMessage::Members(reports) => {
                 self.apply_reports(chain, &context.env, (link, peer.key), reports)
             }
-            Ok(FleetMessage::ResendRequest) => {
+            FleetMessage::ResendRequest => {
                 state.sender.repeat_reports();
                 state.sent_progress = ProgressReport::default();
             }
-            Ok(FleetMessage::Clock(_)) if chain.confirmers().find_index(&peer.key).is_none() => {
+            FleetMessage::Clock(_) if chain.confirmers().find_index(&peer.key).is_none() => {
                 state
                     .resend_from_count
                     .get_or_insert(chain.checkpoint_count() + 1);
             }
-            Ok(FleetMessage::Clock(reading)) => {
+            FleetMessage::Clock(reading) => {
                 if self
                     .table
                     .record_peer_clock(context.env.time(), peer.key, reading)
@@ -165,7 +162,7 @@ impl FleetMonitor {
                     (self.links.values_mut()).for_each(|state| state.sender.change_count = None);
                 }
             }
-            Ok(FleetMessage::Progress(report)) => state.received_progress = report,
+            FleetMessage::Progress(report) => state.received_progress = report,
         }
     }
 
@@ -256,9 +253,6 @@ impl FleetMonitor {
                 state.sender.change_count = None;
                 self.table.update_record(peer.key, |record| {
                     record.record_contact(now_ms, false);
-                    if peer.protocol_version == 1 {
-                        record.profile.version = Some(FIRST_RELEASE.to_owned());
-                    }
                 });
             } else {
                 for key in state.iter_connected() {

@@ -1,88 +1,31 @@
 //! What must hold before the confirmers change: the new set is within the plan, and stores the history.
-//!
-//! Both are asked by probes, which nodes of every release relay. So a probe's condition is part of its
-//! nonce, and the kind of an answer is part of what it signs.
 
 use std::collections::BTreeSet;
 
 use kumo_chain::{Membership, Role};
 use kumo_confirm::ChainSize;
-use kumo_log::{DatabaseId, PublicKey};
-use kumo_sync::replication::{Peers, Probe, ProbeReply};
+use kumo_log::PublicKey;
+use kumo_sync::replication::{Probe, ProbeAnswer, ProbeCondition, ProbeReply};
 use rand::RngExt;
 
 use crate::{
     context::{environment::Environment, storage::ChainStorage},
     local_log::startup::get_chain_size,
-    replication::lag::get_known_checkpoint_count,
 };
 
-/// A nonce with this prefix has a condition in its next [`CONDITION_BYTES`], little-endian.
-const CONDITION_PREFIX: &[u8] = b"hub";
-const CONDITION_BYTES: usize = 5;
 /// The most entries that may precede a change of the confirmers and follow the history that they have shown.
 const MAX_UNPROBED_ENTRIES: u64 = 4096;
 
-/// What a [`ProbeReply`] states.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ProbeAnswer {
-    /// The only answer of earlier releases, which ignore the condition.
-    Plain,
-    /// The candidate durably stores every checkpoint up to the condition's count.
-    HistoryStored,
-    /// The condition's confirmer count exceeds the plan of the signer.
-    PlanExceeded,
-    /// The candidate implements the probed rules version.
-    RulesSupported,
-}
-
-impl ProbeAnswer {
-    fn tag(self) -> &'static [u8] {
-        match self {
-            Self::Plain => &[],
-            Self::HistoryStored => &[1],
-            Self::PlanExceeded => &[2],
-            Self::RulesSupported => &[3],
-        }
-    }
-
-    pub fn sign_reply(self, env: &Environment, probe: Probe) -> ProbeReply {
-        ProbeReply::sign(env.keypair(), &env.database(), probe, self.tag())
-    }
-
-    /// The answer that `reply` is a signature of.
-    pub fn verify_reply(reply: &ProbeReply, database: &DatabaseId) -> Option<Self> {
-        let answers = [
-            Self::Plain,
-            Self::HistoryStored,
-            Self::PlanExceeded,
-            Self::RulesSupported,
-        ];
-        (answers.into_iter()).find(|answer| reply.verify(database, answer.tag()))
-    }
-}
-
-/// `condition` is the checkpoint count that `candidate` must store, or else the next confirmer count.
 pub(crate) fn build_probe(
     env: &mut Environment,
     candidate: Option<PublicKey>,
-    condition: u64,
+    condition: ProbeCondition,
 ) -> Probe {
-    let mut nonce: [u8; 16] = env.random().random();
-    let prefix = [
-        CONDITION_PREFIX,
-        &condition.to_le_bytes()[..CONDITION_BYTES],
-    ]
-    .concat();
-    nonce[..prefix.len()].copy_from_slice(&prefix);
-    Probe { nonce, candidate }
-}
-
-/// `None` for the probe of an earlier release.
-pub(crate) fn read_condition(probe: &Probe) -> Option<u64> {
-    let (rest, mut bytes) = (probe.nonce.strip_prefix(CONDITION_PREFIX)?, [0; 8]);
-    bytes[..CONDITION_BYTES].copy_from_slice(&rest[..CONDITION_BYTES]);
-    Some(u64::from_le_bytes(bytes))
+    Probe {
+        nonce: env.random().random(),
+        candidate,
+        condition,
+    }
 }
 
 /// Whether the database must not grow to `count` confirmers. Earlier releases outgrew the plan of the genesis
@@ -93,16 +36,10 @@ pub(crate) fn exceeds_plan(storage: &ChainStorage, planned_count: Option<u8>, co
         && (planned_count.is_some() || count > chain.compute_full_confirmer_count() as u64)
 }
 
-/// Whether the checkpoints that `probe` requires of its candidate are durable here. Without a condition,
-/// those are all that the peers report.
-pub(crate) fn has_required_checkpoints(
-    storage: &ChainStorage,
-    peers: &Peers,
-    probe: &Probe,
-) -> bool {
-    let required_count =
-        read_condition(probe).unwrap_or_else(|| get_known_checkpoint_count(storage, peers));
-    storage.history().durable_checkpoint_count() >= required_count
+/// Whether the checkpoints that `probe` requires of its candidate are durable here.
+pub(crate) fn has_required_checkpoints(storage: &ChainStorage, probe: &Probe) -> bool {
+    let durable_count = storage.history().durable_checkpoint_count();
+    matches!(probe.condition, ProbeCondition::StoredCheckpointCount(count) if count <= durable_count)
 }
 
 /// The members that have shown, during one attempt of a request, that they store the history.
@@ -133,19 +70,12 @@ impl HistoryHolders {
         self.target.insert(target).checkpoint_count
     }
 
-    /// Records a candidate's own `answer`, and returns whether that makes it a holder. An earlier release
-    /// does not say how much it stores, so its answer counts only if it is a confirmer already.
-    pub fn record_reply(
-        &mut self,
-        storage: &ChainStorage,
-        reply: &ProbeReply,
-        answer: ProbeAnswer,
-    ) -> bool {
-        let is_for_target = (self.get_recent_target(storage))
-            .is_some_and(|target| read_condition(&reply.probe) >= Some(target.checkpoint_count));
-        is_for_target
-            && (answer == ProbeAnswer::HistoryStored || storage.is_confirmer(&reply.signer))
-            && self.keys.insert(reply.signer)
+    /// Records a candidate's own `reply`, and returns whether that makes it a holder.
+    pub fn record_reply(&mut self, storage: &ChainStorage, reply: &ProbeReply) -> bool {
+        let is_for_target = self.get_recent_target(storage).is_some_and(|target| {
+matches!(reply.probe.condition, ProbeCondition::StoredCheckpointCount(count) if count >= target.checkpoint_count)
+});
+        is_for_target && reply.answer == ProbeAnswer::Satisfied && self.keys.insert(reply.signer)
     }
 
     /// If `next` lacks a present confirmer, and no majority of its confirmers are holders, the others of them.

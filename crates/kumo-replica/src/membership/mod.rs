@@ -24,7 +24,7 @@ use kumo_chain::{
 };
 use kumo_log::{EntryId, Payload, PublicKey};
 use kumo_sync::{
-    replication::{Peers, Probe, ProbeReply, ProbeRouter},
+    replication::{Peers, Probe, ProbeAnswer, ProbeCondition, ProbeReply, ProbeRouter},
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
@@ -40,11 +40,9 @@ use crate::{
         writer::{LocalWriter, OwnLog},
     },
     membership::{
-        hub_changes::{HistoryHolders, ProbeAnswer, build_probe, exceeds_plan, read_condition},
+        hub_changes::{HistoryHolders, build_probe, exceeds_plan},
         own_changes::OwnChanges,
-        rules_support::{
-            RulesSupport, build_old_confirmers_error, build_rules_probe, read_probed_version,
-        },
+        rules_support::{RulesSupport, build_old_confirmers_error, build_rules_probe},
     },
 };
 
@@ -452,9 +450,9 @@ impl MembershipChanges {
         if !self.probes.return_reply(&mut context.peers, reply) {
             return;
         }
-        let Some(answer) = ProbeAnswer::verify_reply(&reply, &context.env.database()) else {
+        if !reply.verify(&context.env.database()) {
             return;
-        };
+        }
         let is_from_confirmer = context.storage.is_confirmer(&reply.signer);
         let sources = (context.peers.iter()).filter(|(link, peer)| {
             context.peers.is_upward(*link) || context.storage.is_confirmer(&peer.key)
@@ -468,8 +466,8 @@ impl MembershipChanges {
             return;
         };
         match reply.probe.candidate {
-            Some(key) if read_probed_version(&reply.probe).is_some() => {
-                let is_supported = answer == ProbeAnswer::RulesSupported;
+            Some(key) if matches!(reply.probe.condition, ProbeCondition::RulesVersion(_)) => {
+                let is_supported = reply.answer == ProbeAnswer::Satisfied;
                 if key != reply.signer || !request.rules_support.record_answer(key, is_supported) {
                     return;
                 }
@@ -482,7 +480,7 @@ impl MembershipChanges {
                 }
                 request.discard_majority();
             }
-            None if is_from_confirmer && answer == ProbeAnswer::PlanExceeded => {
+            None if is_from_confirmer && reply.answer == ProbeAnswer::Refused => {
                 request.refusing_confirmer = Some(reply.signer);
             }
             None if is_from_confirmer && !request.has_majority => {
@@ -496,7 +494,7 @@ impl MembershipChanges {
                 if key == reply.signer
                     && request
                         .history_holders
-                        .record_reply(&context.storage, &reply, answer) =>
+                        .record_reply(&context.storage, &reply) =>
             {
                 request.discard_majority();
             }
@@ -509,35 +507,44 @@ impl MembershipChanges {
         context.env.wake_now();
     }
 
-    /// Tells whether this node implements the rules version in `probe`, if it is the candidate.
-    pub fn answer_rules_probe(&mut self, context: &mut Context, view: &ViewHandle, probe: Probe) {
+    /// Tells whether this node implements the rules `version` of `probe`, if it is the candidate.
+    pub fn answer_rules_probe(
+        &mut self,
+        context: &mut Context,
+        view: &ViewHandle,
+        probe: Probe,
+        version: u32,
+    ) {
         if probe.candidate == Some(context.env.key()) {
-            let answer =
-                match read_probed_version(&probe) <= Some(view.application().rules_version()) {
-                    true => ProbeAnswer::RulesSupported,
-                    false => ProbeAnswer::Plain,
-                };
-            self.handle_probe_reply(context, answer.sign_reply(&context.env, probe));
+            let answer = match version <= view.application().rules_version() {
+                true => ProbeAnswer::Satisfied,
+                false => ProbeAnswer::Refused,
+            };
+            self.send_probe_reply(context, probe, answer);
         }
     }
 
     pub fn answer_probe(&mut self, context: &mut Context, probe: Probe) {
-        let is_excessive = |count| exceeds_plan(&context.storage, self.planned_count, count);
-        let grown_count = context.storage.chain().confirmers().keys.len() as u64 + 1;
-        let answer = match (probe.candidate, read_condition(&probe)) {
-            (Some(key), Some(_)) if key == context.env.key() => ProbeAnswer::HistoryStored,
-            (None, Some(count)) if is_excessive(count) => ProbeAnswer::PlanExceeded,
-            // An admin on an earlier release checks no plan and knows no refusal, but needs this answer.
-            (Some(key), None)
-                if !context.storage.is_confirmer(&key) && is_excessive(grown_count) =>
+        let answer = match (probe.candidate, probe.condition) {
+            (Some(key), _) if key != context.env.key() => ProbeAnswer::CandidateConnected,
+            (_, ProbeCondition::ConfirmerCount(count))
+                if exceeds_plan(&context.storage, self.planned_count, count) =>
             {
-                return tracing::warn!(
-                    "refusing a promotion: {grown_count} hubs would exceed `planned_hubs`"
-                );
+                ProbeAnswer::Refused
             }
-            _ => ProbeAnswer::Plain,
+            _ => ProbeAnswer::Satisfied,
         };
-        self.handle_probe_reply(context, answer.sign_reply(&context.env, probe));
+        self.send_probe_reply(context, probe, answer);
+    }
+
+    fn send_probe_reply(&mut self, context: &mut Context, probe: Probe, answer: ProbeAnswer) {
+        let reply = ProbeReply::sign(
+            context.env.keypair(),
+            &context.env.database(),
+            probe,
+            answer,
+        );
+        self.handle_probe_reply(context, reply);
     }
 }
 
@@ -612,8 +619,10 @@ fn advance_request(
     let holders = &mut request.history_holders;
     // Only the round trip shows that this node has the checkpoints that it must require of others.
     let condition = match request.has_majority {
-        true => holders.update_target(storage),
-        false => get_grown_count(storage, &next).unwrap_or(0) as u64,
+        true => ProbeCondition::StoredCheckpointCount(holders.update_target(storage)),
+        false => {
+            ProbeCondition::ConfirmerCount(get_grown_count(storage, &next).unwrap_or(0) as u64)
+        }
     };
     awaited.retain(|member| !holders.contains_key(&member.key));
     let awaited_holders = holders.list_awaited_confirmers(storage, &next);

@@ -8,25 +8,39 @@ use std::{
     time::Duration,
 };
 
-use kumo_log::{Hash, PublicKey};
+use kumo_log::{Domain, Hash, PublicKey, Signature};
 use kumo_sync::{
-    replication::{Access, Message, Peers, Probe, ProbeReply},
+    replication::{Access, Peers, Probe, ProbeCondition, ProbeReply, Topic, TopicMessage},
     topology::LinkId,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
-    membership::hub_changes::{ProbeAnswer, build_probe},
+    membership::hub_changes::build_probe,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most probes of one request whose replies count.
 const MAX_PROBE_COUNT: usize = 64;
 
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ProofMessage {
+    /// Asks for a signature of the hash of the checkpoint with this index.
+    Request {
+        checkpoint_index: u64,
+    },
+    Proof(Signature),
+}
+
+impl TopicMessage for ProofMessage {
+    const TOPIC: Topic = Topic::MEMBERSHIP_PROOF;
+}
+
 /// A removed member's request. It is answered only after a later round trip through a majority, since this node
 /// may itself have been removed.
 struct ProofRequest {
-    probe: Probe,
+    checkpoint_index: u64,
     quorum_probes: VecDeque<Probe>,
     probe_at: Duration,
     has_quorum: bool,
@@ -34,8 +48,8 @@ struct ProofRequest {
 
 #[derive(Default)]
 pub(crate) struct MembershipProofs {
-    /// The tag that the answer on each link must have.
-    expected_tags: BTreeMap<LinkId, Vec<u8>>,
+    /// The checkpoint hash that the proof on each link must sign.
+    expected_hashes: BTreeMap<LinkId, Hash>,
     /// The first request on each link, or `None` once it is answered.
     requests: BTreeMap<LinkId, Option<ProofRequest>>,
     proven_keys: BTreeSet<PublicKey>,
@@ -43,7 +57,7 @@ pub(crate) struct MembershipProofs {
 
 impl MembershipProofs {
     pub fn remove_link(&mut self, link: LinkId) {
-        self.expected_tags.remove(&link);
+        self.expected_hashes.remove(&link);
         self.requests.remove(&link);
     }
 
@@ -60,32 +74,52 @@ impl MembershipProofs {
             checkpoint_count > 0
                 && peer.access == Access::Unknown
                 && peer.status.is_some_and(|status| status.is_receiver_removed)
-                && !self.expected_tags.contains_key(link)
+                && !self.expected_hashes.contains_key(link)
         });
-        for (link, key) in Vec::from_iter(unproven.map(|(link, peer)| (link, peer.key))) {
-            let probe =
-                self.build_request(link, key, checkpoint_count - 1, storage.chain().last_hash());
-            peers.send(link, &Message::Probe(probe));
+        for link in Vec::from_iter(unproven.map(|(link, _)| link)) {
+            let request =
+                self.build_request(link, checkpoint_count - 1, storage.chain().last_hash());
+            peers.send(link, &request.to_message());
         }
     }
 
-    /// Asks `key` to sign the `hash` of the checkpoint at `index`.
-    pub fn build_request(&mut self, link: LinkId, key: PublicKey, index: u64, hash: Hash) -> Probe {
-        self.expected_tags.insert(link, build_tag(hash));
-        Probe {
-            nonce: u128::from(index).to_le_bytes(),
-            candidate: Some(key),
-        }
+    /// Asks the peer of `link` to sign the `hash` of the checkpoint at `checkpoint_index`.
+    pub fn build_request(
+        &mut self,
+        link: LinkId,
+        checkpoint_index: u64,
+        hash: Hash,
+    ) -> ProofMessage {
+        self.expected_hashes.insert(link, hash);
+        ProofMessage::Request { checkpoint_index }
     }
 
-    /// Stores the first request on `link`.
-    pub fn handle_request(&mut self, link: LinkId, probe: Probe) {
-        self.requests.entry(link).or_insert(Some(ProofRequest {
-            probe,
-            quorum_probes: VecDeque::new(),
-            probe_at: Duration::ZERO,
-            has_quorum: false,
-        }));
+    /// Handles the `message` of a key that is not known as a member. Only the first request on `link` counts.
+    pub fn handle_message(&mut self, context: &mut Context, link: LinkId, message: ProofMessage) {
+        match message {
+            ProofMessage::Request { checkpoint_index } => {
+                self.requests.entry(link).or_insert(Some(ProofRequest {
+                    checkpoint_index,
+                    quorum_probes: VecDeque::new(),
+                    probe_at: Duration::ZERO,
+                    has_quorum: false,
+                }));
+            }
+            ProofMessage::Proof(signature) => {
+                if let Some((peer, hash)) =
+                    context.peers.get(link).zip(self.expected_hashes.get(&link))
+                    && peer.key.verify(
+                        Domain::MembershipProof,
+                        &context.env.database(),
+                        &hash.0,
+                        &signature,
+                    )
+                    && self.proven_keys.insert(peer.key)
+                {
+                    context.env.emit_event(Event::MembersChanged);
+                }
+            }
+        }
     }
 
     /// Reports that a majority has answered `probe`.
@@ -108,7 +142,7 @@ impl MembershipProofs {
         let mut requests = self.requests.values().flatten();
         if requests.any(|request| request.quorum_probes.contains(&reply.probe))
             && storage.is_confirmer(&reply.signer)
-            && ProbeAnswer::verify_reply(reply, &env.database()).is_some()
+            && reply.verify(&env.database())
         {
             self.record_quorum(env, &reply.probe);
         }
@@ -129,45 +163,29 @@ impl MembershipProofs {
             };
             if !pending.has_quorum {
                 if context.env.is_due(pending.probe_at) {
-                    let probe = build_probe(&mut context.env, None, 0);
+                    let probe =
+                        build_probe(&mut context.env, None, ProbeCondition::ConfirmerCount(0));
                     pending.quorum_probes.push_front(probe);
                     pending.quorum_probes.truncate(MAX_PROBE_COUNT);
                     pending.probe_at = context.env.now() + PROBE_INTERVAL;
                     context.env.wake_at(pending.probe_at);
                     context.env.emit_event(Event::ProbeRequested(probe));
                 }
-            } else if let Some(ProofRequest { probe, .. }) = request.take()
-                && let Ok(index) = u64::try_from(u128::from_le_bytes(probe.nonce))
+            } else if let Some(ProofRequest {
+                checkpoint_index: index,
+                ..
+            }) = request.take()
                 && index < context.storage.checkpoint_count()
                 && let Ok((checkpoint, _)) = context.storage.history().read_header(index)
             {
-                let tag = build_tag(checkpoint.compute_hash());
-                let reply =
-                    ProbeReply::sign(context.env.keypair(), &context.env.database(), probe, &tag);
-                context.peers.send(link, &Message::ProbeReply(reply));
+                let (env, hash) = (&context.env, checkpoint.compute_hash());
+                let signature =
+                    env.keypair()
+                        .sign(Domain::MembershipProof, &env.database(), &hash.0);
+                context
+                    .peers
+                    .send(link, &ProofMessage::Proof(signature).to_message());
             }
         }
     }
-
-    pub fn handle_proof(
-        &mut self,
-        peers: &Peers,
-        env: &mut Environment,
-        link: LinkId,
-        reply: ProbeReply,
-    ) {
-        if peers.get(link).is_some_and(|peer| peer.key == reply.signer)
-            && self
-                .expected_tags
-                .get(&link)
-                .is_some_and(|tag| reply.verify(&env.database(), tag))
-            && self.proven_keys.insert(reply.signer)
-        {
-            env.emit_event(Event::MembersChanged);
-        }
-    }
-}
-
-fn build_tag(checkpoint_hash: Hash) -> Vec<u8> {
-    [&b"member"[..], &checkpoint_hash.0].concat()
 }

@@ -9,7 +9,7 @@ use kumo_chain::{Membership, Role};
 use kumo_log::{Domain, EntryId, LogId, Payload, PublicKey, Signature, codec};
 use kumo_store::Storage;
 use kumo_sync::{
-    replication::{Access, Peer, Peers},
+    replication::{Access, Peer, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
 use kumo_view::{
@@ -22,10 +22,8 @@ use crate::{
         Context, environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
         storage::ChainStorage,
     },
-    fleet::FleetMonitor,
     local_log::writer::LocalWriter,
-    replication::divergence::{Comparison, send_comparison},
-    rpc::routed_messages::{MessageBody, send_message},
+    rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
 };
 
 /// The time between two queries on one link, until it delivers an answer.
@@ -36,6 +34,36 @@ const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REJECTION_COUNT: usize = 4096;
 /// The outcomes that are read together in search of them.
 const OUTCOME_PAGE_LENGTH: u64 = 65_536;
+
+/// A message between a removed member and its peer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RevocationMessage {
+    /// Asks for the removed sender's revocation, signed by `confirmer`.
+    Query {
+        confirmer: PublicKey,
+    },
+    Answer(SignedRevocation),
+}
+
+impl TopicMessage for RevocationMessage {
+    const TOPIC: Topic = Topic::REVOCATION;
+}
+
+/// Asks a confirmer for the revocation of this removed peer of the sender.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RevocationRequest(PublicKey);
+
+impl RpcRequest for RevocationRequest {
+    const METHOD: Method = Method::REVOCATION;
+    type Response = SignedRevocation;
+}
+
+/// Who has asked this confirmer for a revocation.
+enum Requester {
+    /// The removed member, on its own link.
+    Writer,
+    Relay(Responder<RevocationRequest>),
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SignedRevocation {
@@ -101,7 +129,8 @@ pub(crate) struct Revocations {
     admission_times: BTreeMap<PublicKey, Duration>,
     /// The revocations that this confirmer has signed, by writer.
     signed: BTreeMap<PublicKey, SignedRevocation>,
-    is_job_running: bool,
+    /// Who gets the result of the running job.
+    job_requester: Option<Requester>,
 }
 
 impl Revocations {
@@ -169,8 +198,7 @@ impl Revocations {
         if self.pending_sequence.take_if(is_durable).is_some() {
             view.set_revocation(self.own.as_ref().map(|signed| signed.revocation.clone()));
         }
-        let reporters = (context.peers.iter())
-            .filter(|(_, peer)| peer.protocol_version >= 2 && reports_removal(peer));
+        let reporters = (context.peers.iter()).filter(|(_, peer)| reports_removal(peer));
         for (link, key) in Vec::from_iter(reporters.map(|(link, peer)| (link, peer.key))) {
             let query_at = self.query_times.entry(link).or_default();
             if context.env.is_due(*query_at) {
@@ -186,43 +214,42 @@ impl Revocations {
                 } else {
                     keys[index]
                 };
-                send_comparison(
-                    &mut context.peers,
-                    link,
-                    Comparison::RevocationQuery { confirmer },
-                );
+                context
+                    .peers
+                    .send(link, &RevocationMessage::Query { confirmer }.to_message());
             }
         }
     }
 
-    /// Handles the comparison `bytes`, if they are a removed peer's query or the answer to this node's.
-    pub fn handle_comparison(
+    /// Handles a removed peer's query, or the answer to this node's.
+    pub fn handle_message(
         &mut self,
         context: &mut Context,
-        fleet: &FleetMonitor,
         view: &ViewHandle,
-        (link, bytes): (LinkId, &[u8]),
+        link: LinkId,
+        message: RevocationMessage,
     ) {
         let Some(peer) = context.peers.get(link).filter(|peer| !peer.is_diverged()) else {
             return;
         };
         let (key, is_removed) = (peer.key, peer.access == Access::Removed);
         let is_queried = (self.query_times.get(&link)).is_some_and(|time| *time < Duration::MAX);
-        if !is_removed && !is_queried {
-            return;
-        }
-        match codec::decode_within("chain comparison", bytes, codec::MemoryLimit::NonMember) {
-            Ok(Comparison::RevocationQuery { confirmer }) if is_removed => {
-                if confirmer == context.env.key() {
-                    self.answer_query(context, fleet, view, (key, key));
-                } else if context.storage.is_confirmer(&confirmer)
-                    && self.admit_query(&context.env, key)
-                {
-                    let body = MessageBody::RevocationQuery(key);
-                    send_message(context, fleet, confirmer, body);
+        match message {
+            RevocationMessage::Query { confirmer }
+                if is_removed
+                    && context.storage.is_confirmer(&confirmer)
+                    && self.admit_query(&context.env, key) =>
+            {
+                match confirmer == context.env.key() {
+                    true => self.send_revocation(context, view, key, Requester::Writer),
+                    false => send_request(
+                        &mut context.env,
+                        Destination::Member(confirmer),
+                        &RevocationRequest(key),
+                    ),
                 }
             }
-            Ok(Comparison::Revocation(signed))
+            RevocationMessage::Answer(signed)
                 if is_queried
                     && signed.is_applicable(&context.storage, &context.env)
                     && signed.verify_signature(&context.env) =>
@@ -243,19 +270,32 @@ impl Revocations {
         }
     }
 
-    /// Sends the revocation of the removed `writer` to `requester`, which is that member or a peer of it.
-    pub fn answer_query(
+    pub fn answer_request(
+        &mut self,
+        call: Call<RevocationRequest>,
+        context: &mut Context,
+        view: &ViewHandle,
+    ) {
+        if context.storage.is_confirmer(&context.env.key())
+            && self.admit_query(&context.env, call.sender)
+        {
+            self.send_revocation(
+                context,
+                view,
+                call.request.0,
+                Requester::Relay(call.responder),
+            );
+        }
+    }
+
+    /// Sends the revocation of the removed `writer` to `requester`.
+    fn send_revocation(
         &mut self,
         context: &mut Context,
-        fleet: &FleetMonitor,
         view: &ViewHandle,
-        (requester, writer): (PublicKey, PublicKey),
+        writer: PublicKey,
+        requester: Requester,
     ) {
-        if !context.storage.is_confirmer(&context.env.key())
-            || !self.admit_query(&context.env, requester)
-        {
-            return;
-        }
         let Some(checkpoint_count) =
             find_revocation_count(context.storage.chain().membership(), &writer)
         else {
@@ -264,12 +304,13 @@ impl Revocations {
         let cached = (self.signed.get(&writer))
             .filter(|signed| signed.revocation.checkpoint_count == checkpoint_count);
         if let Some(signed) = cached {
-            send_answer(context, fleet, requester, signed.clone());
+            send_answer(context, requester, signed.clone());
         } else if let Some(reader) = view.read(ViewKind::Confirmed)
             && reader.chain().checkpoint_count() >= checkpoint_count
             && view.get_legacy_state(reader.chain()) == LegacyState::Usable
-            && !std::mem::replace(&mut self.is_job_running, true)
+            && self.job_requester.is_none()
         {
+            self.job_requester = Some(requester);
             let history = context.storage.history().clone();
             context.env.start_job(move || {
                 let revocation = history.load_chain(checkpoint_count).ok().and_then(|chain| {
@@ -285,23 +326,16 @@ impl Revocations {
                     add_outcomes(&mut revocation, &reader).ok()?;
                     Some(revocation)
                 });
-                JobOutput::Revocation(requester, revocation)
+                JobOutput::Revocation(revocation)
             });
         }
     }
 
-    pub fn finish_job(
-        &mut self,
-        context: &mut Context,
-        fleet: &FleetMonitor,
-        requester: PublicKey,
-        revocation: Option<Revocation>,
-    ) {
-        self.is_job_running = false;
-        if let Some(revocation) = revocation {
+    pub fn finish_job(&mut self, context: &mut Context, revocation: Option<Revocation>) {
+        if let Some((requester, revocation)) = self.job_requester.take().zip(revocation) {
             let signed = SignedRevocation::sign(&context.env, revocation);
             self.signed.insert(signed.revocation.writer, signed.clone());
-            send_answer(context, fleet, requester, signed);
+            send_answer(context, requester, signed);
         }
     }
 
@@ -404,28 +438,19 @@ fn find_revocation_count(membership: &Membership, key: &PublicKey) -> Option<u64
     Some(index + 1)
 }
 
-fn send_answer(
-    context: &mut Context,
-    fleet: &FleetMonitor,
-    requester: PublicKey,
-    signed: SignedRevocation,
-) {
-    if requester == signed.revocation.writer {
-        deliver_revocation(&mut context.peers, signed);
-    } else {
-        let body = MessageBody::Revocation(signed);
-        send_message(context, fleet, requester, body);
+fn send_answer(context: &mut Context, requester: Requester, signed: SignedRevocation) {
+    match requester {
+        Requester::Writer => deliver_revocation(&mut context.peers, signed),
+        Requester::Relay(responder) => responder.send_response(&mut context.env, &signed),
     }
 }
 
 /// Sends `signed` to its writer, if that is a removed peer.
 pub(crate) fn deliver_revocation(peers: &mut Peers, signed: SignedRevocation) {
-    let recipient = peers.iter().rfind(|(_, peer)| {
-        peer.key == signed.revocation.writer
-            && peer.access == Access::Removed
-            && peer.protocol_version >= 2
-    });
+    let recipient = peers
+        .iter()
+        .rfind(|(_, peer)| peer.key == signed.revocation.writer && peer.access == Access::Removed);
     if let Some((link, _)) = recipient {
-        send_comparison(peers, link, Comparison::Revocation(signed));
+        peers.send(link, &RevocationMessage::Answer(signed).to_message());
     }
 }

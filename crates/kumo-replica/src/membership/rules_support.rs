@@ -6,16 +6,13 @@ use std::collections::BTreeMap;
 
 use kumo_chain::{Membership, Role};
 use kumo_log::PublicKey;
-use kumo_sync::replication::Probe;
-use rand::RngExt;
+use kumo_sync::replication::{Probe, ProbeCondition};
 
+use super::hub_changes::build_probe;
 use crate::{
     RequestError,
     context::{environment::Environment, storage::ChainStorage},
 };
-
-/// A nonce with this prefix has a rules version in its next 4 bytes, little-endian.
-const NONCE_PREFIX: &[u8] = b"rule";
 
 /// Asks `candidate` whether it implements the rules version of `next`.
 pub(crate) fn build_rules_probe(
@@ -23,17 +20,11 @@ pub(crate) fn build_rules_probe(
     candidate: PublicKey,
     next: &Membership,
 ) -> Probe {
-    let mut nonce: [u8; 16] = env.random().random();
-    let prefix = [NONCE_PREFIX, &get_rules_version(next).to_le_bytes()].concat();
-    nonce[..prefix.len()].copy_from_slice(&prefix);
-    let candidate = Some(candidate);
-    Probe { nonce, candidate }
-}
-
-/// The version in a probe of [`build_rules_probe`], or `None` for any other probe.
-pub(crate) fn read_probed_version(probe: &Probe) -> Option<u32> {
-    let bytes = probe.nonce.strip_prefix(NONCE_PREFIX)?.first_chunk()?;
-    probe.candidate.map(|_| u32::from_le_bytes(*bytes))
+    build_probe(
+        env,
+        Some(candidate),
+        ProbeCondition::RulesVersion(get_rules_version(next)),
+    )
 }
 
 fn get_rules_version(membership: &Membership) -> u32 {

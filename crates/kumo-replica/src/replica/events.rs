@@ -1,11 +1,13 @@
 //! Routes events, released waiters and the results of jobs.
 
+use kumo_sync::replication::ProbeCondition;
+
 use super::Replica;
 use crate::{
     Output,
     context::{event::Event, group_commit::Waiter, jobs::JobOutput},
     local_log::displaced_entries::record_discarded_range,
-    membership::{hub_changes::has_required_checkpoints, rules_support::read_probed_version},
+    membership::hub_changes::has_required_checkpoints,
     replication::divergence::ChainFault,
 };
 
@@ -80,9 +82,13 @@ impl Replica {
             }
             Event::ForkRecorded(log) => self.writer.handle_fork(log),
             Event::MembersChanged => self.member_updates.report_members(context, &self.readiness),
-            Event::ProbeArrived(probe) if read_probed_version(&probe).is_some() => self
-                .membership
-                .answer_rules_probe(context, &self.view, probe),
+            Event::Rpc(command) => self.route_rpc_command(command, None),
+            Event::ProbeArrived(probe)
+                if let ProbeCondition::RulesVersion(version) = probe.condition =>
+            {
+                self.membership
+                    .answer_rules_probe(context, &self.view, probe, version)
+            }
             Event::ProbeArrived(probe) => {
                 if probe.candidate == Some(context.env.key())
                     && !context.storage.is_confirmer(&context.env.key())
@@ -90,7 +96,7 @@ impl Replica {
                     self.snapshots.record_candidacy(&context.env);
                 }
                 let is_caught_up = self.readiness.is_readable()
-                    && has_required_checkpoints(&context.storage, &context.peers, &probe)
+                    && has_required_checkpoints(&context.storage, &probe)
                     && self.history_repair.has_complete_history(context);
                 self.confirmation.run_probe(context, is_caught_up, probe);
                 self.links
@@ -167,9 +173,7 @@ impl Replica {
                 context,
                 output,
             ),
-            JobOutput::Revocation(requester, result) => {
-                (self.revocations).finish_job(context, &self.fleet, requester, result)
-            }
+            JobOutput::Revocation(result) => (self.revocations).finish_job(context, result),
             JobOutput::Snapshot(output) => self.snapshots.finish_job(context, output),
         }
     }

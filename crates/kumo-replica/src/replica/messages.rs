@@ -1,8 +1,12 @@
 //! Routes peers' messages.
 
-use kumo_log::codec::MemoryLimit;
+use bytes::Bytes;
+use kumo_log::{
+    DecodeError,
+    codec::{self, MemoryLimit},
+};
 use kumo_sync::{
-    replication::{Access, Message},
+    replication::{Access, Message, Topic, TopicMessage},
     snapshot::SnapshotMessage,
     topology::LinkId,
 };
@@ -11,13 +15,20 @@ use super::Replica;
 use crate::{
     context::records::RecordKind,
     fleet::links::handle_genesis,
-    membership::revocations::deliver_revocation,
-    replication::{
-        history_repair::{handle_history_request, is_history_source},
-        missing_logs::EntrySources,
-    },
-    rpc::routed_messages::{MessageBody, receive_message},
+    replication::history_repair::{handle_history_request, is_history_source},
 };
+
+/// The body of a [`Message::Topic`], with the memory limit of its sender.
+struct TopicBody {
+    bytes: Bytes,
+    limit: MemoryLimit,
+}
+
+impl TopicBody {
+    fn decode<T: TopicMessage>(&self) -> Result<T, DecodeError> {
+        codec::decode_within("topic message", &self.bytes, self.limit)
+    }
+}
 
 impl Replica {
     /// Any peer may supply what verifies itself. Everything else is taken from members only.
@@ -25,12 +36,15 @@ impl Replica {
         &self,
         link: LinkId,
         bytes: &[u8],
-    ) -> Result<Message, kumo_log::DecodeError> {
-        let limit = match self.context.peers.get(link) {
+    ) -> Result<Message, DecodeError> {
+        Message::decode_within(bytes, self.get_link_memory_limit(link))
+    }
+
+    fn get_link_memory_limit(&self, link: LinkId) -> MemoryLimit {
+        match self.context.peers.get(link) {
             Some(peer) if peer.access == Access::Member => self.get_memory_limit(),
             _ => MemoryLimit::NonMember,
-        };
-        Message::decode_within(bytes, limit)
+        }
     }
 
     /// The limit for decoding a member's message or a bundle's record.
@@ -57,17 +71,14 @@ impl Replica {
         let has_chain = context.storage.has_chain();
         match message {
             Message::Status(status) => context.peers.handle_status(link, status),
-            Message::Confirmer(_)
-            | Message::OperatorRequest(_)
-            | Message::Probe(_)
-            | Message::Recovery(_)
-                if self.is_observer => {}
+            Message::Confirmer(_) | Message::Probe(_) if self.is_observer => {}
             Message::Genesis(genesis) => {
                 handle_genesis(&mut context.storage, &mut context.env, link, genesis)
             }
-            Message::Fleet(bytes) => self.fleet.handle_message(context, link, &bytes),
-            Message::Recovery(bytes) if !has_chain => {
-                self.recovery.handle_before_genesis(link, bytes)
+            Message::Topic { topic, body, .. } => {
+                if let Err(error) = self.route_topic(link, topic, body) {
+                    self.context.env.close_link(link, &error);
+                }
             }
             message if !has_chain => self.replicator.handle_without_chain(
                 &mut context.peers,
@@ -76,39 +87,9 @@ impl Replica {
                 message,
             ),
 
-            Message::Have(_) | Message::Snapshot(_) | Message::OperatorRequest(_)
-                if is_diverged => {}
+            Message::Have(_) | Message::Snapshot(_) if is_diverged => {}
             Message::Confirmer(_)
                 if is_diverged && RecordKind::ChosenChain.is_present(&context.storage) => {}
-            Message::ChainComparison(bytes) => {
-                self.divergence.handle_comparison(
-                    &context.storage,
-                    &mut context.peers,
-                    link,
-                    &bytes,
-                );
-                self.revocations.handle_comparison(
-                    context,
-                    &self.fleet,
-                    &self.view,
-                    (link, &bytes),
-                );
-                if is_member && !is_diverged && !self.is_observer {
-                    self.replicator
-                        .handle_comparison(&context.storage, link, &bytes);
-                    self.history_repair.handle_comparison(context, link, &bytes);
-                    self.forks.handle_comparison(context, link, &bytes);
-                    if let Some((sender, body)) =
-                        receive_message(context, &self.fleet, link, &bytes)
-                    {
-                        self.route_signed_body(sender, body);
-                    }
-                }
-            }
-            Message::OperatorRequest(bytes) if is_member => self
-                .confirmation
-                .handle_operator_request(context, key, &bytes),
-            Message::Recovery(bytes) => self.recovery.handle_recovery(context, link, bytes),
             Message::Snapshot(SnapshotMessage::Members(update)) => self
                 .member_updates
                 .handle_member_update(&context.storage, &mut context.env, link, key, update),
@@ -130,42 +111,10 @@ impl Replica {
                 self.confirmation
                     .handle_pack_request(&mut context.peers, &self.writer, link, hash)
             }
-            Message::Query(query) if is_member => {
-                if let Some(query) = (self.hub_queries).handle_query(
-                    context.storage.chain(),
-                    &mut context.peers,
-                    &mut context.env,
-                    link,
-                    query,
-                ) {
-                    (self.forks).handle_branch_query(context, link, query);
-                }
-            }
-            Message::Answer { nonce, answer } => {
-                if let Some((query, answer)) = (self.hub_queries).handle_answer(
-                    context.storage.chain(),
-                    &mut context.peers,
-                    &mut context.env,
-                    link,
-                    nonce,
-                    answer,
-                ) {
-                    (self.forks).handle_branch_answer(
-                        &mut context.storage,
-                        &self.view,
-                        &mut context.env,
-                        &query,
-                        &answer,
-                    );
-                }
-            }
             Message::Pack(pack) if is_member => self.confirmation.handle_pack(pack),
             Message::HistoryRequest(indexes) if is_member => {
                 handle_history_request(&context.storage, &mut context.peers, link, indexes)
             }
-            Message::History(items) if self.divergence.awaits_history(link) => self
-                .divergence
-                .handle_history(&context.storage, &mut context.peers, link, &items),
             Message::History(items)
                 if (context.peers.get(link)).is_some_and(|peer| {
                     is_history_source(&context.storage, peer, &context.env.key())
@@ -197,13 +146,7 @@ impl Replica {
                 );
                 self.membership.handle_probe_reply(context, reply)
             }
-            Message::Probe(probe) => self.member_updates.proofs.handle_request(link, probe),
-            Message::ProbeReply(reply) => self.member_updates.proofs.handle_proof(
-                &context.peers,
-                &mut context.env,
-                link,
-                reply,
-            ),
+            Message::Probe(_) | Message::ProbeReply(_) => {}
             message => self.replicator.handle_message(
                 self.confirmation.get_role(&context.env),
                 context,
@@ -213,28 +156,52 @@ impl Replica {
         }
     }
 
-    fn route_signed_body(&mut self, sender: kumo_log::PublicKey, body: MessageBody) {
+    fn route_topic(&mut self, link: LinkId, topic: Topic, body: Bytes) -> Result<(), DecodeError> {
+        let limit = self.get_link_memory_limit(link);
         let context = &mut self.context;
-        if !context.storage.has_chain() {
-            return;
+        let Some(peer) = context.peers.get(link) else {
+            return Ok(());
+        };
+        let (key, is_member) = (peer.key, peer.access == Access::Member);
+        let is_participant = is_member && !peer.is_diverged() && !self.is_observer;
+        let body = TopicBody { bytes: body, limit };
+        match topic {
+            Topic::FLEET => self.fleet.handle_message(context, link, body.decode()?),
+            Topic::QUORUM_REPORT if self.is_observer => {}
+            Topic::QUORUM_REPORT if !context.storage.has_chain() => {
+                self.recovery.handle_before_genesis(link, body.bytes)
+            }
+            _ if !context.storage.has_chain() => {}
+            Topic::QUORUM_REPORT => self.recovery.handle_recovery(context, link, body.bytes),
+            Topic::RPC if is_member => self.route_rpc_message(link, body.decode()?),
+            Topic::CHAIN_COMPARISON => self.divergence.handle_comparison(
+                &context.storage,
+                &mut context.peers,
+                link,
+                body.decode()?,
+            ),
+            Topic::REVOCATION => {
+                self.revocations
+                    .handle_message(context, &self.view, link, body.decode()?)
+            }
+            Topic::MEMBERSHIP_PROOF if !is_member => {
+                (self.member_updates.proofs).handle_message(context, link, body.decode()?)
+            }
+            Topic::UNCERTIFIED_END if is_participant => {
+                self.replicator
+                    .handle_uncertified_end(&context.storage, link, body.decode()?)
+            }
+            Topic::HISTORY_GAP if is_participant => {
+                self.history_repair
+                    .handle_gap_message(context, link, body.decode()?)
+            }
+            Topic::OPERATOR_REQUEST if is_participant => {
+                self.confirmation
+                    .handle_operator_request(context, key, body.decode()?)
+            }
+            // An unknown topic is an optional message of a later release.
+            _ => {}
         }
-        match body {
-            MessageBody::HolderQuery(ids) => {
-                let sources = EntrySources {
-                    fleet: &self.fleet,
-                    exchange: self.replicator.exchange(),
-                    forks: &self.forks,
-                };
-                (self.missing_logs).answer_query(context, &sources, sender, ids)
-            }
-            MessageBody::HolderReport(report) => {
-                self.missing_logs
-                    .record_answers(context.env.now(), sender, report)
-            }
-            MessageBody::RevocationQuery(writer) => {
-                (self.revocations).answer_query(context, &self.fleet, &self.view, (sender, writer))
-            }
-            MessageBody::Revocation(signed) => deliver_revocation(&mut context.peers, signed),
-        }
+        Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Routes inputs, steps and events to the components. It makes no protocol decision of its own.
 
+mod calls;
 mod events;
 mod messages;
 mod requests;
@@ -43,7 +44,7 @@ use crate::{
         Replicator, divergence::DivergenceMonitor, forks::Forks, history_repair::HistoryRepair,
         lag::CheckpointLag, missing_logs::MissingLogs, removed_upload::RemovedUpload,
     },
-    rpc::hub_queries::HubQueries,
+    rpc::{application_queries::ApplicationQueries, router::RpcRouter},
     snapshots::SnapshotManager,
 };
 
@@ -55,13 +56,13 @@ pub struct Replica {
     is_observer: bool,
 
     anchoring: Anchoring,
+    application_queries: ApplicationQueries,
     confirmation: ConfirmationDriver,
     divergence: DivergenceMonitor,
     fleet: FleetMonitor,
     forks: Forks,
     group_commit: GroupCommit,
     history_repair: HistoryRepair,
-    hub_queries: HubQueries,
     lag: CheckpointLag,
     links: LinkMonitor,
     maintenance: StorageMaintenance,
@@ -73,6 +74,7 @@ pub struct Replica {
     removed_upload: RemovedUpload,
     replicator: Replicator,
     revocations: Revocations,
+    rpc: RpcRouter,
     snapshots: SnapshotManager,
     stalls: StallMonitor,
     writer: LocalWriter,
@@ -105,7 +107,6 @@ impl Replica {
             forks: Forks::read(&storage),
             group_commit: GroupCommit::default(),
             history_repair: HistoryRepair::default(),
-            hub_queries: HubQueries::default(),
             lag: CheckpointLag::default(),
             links: LinkMonitor::default(),
             maintenance: StorageMaintenance::default(),
@@ -118,6 +119,8 @@ impl Replica {
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),
             revocations: Revocations::open(&storage, &view, &env),
+            rpc: RpcRouter::default(),
+            application_queries: ApplicationQueries::default(),
             stalls: StallMonitor::default(),
             snapshots: SnapshotManager::open(&storage, &view),
             writer: LocalWriter::new(view.clone(), &mut env),
@@ -186,23 +189,13 @@ impl Replica {
     pub fn handle(&mut self, time: Time, input: Input) {
         self.context.env.set_time(time, time.monotonic);
         match input {
-            Input::LinkUp {
-                link,
-                peer,
-                kind,
-                protocol_version,
-            } => {
+            Input::LinkUp { link, peer, kind } => {
                 let access = self
                     .member_updates
                     .get_access(self.storage().chain(), &peer);
-                self.context.peers.insert(
-                    time.monotonic,
-                    link,
-                    peer,
-                    kind,
-                    access,
-                    protocol_version,
-                );
+                self.context
+                    .peers
+                    .insert(time.monotonic, link, peer, kind, access);
                 if kind == LinkKind::Upstream
                     && self.context.storage.has_chain()
                     && self.context.storage.is_confirmer(&peer)
@@ -377,8 +370,7 @@ impl Replica {
         self.context.peers.remove(link);
         self.replicator.remove_link(link);
         self.divergence.remove_link(link);
-        self.hub_queries
-            .remove_link(&mut self.context.peers, &mut self.context.env, link);
+        self.rpc.remove_link(&mut self.context, link);
         self.recovery.remove_link(link);
         self.revocations.remove_link(link);
         self.snapshots.remove_link(link);

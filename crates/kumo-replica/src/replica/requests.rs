@@ -4,6 +4,7 @@ use kumo_confirm::{Confirmer, DiskState};
 use kumo_store::StoreError;
 
 use super::Replica;
+use crate::context::calls::RpcCommand;
 use crate::{
     Reply, Request, RequestError, RequestId,
     context::records::RecordKind,
@@ -41,14 +42,14 @@ impl Replica {
                 self.snapshots.legacy_mut().acknowledge_loss();
                 return Ok(Some(Reply::Done));
             }
-            Request::QueryHub(query) => {
-                self.hub_queries
-                    .start_query(&mut context.peers, &mut context.env, id, query);
+            Request::Call(_) if !context.storage.has_chain() => Reply::Answer(None),
+            Request::Call(call) => {
+                self.route_rpc_command(RpcCommand::SendRequest(call), Some(id));
                 return Ok(None);
             }
             Request::ServeQuery(answer) => {
-                self.hub_queries
-                    .serve_query(&mut context.peers, &mut context.env, id, answer);
+                self.application_queries
+                    .serve_query(&mut context.env, id, answer);
                 return Ok(None);
             }
             Request::ImportRecord(record) => return self.import_record(&record).map(Some),

@@ -90,7 +90,7 @@ impl Replica {
                 &self.readiness,
             ),
             Step::ReportForks => {
-                (self.forks).report_skipped_branch(context, &mut self.hub_queries);
+                (self.forks).report_skipped_branch(context);
                 let role = self.confirmation.get_role(&context.env);
                 (self.forks).advance(role, context, &mut self.writer)
             }
@@ -116,7 +116,7 @@ impl Replica {
                     self.readiness.hub_checkpoint_count = self
                         .snapshots
                         .hub_chain_length
-                        .poll_checkpoint_count(&mut context.peers, &mut context.env);
+                        .poll_checkpoint_count(&context.peers, &mut context.env);
                 }
                 advance_readiness(
                     self.confirmation.get_role(&context.env),

@@ -182,13 +182,8 @@ impl CheckpointIntake {
             (checkpoint.index == chain.checkpoint_count() && checkpoint.parent != chain.last_hash())
                 || contradicts_lost_position(&context.storage, &context.env, checkpoint)
         });
-        // The link stays open if its peer can be told the cause.
-        let keeps_link = is_other_chain
-            && context
-                .peers
-                .get(link)
-                .is_some_and(|peer| peer.protocol_version >= 2);
-        if keeps_link {
+        // The link stays open, so that its peer can be told the cause.
+        if is_other_chain {
             context
                 .peers
                 .set_chain_relation(link, ChainRelation::Diverged);

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use kumo_chain::ChainState;
-use kumo_log::{codec, pack};
+use kumo_log::pack;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
     replication::{CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions},
@@ -21,9 +21,9 @@ use crate::{
     replication::{
         checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},
-        divergence::Comparison,
         local_logs::StoredLogs,
         message_jobs::ReplicationJobOutput,
+        uncertified_chain::UncertifiedEnd,
     },
 };
 
@@ -117,12 +117,13 @@ impl CheckpointSupply {
     }
 
     /// Records how far the peer of `link` holds this node's chain without a certificate.
-    pub fn handle_comparison(&mut self, storage: &ChainStorage, link: LinkId, bytes: &[u8]) {
-        if let Ok(Comparison::UncertifiedEnd { index, hash }) =
-            codec::decode("chain comparison", bytes)
-            && index < storage.checkpoint_count()
-            && storage.find_checkpoint_hash(index) == Some(hash)
-        {
+    pub fn handle_uncertified_end(
+        &mut self,
+        storage: &ChainStorage,
+        link: LinkId,
+        UncertifiedEnd { index, hash }: UncertifiedEnd,
+    ) {
+        if index < storage.checkpoint_count() && storage.find_checkpoint_hash(index) == Some(hash) {
             // The last checkpoint is always sent, for its certificate.
             let next_index = (index + 1).min(storage.checkpoint_count() - 1);
             self.resume_indexes.insert(link, next_index);
@@ -144,8 +145,7 @@ impl CheckpointSupply {
     }
 
     fn accepts_coded_checkpoints(&self, now: Duration, link: LinkId, peer: &Peer) -> bool {
-        peer.protocol_version >= 2
-            && peer.kind != LinkKind::Mesh
+        peer.kind != LinkKind::Mesh
             && peer.estimate.is_slow()
             && (self.pack_periods.get(&link)).is_none_or(|period| now >= period.end)
     }

@@ -6,10 +6,10 @@ mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kumo_chain::{CertificateError, ChainState, LogUpdate, Role, SnapshotError};
-use kumo_log::{Hash, PublicKey, codec};
+use kumo_chain::{CertificateError, ChainState, LogUpdate, SnapshotError};
+use kumo_log::{Hash, PublicKey};
 use kumo_sync::{
-    replication::{Access, ChainRelation, CheckpointItem, Message, Peer, Peers},
+    replication::{Access, ChainRelation, Peer, Peers, Topic, TopicMessage},
     topology::{LinkId, LinkKind},
 };
 use kumo_view::{Digest, ViewHandle};
@@ -20,7 +20,6 @@ use crate::{
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     replication::{
         bundle::history::{can_precede, list_log_ends},
-        history_repair::gap_query::HistoryAnswer,
         removed_upload::find_lost_position,
     },
 };
@@ -31,10 +30,6 @@ const FAULT_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_FAULT_COUNT: usize = 16;
 /// The most items of a [`Comparison::LogEnds`].
 const MAX_LOG_END_COUNT: usize = 4;
-/// The most checkpoints that a peer of release 0.1.0 is asked for.
-const COMPARED_CHECKPOINT_COUNT: u64 = 4;
-const MAX_EMPTY_REPLY_COUNT: u8 = 3;
-const HISTORY_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long this node's chain may stay at a length that a device ahead of it has not compared.
 const UNCOMPARED_CHAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -47,7 +42,7 @@ pub enum ChainFault {
     UnacceptedTakeover,
 }
 
-/// The content of a [`Message::ChainComparison`].
+/// Compares two nodes' confirmed chains and views.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Comparison {
     /// The sender's last checkpoint.
@@ -56,36 +51,18 @@ pub(crate) enum Comparison {
     Result { is_diverged: bool },
     /// The fault between the sender and another node, for devices that depend on the sender as their relay.
     Report(Option<ChainFault>),
-    /// The confirmed view of the sending confirmer. Earlier releases ignore it.
+    /// The confirmed view of the sending confirmer.
     View(Digest),
-    /// A branch that ends below the confirmed length of its log, on its way to a confirmer. Earlier releases ignore it.
-    Branch {
-        proof: kumo_log::ForkProof,
-        hop_count: u8,
-    },
-    /// Asks for the receiver's newest stored checkpoint before the index `end`. Earlier releases ignore it.
-    HistoryQuery { end: u64 },
-    /// The answer to a `HistoryQuery`.
-    HistoryAnswer(HistoryAnswer),
-    /// Some log ends of the sender's last checkpoint, for a receiver that has pruned `index`. Earlier releases ignore it.
+    /// Some log ends of the sender's last checkpoint, for a receiver that has pruned `index`.
     LogEnds { index: u64, updates: Vec<LogUpdate> },
-    /// A message for one member. Earlier releases ignore it.
-    Routed(crate::rpc::routed_messages::RoutedMessage),
-    /// The last checkpoint that the sender holds without a certificate. It precedes a `Subscribe`. Earlier releases ignore it.
-    UncertifiedEnd { index: u64, hash: Hash },
-    /// Asks for the removed sender's revocation, signed by `confirmer`. Earlier releases ignore it.
-    RevocationQuery { confirmer: PublicKey },
-    /// The answer to a `RevocationQuery`.
-    Revocation(crate::membership::revocations::SignedRevocation),
+}
+
+impl TopicMessage for Comparison {
+    const TOPIC: Topic = Topic::CHAIN_COMPARISON;
 }
 
 #[derive(Default)]
 struct LinkState {
-    /// When a peer of release 0.1.0 is asked again for its last checkpoints. `Duration::MAX` once it has replied.
-    history_request_at: Option<Duration>,
-    empty_reply_count: u8,
-    /// The indexes of that peer's checkpoints that remain to be compared, from the end.
-    uncompared_indexes: Option<std::ops::Range<u64>>,
     is_position_sent: bool,
     is_position_received: bool,
     /// The index and the hash of that position, while it is ahead of this node's chain.
@@ -109,13 +86,6 @@ pub(crate) struct DivergenceMonitor {
     /// Whether it has lost the chosen checkpoint, and so refuses the chain that would make a peer a member.
     lacks_chosen_checkpoint: bool,
     pub views: ViewComparison,
-}
-
-pub(crate) fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
-    peers.send(
-        link,
-        &Message::ChainComparison(codec::encode(&message).into()),
-    );
 }
 
 /// Closes a link whose proofs of past epochs are invalid.
@@ -152,16 +122,16 @@ impl DivergenceMonitor {
         storage: &ChainStorage,
         peers: &mut Peers,
         link: LinkId,
-        bytes: &[u8],
+        message: Comparison,
     ) {
         let Some(peer) = peers.get(link).filter(|peer| !peer.is_diverged()) else {
             return;
         };
         let (key, is_member) = (peer.key, peer.access == Access::Member);
         let state = self.links.entry(link).or_default();
-        let is_diverged = match codec::decode("chain comparison", bytes) {
+        let is_diverged = match message {
             // A comparison reads the disk, so a link gets one.
-            Ok(Comparison::Position { index, hash }) if !state.is_position_received => {
+            Comparison::Position { index, hash } if !state.is_position_received => {
                 state.is_position_received = true;
                 if index >= storage.checkpoint_count() {
                     state.pending_position = Some((index, hash));
@@ -172,23 +142,26 @@ impl DivergenceMonitor {
                     return;
                 };
                 if own_hash == hash && is_member {
-                    send_comparison(peers, link, Comparison::Result { is_diverged: false });
+                    peers.send(
+                        link,
+                        &Comparison::Result { is_diverged: false }.to_message(),
+                    );
                 }
                 own_hash != hash
             }
-            Ok(Comparison::LogEnds { index, updates })
+            Comparison::LogEnds { index, updates }
                 if contradicts_logs(storage, index, &updates) =>
             {
                 true
             }
-            Ok(Comparison::LogEnds { index, updates }) if updates.len() <= MAX_LOG_END_COUNT => {
+            Comparison::LogEnds { index, updates } if updates.len() <= MAX_LOG_END_COUNT => {
                 return state.pending_log_ends = Some((index, updates));
             }
-            Ok(Comparison::Result { is_diverged }) => is_diverged,
-            Ok(Comparison::Report(fault)) if is_member => {
+            Comparison::Result { is_diverged } => is_diverged,
+            Comparison::Report(fault) if is_member => {
                 return state.received_report = fault.zip(Some(key));
             }
-            Ok(Comparison::View(digest)) => return self.views.handle_digest(link, digest),
+            Comparison::View(digest) => return self.views.handle_digest(link, digest),
             _ => return,
         };
         if is_diverged {
@@ -247,85 +220,6 @@ impl DivergenceMonitor {
         }
     }
 
-    /// Release 0.1.0 compares no chain, and installs any snapshot. If this node has pruned such a peer's next
-    /// checkpoint, it compares the peer's last ones before it offers a snapshot or accepts entries. Each comes with
-    /// its whole pack, so they are requested one by one.
-    fn request_last_checkpoints(&mut self, peers: &mut Peers, env: &mut Environment) {
-        let first_index = peers.local_status().first_checkpoint_index;
-        let old_peers = peers.iter().filter(|(_, peer)| {
-            peer.protocol_version < 2
-                && peer.access == Access::Member
-                && ((1..first_index).contains(&peer.checkpoint_count())
-                    || peer.is_comparison_pending(0))
-        });
-        let old_peers = old_peers
-            .map(|(link, peer)| (link, peer.checkpoint_count(), peer.has_partial_bulk_message));
-        for (link, count, is_receiving) in Vec::from_iter(old_peers) {
-            let state = self.links.entry(link).or_default();
-            let request_at = &mut state.history_request_at;
-            if request_at.is_none_or(|time| !is_receiving && env.is_due(time)) {
-                env.wake_at(*request_at.insert(env.now() + HISTORY_REPLY_TIMEOUT));
-                peers.set_chain_relation(link, ChainRelation::Pending);
-                let indexes = count.saturating_sub(COMPARED_CHECKPOINT_COUNT)..count;
-                let end = state.uncompared_indexes.get_or_insert(indexes).end;
-                peers.send(link, &Message::HistoryRequest(end.saturating_sub(1)..end));
-            }
-        }
-    }
-
-    /// Whether the next [`Message::History`] on `link` is for [`Self::handle_history`].
-    pub fn awaits_history(&self, link: LinkId) -> bool {
-        let request_at = self
-            .links
-            .get(&link)
-            .and_then(|state| state.history_request_at);
-        request_at.is_some_and(|time| time < Duration::MAX)
-    }
-
-    pub fn handle_history(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        link: LinkId,
-        items: &[CheckpointItem],
-    ) {
-        let state = self.links.entry(link).or_default();
-        // The reply is also empty if the peer's send queue is full, or its checkpoint is damaged.
-        let status = peers.get(link).and_then(|peer| peer.status);
-        if items.is_empty()
-            && status.is_some_and(|status| status.first_checkpoint_index < status.checkpoint_count)
-            && state.empty_reply_count < MAX_EMPTY_REPLY_COUNT
-        {
-            return state.empty_reply_count += 1;
-        }
-        state.history_request_at = Some(Duration::MAX);
-        let checkpoints = items.iter().map(|item| &item.checkpoint);
-        if (checkpoints.clone())
-            .any(|checkpoint| contradicts_logs(storage, checkpoint.index, &checkpoint.logs))
-        {
-            return peers.set_chain_relation(link, ChainRelation::Diverged);
-        }
-        // A device uploads its entries to both chains, whereas a hub starts new logs on a second chain.
-        let has_hub_entry = (checkpoints.flat_map(|checkpoint| &checkpoint.logs))
-            .filter_map(|update| storage.chain().logs().get(&update.log))
-            .any(|log| {
-                (storage.chain().membership())
-                    .has_ever_had_role(&log.header.writer, Role::Confirmer)
-            });
-        let first_index = status.map_or(0, |status| status.first_checkpoint_index);
-        match &mut state.uncompared_indexes {
-            Some(indexes)
-                if !has_hub_entry
-                    && !items.is_empty()
-                    && indexes.end.saturating_sub(1) > indexes.start.max(first_index) =>
-            {
-                indexes.end -= 1;
-                state.history_request_at = None;
-            }
-            _ => peers.set_chain_relation(link, ChainRelation::Compatible),
-        }
-    }
-
     /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
     pub fn record_fault(&mut self, now: Duration, peer: &Peer, fault: ChainFault) {
         let blocks_bootstrap = (fault == ChainFault::UnacceptedTakeover
@@ -341,7 +235,6 @@ impl DivergenceMonitor {
 
     /// Updates the faults, and tells each member this node's position and fault.
     pub fn advance(&mut self, context: &mut Context, view: &ViewHandle) {
-        self.request_last_checkpoints(&mut context.peers, &mut context.env);
         self.compare_pending_positions(context);
         self.is_bootstrapping = context.peers.local_status().is_catching_up;
         self.lacks_chosen_checkpoint = context.storage.find_missing_choice().is_some();
@@ -362,11 +255,7 @@ impl DivergenceMonitor {
             self.record_fault(context.env.now(), peer, ChainFault::Diverged);
         }
         let mut messages = Vec::new();
-        for (link, peer) in context
-            .peers
-            .iter()
-            .filter(|(_, peer)| peer.protocol_version >= 2)
-        {
+        for (link, peer) in context.peers.iter() {
             let state = self.links.entry(link).or_default();
             if peer.is_diverged() {
                 if !std::mem::replace(&mut state.is_divergence_sent, true) {
@@ -398,7 +287,7 @@ impl DivergenceMonitor {
                     .peers
                     .set_shared_checkpoint_count(link, context.storage.checkpoint_count());
             }
-            send_comparison(&mut context.peers, link, message);
+            context.peers.send(link, &message.to_message());
         }
     }
 

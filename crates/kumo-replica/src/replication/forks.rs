@@ -20,6 +20,7 @@ use kumo_log::{
 use kumo_store::Storage;
 use kumo_sync::{replication::Message, topology::LinkId};
 
+pub use self::confirmed_branch::BranchRequest;
 pub(crate) use self::{
     confirmed_branch::compare_recovered_runs,
     skipped_branch::{describe_unverified_entries, record_skipped_branches},
@@ -30,6 +31,7 @@ use crate::{
         Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
     },
     local_log::writer::LocalWriter,
+    rpc::{Destination, Responder, send_request},
 };
 
 /// The most forked logs of one writer whose evidence is kept. One is enough to remove the writer, and
@@ -49,8 +51,8 @@ pub(crate) struct Forks {
     is_comparison_urgent: bool,
     /// The reported branches that comparisons have most recently found to be confirmed.
     confirmed_reports: VecDeque<(Head, Hash)>,
-    /// The query that the running comparison answers.
-    running_query: Option<(LinkId, kumo_sync::replication::Query)>,
+    /// The request that the running comparison answers.
+    running_request: Option<Responder<BranchRequest>>,
     /// When this node next asks for the comparison of a branch that a snapshot skipped.
     skipped_report_at: Duration,
     /// The same for another writer's branch.
@@ -218,7 +220,11 @@ fn report_fork(
     // A batch that ends below the confirmed length would count as a duplicate.
     let head = fork.proof.losing_branch.head;
     if head.length < context.storage.chain().get_log_length(&head.log) {
-        return confirmed_branch::send_proof(&mut context.peers, None, fork.proof.clone(), 0);
+        let request = BranchRequest {
+            proof: fork.proof.clone(),
+            is_known_fork: true,
+        };
+        return send_request(&mut context.env, Destination::NearestConfirmer, &request);
     }
     let upward = context
         .peers

@@ -7,8 +7,9 @@ pub(crate) mod gap_query;
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
-use kumo_log::{Hash, PublicKey, codec};
+use kumo_log::{Hash, PublicKey};
 use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
+use kumo_sync::replication::TopicMessage;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
     replication::{Access, CheckpointItem, Message, Peer, Peers},
@@ -16,14 +17,11 @@ use kumo_sync::{
 };
 use kumo_view::ViewHandle;
 
-use self::gap_query::{HistoryGapQuery, StoredRange, build_answer};
+use self::gap_query::{GapMessage, HistoryGapQuery, StoredRange, build_answer};
 use crate::{
     confirmation::ConfirmerRole,
     context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
-    replication::{
-        checkpoint_intake::IntakeError,
-        divergence::{Comparison, send_comparison},
-    },
+    replication::checkpoint_intake::IntakeError,
     snapshots::catalog::Catalog,
 };
 
@@ -268,18 +266,17 @@ impl HistoryRepair {
         Some(since)
     }
 
-    /// Handles a member's [`Message::ChainComparison`], if it is about the history before a gap.
-    pub fn handle_comparison(&mut self, context: &mut Context, link: LinkId, bytes: &[u8]) {
-        match codec::decode("chain comparison", bytes) {
-            Ok(Comparison::HistoryQuery { end }) => send_comparison(
-                &mut context.peers,
-                link,
-                Comparison::HistoryAnswer(build_answer(&context.storage, end)),
-            ),
-            Ok(Comparison::HistoryAnswer(answer)) if self.gap_query.record_answer(link, answer) => {
-                self.check_at = self.check_at.min(context.env.now() + REQUEST_INTERVAL)
+    pub fn handle_gap_message(&mut self, context: &mut Context, link: LinkId, message: GapMessage) {
+        match message {
+            GapMessage::Query { end } => {
+                let answer = GapMessage::Answer(build_answer(&context.storage, end));
+                context.peers.send(link, &answer.to_message());
             }
-            _ => {}
+            GapMessage::Answer(answer) => {
+                if self.gap_query.record_answer(link, answer) {
+                    self.check_at = self.check_at.min(context.env.now() + REQUEST_INTERVAL);
+                }
+            }
         }
     }
 

@@ -60,7 +60,6 @@ impl CheckpointLag {
                 && peer.kind == LinkKind::Downstream
                 && context.peers.route() != Some(*link)
                 && peer.access == Access::Member
-                && peer.protocol_version >= 2
         });
         let links = Vec::from_iter(recipients.map(|(link, _)| link));
         if !links.is_empty() {

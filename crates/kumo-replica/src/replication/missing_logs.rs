@@ -11,13 +11,16 @@ use std::{
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_sync::{fetch::Backoff, replication::EntryExchange};
 
-use self::holders::{DependentWriters, HolderAnswer, HolderAnswers, REPORT_LIFETIME};
+pub use self::holders::MissingLogsRequest;
+use self::holders::{
+    DependentWriters, HolderAnswer, HolderAnswers, HolderRequest, REPORT_LIFETIME,
+};
 pub use self::waivers::Waiver;
 use crate::{
     context::{Context, storage::ChainStorage},
     fleet::FleetMonitor,
     replication::forks::Forks,
-    rpc::routed_messages::{MAX_ITEM_COUNT, MessageBody, is_reachable, send_message},
+    rpc::{Call, Destination, router::is_reachable, send_request},
 };
 
 /// The time between two scans, which grows while their inputs are constant.
@@ -26,8 +29,8 @@ const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::fr
 const REPORT_DELAY: Duration = Duration::from_secs(3);
 /// The most missing logs that are tracked for the entries of one writer.
 const MAX_LOGS_PER_WRITER: usize = 2048;
-/// The first link protocol version whose confirmers acknowledge a checkpoint that applies a waiver.
-const WAIVER_PROTOCOL_VERSION: u8 = 2;
+/// The most entries in one [`HolderRequest`].
+const MAX_REQUEST_ENTRIES: usize = 256;
 
 /// For each writer, the first missing entry of each log that its staged entries wait for.
 type MissingEntries = BTreeMap<PublicKey, BTreeSet<EntryId>>;
@@ -67,7 +70,7 @@ impl BlockedWriter {
                 "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on an admin's node"
             ),
             Remedy::Contact(name) => format!(
-                "Member {name:?} may store them; connect it, and upgrade it if it runs an earlier release. \
+                "Member {name:?} may store them; connect it. \
                  If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
             ),
             Remedy::Upload(name) => format!(
@@ -214,25 +217,23 @@ impl MissingLogs {
             }
         }
         for (member, ids) in queries {
-            for chunk in ids.chunks(MAX_ITEM_COUNT) {
-                send_message(
-                    context,
-                    fleet,
-                    member,
-                    MessageBody::HolderQuery(chunk.to_vec()),
+            for chunk in ids.chunks(MAX_REQUEST_ENTRIES) {
+                send_request(
+                    &mut context.env,
+                    Destination::Member(member),
+                    &HolderRequest(chunk.to_vec()),
                 );
             }
         }
     }
 
-    /// Tells `sender` who may store each of `ids`.
-    pub fn answer_query(
+    pub fn answer_holder_request(
         &self,
+        call: Call<HolderRequest>,
         context: &mut Context,
         sources: &EntrySources<'_>,
-        sender: PublicKey,
-        ids: Vec<EntryId>,
     ) {
+        let (HolderRequest(ids), sender) = (call.request, call.sender);
         let holders = HolderSearch::new(context, sources.fleet);
         let find_holder = |id: EntryId| {
             if id.index < context.storage.graph().get_stored_length(&id.log)
@@ -253,22 +254,39 @@ impl MissingLogs {
             let mut others = devices.into_iter().filter(|device| *device != sender);
             others.find_map(|device| self.find_reported_holder(&holders, id, device))
         };
-        let report = ids.into_iter().map(|id| (id, find_holder(id))).collect();
-        send_message(
-            context,
-            sources.fleet,
-            sender,
-            MessageBody::HolderReport(report),
-        );
+        let response = ids
+            .into_iter()
+            .take(MAX_REQUEST_ENTRIES)
+            .map(find_holder)
+            .collect();
+        call.responder.send_response(&mut context.env, &response);
+    }
+
+    pub fn answer_missing_logs_request(
+        &self,
+        call: Call<MissingLogsRequest>,
+        context: &mut Context,
+        sources: &EntrySources<'_>,
+    ) {
+        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        for writer in self.list_blocked_writers(context, sources) {
+            for log in writer.missing_logs {
+                holders
+                    .entry(log)
+                    .or_default()
+                    .extend(writer.possible_holders.clone());
+            }
+        }
+        call.responder.send_response(&mut context.env, &holders);
     }
 
     pub fn record_answers(
         &mut self,
-        now: Duration,
+        (HolderRequest(ids), holders): (HolderRequest, Vec<Option<PublicKey>>),
         sender: PublicKey,
-        report: Vec<(EntryId, Option<PublicKey>)>,
+        now: Duration,
     ) {
-        for (id, holder) in report {
+        for (id, holder) in ids.into_iter().zip(holders) {
             if self.first_missed_at.contains_key(&id) {
                 self.answers.insert(
                     (id, sender),
@@ -422,19 +440,6 @@ impl MissingLogs {
         }
         writers
     }
-}
-
-/// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
-/// confirmer would refuse it.
-pub(crate) fn can_apply_waivers(context: &Context) -> bool {
-    let peers = context.peers.iter().map(|(_, peer)| peer);
-    let versions: BTreeMap<_, _> = peers
-        .filter(|peer| context.storage.is_confirmer(&peer.key))
-        .map(|peer| (peer.key, peer.protocol_version))
-        .chain([(context.env.key(), WAIVER_PROTOCOL_VERSION)])
-        .collect();
-    versions.len() >= context.storage.chain().confirmers().majority()
-        && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
 }
 
 fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {

@@ -101,9 +101,13 @@ impl Replicator {
         self.subscriptions.skip_checkpoints(link, checkpoint_count);
     }
 
-    /// Handles a member's [`Message::ChainComparison`].
-    pub fn handle_comparison(&mut self, storage: &ChainStorage, link: LinkId, bytes: &[u8]) {
-        (self.checkpoint_supply).handle_comparison(storage, link, bytes);
+    pub fn handle_uncertified_end(
+        &mut self,
+        storage: &ChainStorage,
+        link: LinkId,
+        end: uncertified_chain::UncertifiedEnd,
+    ) {
+        (self.checkpoint_supply).handle_uncertified_end(storage, link, end);
     }
 
     pub fn pause_downstream_until(&mut self, time: Duration) {

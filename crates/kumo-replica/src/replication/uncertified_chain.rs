@@ -5,16 +5,26 @@ use std::{collections::VecDeque, ops::Range};
 use bytes::Bytes;
 use kumo_chain::{Certificate, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
-use kumo_log::codec;
+use kumo_log::Hash;
 use kumo_store::HistoryRecord;
-use kumo_sync::replication::Message;
-
-use crate::replication::divergence::Comparison;
+use kumo_sync::replication::{Message, Topic, TopicMessage};
+use serde::{Deserialize, Serialize};
 
 /// The pack and header bytes from one source that may wait for their certificate.
 pub(super) const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
 /// Counted for each such checkpoint, which also limits their number.
 pub(super) const RECORD_OVERHEAD_BYTES: usize = 4096;
+
+/// The last checkpoint that the sender holds without a certificate. It precedes a `Subscribe`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UncertifiedEnd {
+    pub index: u64,
+    pub hash: Hash,
+}
+
+impl TopicMessage for UncertifiedEnd {
+    const TOPIC: Topic = Topic::UNCERTIFIED_END;
+}
 
 /// Consecutive checkpoints that wait for a certificate.
 #[derive(Debug, Default)]
@@ -123,7 +133,6 @@ impl SuspendedChains {
     pub fn build_resume_message(&self) -> Option<Message> {
         let last = self.downloaded.get_last()?;
         let (index, hash) = (last.index, last.hash());
-        let bytes = codec::encode(&Comparison::UncertifiedEnd { index, hash });
-        Some(Message::ChainComparison(bytes.into()))
+        Some(UncertifiedEnd { index, hash }.to_message())
     }
 }

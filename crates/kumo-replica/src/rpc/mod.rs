@@ -1,4 +1,126 @@
-//! Requests between devices and confirmers.
+//! Requests between members, which relays and confirmers forward.
+//!
+//! Requests and responses are signed, so no relay can change them. A response names the hash of its request, which
+//! has a random nonce, so it is fresh. Delivery is unreliable, and each caller repeats its own requests.
 
-pub(crate) mod hub_queries;
-pub(crate) mod routed_messages;
+pub(crate) mod application_queries;
+pub(crate) mod message;
+pub(crate) mod ping;
+pub(crate) mod router;
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use kumo_log::{PublicKey, codec};
+use serde::{Serialize, de::DeserializeOwned};
+
+pub use crate::context::calls::{Destination, Method, OutgoingCall};
+use crate::context::{
+    calls::{ReturnAddress, RpcCommand},
+    environment::Environment,
+    event::Event,
+};
+
+/// The type of the requests of one [`Method`].
+pub trait RpcRequest: Serialize + DeserializeOwned {
+    /// The method.
+    const METHOD: Method;
+    /// The type of its responses.
+    type Response: Serialize + DeserializeOwned;
+
+    /// Encodes `self` for [`Request::Call`](crate::Request::Call).
+    fn to_call(&self, destination: Destination) -> OutgoingCall {
+        OutgoingCall {
+            destination,
+            method: Self::METHOD,
+            body: codec::encode(self).into(),
+        }
+    }
+}
+
+/// Sends `request`. The replica routes the response, if one arrives, by its method.
+pub(crate) fn send_request(
+    env: &mut Environment,
+    destination: Destination,
+    request: &impl RpcRequest,
+) {
+    env.emit_event(Event::Rpc(RpcCommand::SendRequest(
+        request.to_call(destination),
+    )));
+}
+
+/// An authenticated request for this node.
+pub(crate) struct IncomingCall {
+    pub method: Method,
+    body: Bytes,
+    sender: PublicKey,
+    address: ReturnAddress,
+}
+
+impl IncomingCall {
+    /// Returns `None`, and reports a failure to the sender, if the body is no `R`.
+    pub fn decode<R: RpcRequest>(self, env: &mut Environment) -> Option<Call<R>> {
+        let Ok(request) = codec::decode("request", &self.body) else {
+            self.send_failure(env);
+            return None;
+        };
+        let responder = Responder {
+            address: self.address,
+            request_type: PhantomData,
+        };
+        Some(Call {
+            request,
+            sender: self.sender,
+            responder,
+        })
+    }
+
+    pub fn send_failure(self, env: &mut Environment) {
+        env.emit_event(Event::Rpc(RpcCommand::SendResponse(self.address, None)));
+    }
+}
+
+/// A decoded [`IncomingCall`].
+pub(crate) struct Call<R> {
+    pub request: R,
+    pub sender: PublicKey,
+    pub responder: Responder<R>,
+}
+
+/// Answers one request, at once or later.
+#[derive(Debug)]
+pub(crate) struct Responder<R> {
+    address: ReturnAddress,
+    request_type: PhantomData<R>,
+}
+
+impl<R: RpcRequest> Responder<R> {
+    pub fn send_response(self, env: &mut Environment, response: &R::Response) {
+        self.send_result(env, Some(response));
+    }
+
+    pub fn send_failure(self, env: &mut Environment) {
+        self.send_result(env, None);
+    }
+
+    /// Sends `response`, or a failure if there is none.
+    pub fn send_result(self, env: &mut Environment, response: Option<&R::Response>) {
+        let body = response.map(|response| codec::encode(response).into());
+        env.emit_event(Event::Rpc(RpcCommand::SendResponse(self.address, body)));
+    }
+}
+
+/// A request of a component, with its verified response.
+pub(crate) struct CompletedCall {
+    pub method: Method,
+    pub signer: PublicKey,
+    request: Bytes,
+    response: Bytes,
+}
+
+impl CompletedCall {
+    pub fn decode<R: RpcRequest>(&self) -> Option<(R, R::Response)> {
+        let request = codec::decode("request", &self.request).ok()?;
+        Some((request, codec::decode("response", &self.response).ok()?))
+    }
+}

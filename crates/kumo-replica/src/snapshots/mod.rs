@@ -38,6 +38,7 @@ use crate::{
     context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
     membership::member_updates::MemberUpdates,
     replication::{divergence::refuse_epoch_proofs, history_repair::HistoryRepair},
+    rpc::Call,
     snapshots::{
         building::{BuildStep, Builder, Demand, continue_build},
         candidates::Candidates,
@@ -46,10 +47,10 @@ use crate::{
         chain_filter::SnapshotChainFilter,
         disclosure::{list_disclosable, select_offers},
         download::Downloader,
-        hub_chain_length::{HubChainLength, encode_length_reply, parse_length_request},
+        hub_chain_length::HubChainLength,
         installation::Installation,
-        legacy::{LegacyAgreement, LegacyJobOutput, parse_page_request},
-        outcomes::{OutcomeJobOutput, OutcomeRepair, send_outcome_reply, send_signed_reply},
+        legacy::{LegacyAgreement, LegacyJobOutput},
+        outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest},
         pruning::{Pruning, discard_damaged_history},
         upload::Uploader,
     },
@@ -460,59 +461,23 @@ impl SnapshotManager {
                 link,
                 reports,
             ),
-            OutcomeRequest {
-                return_path,
-                ranges,
-            } if is_member => match parse_page_request(&ranges) {
-                Some(offset) if context.storage.is_confirmer(&context.env.key()) => {
-                    let is_for_confirmer =
-                        return_path.is_empty() && context.storage.is_confirmer(&key);
-                    let reply = self.legacy.encode_reply(offset, is_for_confirmer);
-                    send_signed_reply(&mut context.peers, &context.env, link, return_path, reply);
-                }
-                Some(offset)
-                    if let Some(page) = self.legacy.find_signed_page(&context.storage, offset) =>
-                {
-                    let reply = OutcomeReply {
-                        return_path,
-                        signer: page.signer,
-                        outcomes: page.bytes.clone().into(),
-                        signature: page.signature,
-                    };
-                    send_outcome_reply(&mut context.peers, link, reply);
-                }
-                None if context.storage.is_confirmer(&context.env.key())
-                    && let Some(id) = parse_length_request(&ranges) =>
-                {
-                    if !context.peers.local_status().is_catching_up {
-                        let reply = encode_length_reply(id, context.storage.checkpoint_count());
-                        send_signed_reply(
-                            &mut context.peers,
-                            &context.env,
-                            link,
-                            return_path,
-                            reply,
-                        );
-                    }
-                }
-                // The requester would store outcomes that may be wrong. It asks again, or another confirmer.
-                None if context.storage.is_confirmer(&context.env.key())
-                    && self.legacy.is_view_unverified() => {}
-                _ => self
-                    .outcome_repair
-                    .handle_outcome_request(context, link, return_path, ranges),
-            },
-            OutcomeReply { .. } if is_member => {
-                if let Some(page) =
-                    self.outcome_repair
-                        .handle_outcome_reply(context, message, list_snapshots)
-                    && !self.hub_chain_length.handle_reply(&page.bytes)
-                {
-                    self.legacy.handle_reply(link, page);
-                }
-            }
             _ => {}
         }
+    }
+
+    pub fn answer_outcome_request(&mut self, call: Call<OutcomeRequest>, context: &mut Context) {
+        // The requester would store outcomes that may be wrong. It asks again, or another confirmer.
+        if !self.legacy.is_view_unverified() {
+            self.outcome_repair.answer_request(call, context);
+        }
+    }
+
+    pub fn handle_outcome_response(
+        &mut self,
+        (_, outcomes): (OutcomeRequest, Bytes),
+        context: &Context,
+    ) {
+        self.outcome_repair.handle_response(context, &outcomes);
     }
 
     pub fn finish_job(&mut self, context: &mut Context, output: SnapshotJobOutput) {
@@ -564,10 +529,7 @@ impl SnapshotManager {
                 self.downloader
                     .finish_decoding(context, &mut self.catalog, result, job)
             }
-            Outcomes(output) => {
-                self.outcome_repair
-                    .finish_job(&mut context.peers, &context.env, output)
-            }
+            Outcomes(output) => self.outcome_repair.finish_job(&mut context.env, output),
             Legacy(result) => self.legacy.finish_job(&context.env, result),
         }
     }

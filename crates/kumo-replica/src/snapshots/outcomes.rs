@@ -6,24 +6,25 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use kumo_chain::ChainState;
-use kumo_log::{DecodeError, Domain, EntryId, Hash, LogId, PublicKey, codec};
-use kumo_order::order_checkpoint;
+use kumo_log::{DecodeError, EntryId, LogId, PublicKey, codec};
+use kumo_order::{order_checkpoint, recovery::ChainPosition};
 use kumo_store::HistoryReader;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
-    replication::{Access, LogRange, Peers},
-    snapshot::{SharedSnapshot, SnapshotMessage, send_message},
-    topology::LinkId,
+    replication::{LogRange, Peers},
 };
 use kumo_view::{
     CheckpointSource, ConfirmedOutcome, OutcomeCode, ViewError, ViewHandle, ViewKind, ViewReader,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
     fleet::links::has_confirmer_link,
-    snapshots::{SnapshotJobOutput, catalog::Catalog, legacy::SignedPage},
+    rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
+    snapshots::{SnapshotJobOutput, catalog::Catalog},
 };
 
 /// Outcomes are checked and requested in aligned pages of the size of the view's rows, so that an
@@ -33,7 +34,6 @@ const MAX_REQUEST_ENTRIES: u64 = 128 * PAGE_ENTRIES;
 const MAX_REQUEST_RANGES: usize = 1024;
 /// The most pages that one job checks, so that other jobs get their turn.
 const MAX_SCANNED_PAGES: usize = 4096;
-const MAX_FORWARDING_HOPS: usize = 16;
 /// The most requests of peers that wait for a job. Further ones are dropped, and repeated.
 const MAX_PENDING_REPLIES: usize = 64;
 /// The delay before a request is repeated.
@@ -46,17 +46,26 @@ const MAX_ROUTED_INSTALLATION_DELAY: Duration = Duration::from_secs(20);
 /// How long a confirmer asks in vain before it recomputes the outcomes from its history.
 const REPLAY_DELAY: Duration = Duration::from_secs(60);
 
+/// Asks a confirmer for the outcomes of confirmed entries. The response is the result of [`encode_outcomes`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct OutcomeRequest {
+    /// The end of a chain that confirms them. A merged entry has the same id on two chains, but another position and outcome.
+    pub position: ChainPosition,
+    pub ranges: Vec<LogRange>,
+}
+
+impl RpcRequest for OutcomeRequest {
+    const METHOD: Method = Method::OUTCOMES;
+    type Response = Bytes;
+}
+
 /// What a job of [`OutcomeRepair`] computed.
 pub(crate) enum OutcomeJobOutput {
     Scan {
         missing: Vec<LogRange>,
         next: Option<EntryId>,
     },
-    EncodedReply {
-        link: LinkId,
-        return_path: Vec<u64>,
-        outcomes: Vec<u8>,
-    },
+    EncodedReply(Responder<OutcomeRequest>, Bytes),
 }
 
 /// The own entries that the fast-forward in progress skips.
@@ -87,8 +96,8 @@ pub(crate) struct OutcomeRepair {
     /// When outcomes last arrived, or none were missing.
     progressed_at: Duration,
     pending_reply_count: usize,
-    /// Identifies the chain that confirms `missing`. See [`encode_chain_tag`].
-    chain_tag: Option<LogRange>,
+    /// The end of a chain that confirms `missing`.
+    position: Option<ChainPosition>,
     /// The requested outcomes that replies have lacked since the last progress.
     unanswered_count: u64,
 }
@@ -106,7 +115,7 @@ impl OutcomeRepair {
             skipped: None,
             progressed_at: Duration::ZERO,
             pending_reply_count: 0,
-            chain_tag: None,
+            position: None,
             unanswered_count: 0,
         }
     }
@@ -146,10 +155,7 @@ impl OutcomeRepair {
             // They replace the ranges of an earlier snapshot, and a later scan finds the other ones again.
             (self.missing, self.scanned_state) = (Vec::new(), None);
             self.add_missing(ranges.clone());
-            self.chain_tag = Some(encode_chain_tag(
-                chain.checkpoint_count(),
-                chain.last_hash(),
-            ));
+            self.position = Some(get_position(chain));
         }
         self.skipped = Some(SkippedOutcomes {
             checkpoint_count: chain.checkpoint_count(),
@@ -267,10 +273,7 @@ impl OutcomeRepair {
         };
         self.is_scanning = true;
         let chain = view.chain();
-        self.chain_tag = Some(encode_chain_tag(
-            chain.checkpoint_count(),
-            chain.last_hash(),
-        ));
+        self.position = Some(get_position(chain));
         let writer =
             Some(env.key()).filter(|key| !storage.is_confirmer(key) && !self.is_candidate_scan);
         let history = storage.history().clone();
@@ -289,20 +292,24 @@ impl OutcomeRepair {
             return;
         }
         self.request.fail_request();
-        let Some(link) = rank_sources(&context.storage, &context.peers).select_next(&self.request)
-        else {
+        let source = rank_sources(&context.storage, &context.peers).select_next(&self.request);
+        let Some((link, position)) = source.zip(self.position) else {
             return;
         };
         self.request.start_request(context.env.now(), link);
-        let mut ranges = limit_ranges(&self.missing);
-        ranges.extend(self.chain_tag.clone());
-        send_message(
-            &mut context.peers,
-            link,
-            SnapshotMessage::OutcomeRequest {
-                return_path: Vec::new(),
-                ranges,
+        let skipped = self.skipped.as_ref();
+        let later_confirmers = skipped.map_or_else(Vec::new, |skipped| skipped.confirmers.clone());
+        let request = OutcomeRequest {
+            position,
+            ranges: limit_ranges(&self.missing),
+        };
+        send_request(
+            &mut context.env,
+            Destination::ConfirmerBehind {
+                link,
+                later_confirmers,
             },
+            &request,
         );
         context.env.wake_at(
             self.request
@@ -311,127 +318,46 @@ impl OutcomeRepair {
         );
     }
 
-    pub fn handle_outcome_request(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        mut return_path: Vec<u64>,
-        ranges: Vec<LogRange>,
-    ) {
-        let chain_tag = ranges
-            .last()
-            .filter(|range| range.indexes.is_empty())
-            .cloned();
-        let mut ranges = limit_ranges(&ranges);
-        if return_path.len() >= MAX_FORWARDING_HOPS {
-            return;
-        }
-        if !context.storage.is_confirmer(&context.env.key()) {
-            return_path.push(link.0);
-            ranges.extend(chain_tag);
-            if let Some(source) = rank_sources(&context.storage, &context.peers)
-                .select_best(|link| link)
-                .filter(|source| *source != link)
-            {
-                send_message(
-                    &mut context.peers,
-                    source,
-                    SnapshotMessage::OutcomeRequest {
-                        return_path,
-                        ranges,
-                    },
-                );
-            }
-            return;
-        }
-        let has_room = self.pending_reply_count < MAX_PENDING_REPLIES;
-        let Some(view) = self.view.read(ViewKind::Confirmed).filter(|_| has_room) else {
-            return;
+    pub fn answer_request(&mut self, call: Call<OutcomeRequest>, context: &mut Context) {
+        let is_able = context.storage.is_confirmer(&context.env.key())
+            && self.pending_reply_count < MAX_PENDING_REPLIES;
+        let Some(view) = self.view.read(ViewKind::Confirmed).filter(|_| is_able) else {
+            return call.responder.send_failure(&mut context.env);
         };
         self.pending_reply_count += 1;
         let history = context.storage.history().clone();
         context.env.start_job(move || {
-            let outcomes = match chain_tag {
-                Some(tag) if !may_have_chain(&history, &tag) => Vec::new(),
-                tag => encode_outcomes(&view, &ranges, tag.is_some()),
+            let outcomes = match may_have_chain(&history, call.request.position) {
+                true => encode_outcomes(&view, &limit_ranges(&call.request.ranges)),
+                false => Vec::new(),
             };
-            let output = OutcomeJobOutput::EncodedReply {
-                link,
-                return_path,
-                outcomes,
-            };
-            SnapshotJobOutput::Outcomes(output).into()
+            SnapshotJobOutput::Outcomes(OutcomeJobOutput::EncodedReply(
+                call.responder,
+                outcomes.into(),
+            ))
+            .into()
         });
     }
 
-    pub fn finish_job(&mut self, peers: &mut Peers, env: &Environment, output: OutcomeJobOutput) {
+    pub fn finish_job(&mut self, env: &mut Environment, output: OutcomeJobOutput) {
         match output {
             OutcomeJobOutput::Scan { missing, next } => {
                 self.is_scanning = false;
                 self.cursor = self.cursor.or(next);
                 self.add_missing(missing);
             }
-            OutcomeJobOutput::EncodedReply {
-                link,
-                return_path,
-                outcomes,
-            } => {
+            OutcomeJobOutput::EncodedReply(responder, outcomes) => {
                 self.pending_reply_count -= 1;
-                send_signed_reply(peers, env, link, return_path, outcomes);
+                responder.send_response(env, &outcomes);
             }
         }
     }
 
-    /// `list_snapshots` returns the snapshots that may be passed on to the peer of a link. Returns a valid reply
-    /// to this node.
-    pub fn handle_outcome_reply(
-        &mut self,
-        context: &mut Context,
-        mut reply: SnapshotMessage,
-        list_snapshots: impl Fn(LinkId) -> Vec<SharedSnapshot>,
-    ) -> Option<SignedPage> {
-        let SnapshotMessage::OutcomeReply {
-            return_path,
-            signer,
-            outcomes,
-            signature,
-        } = &mut reply
-        else {
-            return None;
-        };
-        // `return_path` is not signed, so its length bounds how often a replayed reply is forwarded.
-        if return_path.len() < MAX_FORWARDING_HOPS
-            && (context.storage.is_confirmer(signer)
-                || (self.skipped.as_ref())
-                    .is_some_and(|skipped| skipped.confirmers.contains(signer)))
-            && signer.verify(
-                Domain::Outcomes,
-                &context.env.database(),
-                outcomes,
-                signature,
-            )
-        {
-            match return_path.pop().map(LinkId) {
-                Some(link)
-                    if can_forward_outcomes(&context.storage, &list_snapshots(link), outcomes) =>
-                {
-                    send_outcome_reply(&mut context.peers, link, reply)
-                }
-                Some(_) => {}
-                None => {
-                    if outcomes.is_empty() && context.storage.is_confirmer(&context.env.key()) {
-                        self.defer_requested_ranges();
-                    }
-                    self.import_outcomes(&context.env, outcomes);
-                    return Some(SignedPage {
-                        signer: *signer,
-                        bytes: outcomes.to_vec(),
-                        signature: *signature,
-                    });
-                }
-            }
+    pub fn handle_response(&mut self, context: &Context, outcomes: &[u8]) {
+        if outcomes.is_empty() && context.storage.is_confirmer(&context.env.key()) {
+            self.defer_requested_ranges();
         }
-        None
+        self.import_outcomes(&context.env, outcomes);
     }
 
     /// Moves the ranges of the last request to the end. Each other one is then requested once without a delay.
@@ -497,50 +423,6 @@ fn rank_sources(storage: &ChainStorage, peers: &Peers) -> SourceSelector {
     SourceSelector::new(peers, sources.map(|(link, _)| link))
 }
 
-pub(super) fn send_signed_reply(
-    peers: &mut Peers,
-    env: &Environment,
-    link: LinkId,
-    return_path: Vec<u64>,
-    outcomes: Vec<u8>,
-) {
-    let reply = SnapshotMessage::OutcomeReply {
-        return_path,
-        signer: env.key(),
-        signature: env
-            .keypair()
-            .sign(Domain::Outcomes, &env.database(), &outcomes),
-        outcomes: outcomes.into(),
-    };
-    send_outcome_reply(peers, link, reply);
-}
-
-/// Drops the reply if the peer is no member, or the link's queue holds many already.
-pub(super) fn send_outcome_reply(peers: &mut Peers, link: LinkId, reply: SnapshotMessage) {
-    if peers
-        .get(link)
-        .is_some_and(|peer| peer.access == Access::Member && peer.has_reply_capacity())
-    {
-        send_message(peers, link, reply);
-    }
-}
-
-/// Whether this node knows the members at the position of every encoded outcome.
-fn can_forward_outcomes(
-    storage: &ChainStorage,
-    disclosable: &[SharedSnapshot],
-    mut input: &[u8],
-) -> bool {
-    let chain = storage.chain();
-    let known_length = disclosable
-        .iter()
-        .map(|snapshot| snapshot.manifest.confirmed_length)
-        .fold(chain.confirmed_length(), u64::max);
-    std::iter::from_fn(|| decode_outcomes(&mut input).ok())
-        .flat_map(|(_, outcomes)| outcomes)
-        .all(|outcome| outcome.position < known_length)
-}
-
 fn count_entries(ranges: &[LogRange]) -> u64 {
     ranges
         .iter()
@@ -548,22 +430,18 @@ fn count_entries(ranges: &[LogRange]) -> u64 {
         .sum()
 }
 
-/// The empty range that ends a request, and that earlier releases ignore. A merged entry has the same id on both
-/// chains, but another position and outcome.
-fn encode_chain_tag(checkpoint_count: u64, last_hash: Hash) -> LogRange {
-    LogRange {
-        log: LogId(std::array::from_fn(|index| last_hash.0[index])),
-        indexes: checkpoint_count..checkpoint_count,
+fn get_position(chain: &ChainState) -> ChainPosition {
+    ChainPosition {
+        checkpoint_count: chain.checkpoint_count(),
+        last_hash: chain.last_hash(),
     }
 }
 
-/// Whether `history` reaches the chain of `tag`, and does not contradict it.
-fn may_have_chain(history: &HistoryReader, tag: &LogRange) -> bool {
-    let count = tag.indexes.start;
-    count <= history.checkpoint_count()
-        && history
-            .find_last_hash(count)
-            .is_none_or(|hash| encode_chain_tag(count, hash) == *tag)
+/// Whether `history` reaches `position`, and does not contradict it.
+fn may_have_chain(history: &HistoryReader, position: ChainPosition) -> bool {
+    position.checkpoint_count <= history.checkpoint_count()
+        && (history.find_last_hash(position.checkpoint_count))
+            .is_none_or(|hash| hash == position.last_hash)
 }
 
 /// The prefix of `ranges` that fits one request.
@@ -674,9 +552,9 @@ fn find_missing_pages(
     )
 }
 
-/// Encodes each of `ranges` that `view` has completely, or else its stored parts if `allows_parts`: its first entry
+/// Encodes each part of `ranges` that `view` has: its first entry
 /// and its length, then the position difference and the outcome of each entry.
-fn encode_outcomes(view: &ViewReader, ranges: &[LogRange], allows_parts: bool) -> Vec<u8> {
+fn encode_outcomes(view: &ViewReader, ranges: &[LogRange]) -> Vec<u8> {
     let mut output = Vec::new();
     for LogRange { log, indexes } in ranges {
         let outcomes = view
@@ -685,7 +563,7 @@ fn encode_outcomes(view: &ViewReader, ranges: &[LogRange], allows_parts: bool) -
         let mut start = indexes.start;
         for part in outcomes.split(Option::is_none) {
             let count = part.len() as u64;
-            if count == indexes.end - indexes.start || (allows_parts && count > 0) {
+            if count > 0 {
                 output.extend(codec::encode(&(log, start, count)));
                 let mut previous_position = 0;
                 for &ConfirmedOutcome { position, outcome } in part.iter().flatten() {

@@ -1,5 +1,5 @@
 use kumo_chain::Change;
-use kumo_sync::replication::{Probe, ProbeReply};
+use kumo_sync::replication::{Probe, ProbeAnswer, ProbeReply};
 
 use super::*;
 use crate::{
@@ -54,7 +54,12 @@ impl Admin {
 
     fn answer_probe(&mut self, signer: u8, probe: Probe) {
         let Fixture { context, .. } = &mut self.node;
-        let reply = ProbeReply::sign(&get_keypair(signer), &context.env.database(), probe, &[]);
+        let reply = ProbeReply::sign(
+            &get_keypair(signer),
+            &context.env.database(),
+            probe,
+            ProbeAnswer::Satisfied,
+        );
         self.membership.handle_probe_reply(context, reply);
     }
 }
@@ -85,36 +90,10 @@ fn a_refused_change_is_not_appended_after_a_late_answer() {
 }
 
 #[test]
-fn a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan() {
-    for (planned_count, expected_reply_count) in [(1, 0), (2, 1)] {
-        let (mut node, mut membership) = (Fixture::new(DEVICE), MembershipChanges::default());
-        membership.set_planned_count(Some(planned_count));
-        let link = node.add_peer(HUB, Access::Member);
-        let probe = Probe {
-            nonce: [0; 16],
-            candidate: Some(node.context.env.key()),
-        };
-        membership.handle_probe(
-            &mut node.context.peers,
-            &mut node.context.env,
-            Some(link),
-            probe,
-        );
-        let context = &mut node.context;
-        membership.answer_probe(context, probe);
-        let mut replies = node.take_messages();
-        replies.retain(|message| matches!(message, Message::ProbeReply(_)));
-        assert_eq!(replies.len(), expected_reply_count);
-    }
-}
-
-#[test]
 fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
     use crate::{
         context::records::RecordKind,
-        fleet::FleetMonitor,
-        membership::revocations::{Revocations, SignedRevocation},
-        replication::divergence::Comparison,
+        membership::revocations::{RevocationMessage, Revocations, SignedRevocation},
     };
 
     for (signer, writer, is_expected) in [
@@ -130,7 +109,6 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             ..Default::default()
         };
         context.peers.handle_status(link, status);
-        let fleet = FleetMonitor::open(&context.storage, &mut context.env);
         let mut local_writer =
             crate::local_log::writer::LocalWriter::new(view.clone(), &mut context.env);
         revocations.advance(context, view, &mut local_writer);
@@ -142,8 +120,7 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             first_known_indexes: Default::default(),
         };
         let signed = SignedRevocation::sign(&Fixture::new(signer).context.env, revocation);
-        let bytes = kumo_log::codec::encode(&Comparison::Revocation(signed));
-        revocations.handle_comparison(context, &fleet, view, (link, &bytes));
+        revocations.handle_message(context, view, link, RevocationMessage::Answer(signed));
         assert_eq!(
             RecordKind::Revocation.is_present(&context.storage),
             is_expected,

@@ -6,6 +6,7 @@ mod group_commit;
 mod local_writer;
 mod membership;
 mod replication;
+mod rpc;
 mod snapshots;
 mod stalls;
 
@@ -14,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use kumo_chain::{Genesis, Member, Role};
 use kumo_store::{MemoryFileSystem, Storage, StorageConfig};
 use kumo_sync::{
-    replication::{Access, LINK_PROTOCOL_VERSION, Message, Peers},
+    replication::{Access, Message, Peers},
     topology::{LinkId, LinkKind},
 };
 use kumo_view::{
@@ -111,14 +112,9 @@ impl Fixture {
 
     fn add_peer(&mut self, seed: u8, access: Access) -> LinkId {
         let (link, key) = (LinkId(seed.into()), get_keypair(seed).public_key());
-        self.context.peers.insert(
-            self.context.env.now(),
-            link,
-            key,
-            LinkKind::Lateral,
-            access,
-            LINK_PROTOCOL_VERSION,
-        );
+        self.context
+            .peers
+            .insert(self.context.env.now(), link, key, LinkKind::Lateral, access);
         link
     }
 

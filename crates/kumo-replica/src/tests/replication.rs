@@ -164,8 +164,12 @@ fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
     let (mut hub, mut monitor) = (Fixture::new(HUB), DivergenceMonitor::default());
     let link = hub.add_peer(DEVICE, Access::Member);
     let (index, hash) = (0, kumo_log::Hash::default());
-    let bytes = kumo_log::codec::encode(&Comparison::Position { index, hash });
-    monitor.handle_comparison(&hub.context.storage, &mut hub.context.peers, link, &bytes);
+    monitor.handle_comparison(
+        &hub.context.storage,
+        &mut hub.context.peers,
+        link,
+        Comparison::Position { index, hash },
+    );
     for is_confirmed in [false, true] {
         if is_confirmed {
             confirmation::confirm_entry(&mut hub);

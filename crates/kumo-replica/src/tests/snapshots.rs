@@ -100,7 +100,6 @@ fn snapshots_are_offered_and_served_to_members_only() {
 
 #[test]
 fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
-    use kumo_log::LogId;
     use kumo_sync::replication::LogRange;
     for (extra_count, hash_mask, is_served) in [(0, 0, true), (0, 1, false), (1, 0, false)] {
         let (mut node, mut snapshots) = open_hub();
@@ -110,25 +109,27 @@ fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
             context.storage.checkpoint_count() + extra_count,
             context.storage.chain().last_hash(),
         );
-        let ranges = vec![
-            LogRange {
-                log: *context.storage.chain().logs().keys().next().unwrap(),
-                indexes: 0..1,
-            },
-            LogRange {
-                log: LogId(std::array::from_fn(|index| hash.0[index] ^ hash_mask)),
-                indexes: count..count,
-            },
-        ];
-        let request = SnapshotMessage::OutcomeRequest {
-            return_path: Vec::new(),
-            ranges,
+        let ranges = vec![LogRange {
+            log: *context.storage.chain().logs().keys().next().unwrap(),
+            indexes: 0..1,
+        }];
+        let position = kumo_order::recovery::ChainPosition {
+            checkpoint_count: count,
+            last_hash: kumo_log::Hash(hash.0.map(|byte| byte ^ hash_mask)),
         };
-        snapshots.handle_message(context, &MemberUpdates::default(), link, request);
-        while run_round(&mut node, &mut snapshots).is_some() {}
-        let actual = node.take_messages().iter().any(|message| {
-            matches!(message, Message::Snapshot(SnapshotMessage::OutcomeReply { outcomes, .. }) if !outcomes.is_empty())
-        });
+        let request = crate::snapshots::outcomes::OutcomeRequest { position, ranges };
+        let call = super::rpc::receive_call(&mut node, link, &request);
+        snapshots.answer_outcome_request(call, &mut node.context);
+        let Some(Output::Job(job)) = node.take_outputs().pop() else {
+            panic!("expected the job that reads the outcomes");
+        };
+        let JobOutput::Snapshot(output) = *job.run().0 else {
+            panic!("expected a snapshot job");
+        };
+        snapshots.finish_job(&mut node.context, output);
+        let actual = node.take_events().iter().any(|event| {
+matches!(event, Event::Rpc(crate::context::calls::RpcCommand::SendResponse(_, Some(body))) if body[..] != [0])
+});
         assert_eq!(actual, is_served);
     }
 }

@@ -1,10 +1,10 @@
-use kumo_log::Hash;
-use kumo_sync::replication::{ChainRelation, ProbeReply, Status};
+use kumo_log::{Domain, Hash};
+use kumo_sync::replication::{ChainRelation, Status};
 
 use super::*;
 use crate::{
     fleet::{stall_report::StallMonitor, upstream_watchdog::UpstreamWatchdog},
-    membership::proofs::MembershipProofs,
+    membership::proofs::{MembershipProofs, ProofMessage},
 };
 
 const RELAY: u8 = 3;
@@ -28,7 +28,6 @@ fn only_an_unusable_upstream_peer_is_reported_as_stalled() {
             key,
             LinkKind::Upstream,
             Access::Member,
-            1,
         );
         node.context.peers.handle_status(
             link,
@@ -84,20 +83,21 @@ fn a_view_that_lags_without_an_error_is_reported_after_20_seconds() {
 
 #[test]
 fn a_membership_proof_needs_the_hash_of_the_last_checkpoint() {
-    let (mut node, mut proofs) = (Fixture::new(DEVICE), MembershipProofs::default());
-    let (link, hash) = (node.add_peer(RELAY, Access::Unknown), Hash([7; 32]));
-    let probe = proofs.build_request(link, get_keypair(RELAY).public_key(), 0, hash);
-    for (signer, signed_hash, expected_count) in
-        [(RELAY, Hash([8; 32]), 0), (HUB, hash, 0), (RELAY, hash, 1)]
-    {
-        let tag = [&b"member"[..], &signed_hash.0].concat();
-        let reply = ProbeReply::sign(
-            &get_keypair(signer),
+    let last_hash = Hash([1; 32]);
+    for (signer, hash, expected_count) in [
+        (RELAY, Hash([2; 32]), 0),
+        (HUB, last_hash, 0),
+        (RELAY, last_hash, 1),
+    ] {
+        let (mut node, mut proofs) = (Fixture::new(DEVICE), MembershipProofs::default());
+        let link = node.add_peer(RELAY, Access::Unknown);
+        proofs.build_request(link, 0, last_hash);
+        let signature = get_keypair(signer).sign(
+            Domain::MembershipProof,
             &node.context.env.database(),
-            probe,
-            &tag,
+            &hash.0,
         );
-        proofs.handle_proof(&node.context.peers, &mut node.context.env, link, reply);
+        proofs.handle_message(&mut node.context, link, ProofMessage::Proof(signature));
         assert_eq!(proofs.get_proven_keys().len(), expected_count);
     }
 }
@@ -116,7 +116,6 @@ fn a_hub_without_a_quorum_is_reported_only_after_the_message_in_transfer() {
             key,
             LinkKind::Upstream,
             Access::Member,
-            1,
         );
         node.context.peers.handle_status(link, Status::default());
         // Each message is followed by another one, so the link is never idle.
@@ -153,121 +152,5 @@ fn a_hub_without_a_quorum_is_reported_only_after_the_message_in_transfer() {
             Some(MESSAGE_SECONDS + 30),
             "is_upload: {is_upload}"
         );
-    }
-}
-
-#[test]
-fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
-    for is_other_chain in [false, true] {
-        let mut node = Fixture::new(HUB);
-        confirmation::confirm_entry(&mut node);
-        let (link, key) = (LinkId(1), get_keypair(DEVICE).public_key());
-        let context = &mut node.context;
-        context.peers.insert(
-            Duration::ZERO,
-            link,
-            key,
-            LinkKind::Downstream,
-            Access::Member,
-            1,
-        );
-        context.peers.advance(
-            Duration::ZERO,
-            Status {
-                first_checkpoint_index: 2,
-                ..Status::default()
-            },
-        );
-        context.peers.handle_status(
-            link,
-            Status {
-                checkpoint_count: 1,
-                ..Status::default()
-            },
-        );
-        let mut monitor = crate::replication::divergence::DivergenceMonitor::default();
-        monitor.advance(context, &node.view);
-        assert!(
-            monitor.awaits_history(link)
-                && context.peers.get(link).unwrap().is_comparison_pending(1)
-        );
-
-        let record = context.storage.history().read_record(0).unwrap();
-        let mut item = kumo_sync::replication::CheckpointItem {
-            checkpoint: record.checkpoint,
-            pack: record.pack,
-            is_partial: false,
-            certificate: None,
-        };
-        item.checkpoint.logs[0].length += u64::from(is_other_chain);
-        monitor.handle_history(&context.storage, &mut context.peers, link, &[item]);
-        let peer = context.peers.get(link).unwrap();
-        assert_eq!(
-            (peer.is_diverged(), peer.is_comparison_pending(1)),
-            (is_other_chain, false)
-        );
-        assert!(
-            node.take_messages()
-                .contains(&Message::HistoryRequest(0..1))
-        );
-        let context = &mut node.context;
-        monitor.advance(context, &node.view);
-        assert_eq!(
-            monitor.describe_fault(&context.storage).is_some(),
-            is_other_chain
-        );
-    }
-}
-
-#[test]
-fn a_peer_of_version_1_is_asked_for_no_checkpoint_before_one_with_an_entry_of_a_hub() {
-    for (hub_entry_index, expected_indexes) in [(9, 9..10), (8, 8..10), (0, 6..10)] {
-        let mut node = Fixture::new(HUB);
-        confirmation::confirm_entry(&mut node);
-        let (link, key) = (LinkId(1), get_keypair(DEVICE).public_key());
-        let context = &mut node.context;
-        context.peers.insert(
-            Duration::ZERO,
-            link,
-            key,
-            LinkKind::Downstream,
-            Access::Member,
-            1,
-        );
-        context.peers.advance(
-            Duration::ZERO,
-            Status {
-                first_checkpoint_index: 20,
-                ..Status::default()
-            },
-        );
-        context.peers.handle_status(
-            link,
-            Status {
-                checkpoint_count: 10,
-                ..Status::default()
-            },
-        );
-        let mut monitor = crate::replication::divergence::DivergenceMonitor::default();
-        for index in expected_indexes.clone().rev() {
-            monitor.advance(context, &node.view);
-            assert!(context.peers.get(link).unwrap().is_comparison_pending(0));
-            let mut record = context.storage.history().read_record(0).unwrap();
-            record.checkpoint.logs.retain(|_| index == hub_entry_index);
-            let item = kumo_sync::replication::CheckpointItem {
-                checkpoint: record.checkpoint,
-                pack: record.pack,
-                is_partial: false,
-                certificate: None,
-            };
-            monitor.handle_history(&context.storage, &mut context.peers, link, &[item]);
-        }
-        assert!(context.peers.get(link).unwrap().is_compatible());
-        let mut requests = node.take_messages();
-        requests.retain(|message| matches!(message, Message::HistoryRequest(_)));
-        let expected = expected_indexes
-            .rev()
-            .map(|index| Message::HistoryRequest(index..index + 1));
-        assert_eq!(requests, Vec::from_iter(expected));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kumo_chain::ChainState;
 use kumo_log::{Entry, Hash, PublicKey, batch::Batch};
-use kumo_sync::replication::Message;
+use kumo_sync::replication::{Message, Topic};
 use kumo_sync::snapshot::SnapshotMessage;
 use kumo_sync::topology::Lane;
 
@@ -87,7 +87,9 @@ impl AccessChecker {
             Message::Snapshot(SnapshotMessage::Members(update)) => {
                 ("a member update", update.checkpoint_count)
             }
-            Message::Snapshot(SnapshotMessage::OutcomeReply { .. }) => ("an outcome", 0),
+            Message::Topic {
+                topic: Topic::RPC, ..
+            } => ("a request or a response", 0),
             Message::Pack(_) => ("a pack", 0),
             Message::Genesis(_) => ("the genesis record", 0),
             _ => return None,

@@ -45,6 +45,7 @@ impl Router {
     /// Returns the observed keys if they have changed.
     fn poll_keys(&mut self, now: Duration, own_key: PublicKey) -> Option<ObservedKeys> {
         let keys = ObservedKeys {
+            outdated: Default::default(),
             non_members: self.topology.non_members().clone(),
             cloned: self.clones.poll_cloned_keys(now).copied().collect(),
             minority_confirmer: self.topology.find_minority_confirmer(),
@@ -324,15 +325,8 @@ impl Cluster {
         }
         let now = self.now;
         let router = self.get_router(node)?;
-        let describe_link = |link, peer, kind| {
-            let protocol_version = kumo_sync::replication::LINK_PROTOCOL_VERSION;
-            Some(ProcessEvent::Input(Input::LinkUp {
-                link,
-                peer,
-                kind,
-                protocol_version,
-            }))
-        };
+        let describe_link =
+            |link, peer, kind| Some(ProcessEvent::Input(Input::LinkUp { link, peer, kind }));
         match action {
             Action::Dial { address, .. } => drop(router.dials.insert(parse_address(&address), now)),
             Action::CancelDial(address) => drop(router.dials.remove(&parse_address(&address))),

@@ -156,12 +156,7 @@ impl Cluster {
         self.schedule_for(
             node,
             Duration::ZERO,
-            ProcessEvent::Input(Input::LinkUp {
-                link,
-                peer,
-                kind,
-                protocol_version: kumo_sync::replication::LINK_PROTOCOL_VERSION,
-            }),
+            ProcessEvent::Input(Input::LinkUp { link, peer, kind }),
         );
     }
 }

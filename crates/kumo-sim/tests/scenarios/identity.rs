@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kumo_log::{Head, LogId, LogWriter};
+use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
 use kumo_sim::{Cluster, ClusterConfig, WriteState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -406,7 +407,6 @@ fn a_losing_branch_that_ends_below_the_confirmed_length_removes_its_writer() -> 
 
 #[test]
 fn a_report_of_the_confirmed_branch_or_of_a_forged_one_removes_no_writer() -> TestResult {
-    const BRANCH_TAG: u8 = 4;
     let mut cluster = start_cluster(1, 2)?;
     let open_log = || {
         LogWriter::new(
@@ -431,11 +431,22 @@ fn a_report_of_the_confirmed_branch_or_of_a_forged_one_removes_no_writer() -> Te
         }
     }
     for head in heads.into_iter().chain([losing_head]) {
-        let report = kumo_log::codec::encode(&(BRANCH_TAG, winning.header(), head, 0_u8));
-        cluster.inject_message(
-            2,
-            &kumo_sync::replication::Message::ChainComparison(report.into()),
+        let proof = kumo_log::ForkProof {
+            header: winning.header(),
+            losing_branch: head,
+        };
+        let call = BranchRequest {
+            proof,
+            is_known_fork: true,
+        }
+        .to_call(Destination::NearestConfirmer);
+        let request = SignedRequest::sign(
+            cluster.get_keypair(2),
+            cluster.chain().database(),
+            [0; 16],
+            &call,
         );
+        cluster.inject_message(2, &request.into_message());
         run_seconds(&mut cluster, 3)?;
         let is_closed = cluster.chain().logs()[&head.head.log].is_closed;
         assert_eq!(is_closed, head == losing_head, "{head:?}");

@@ -155,7 +155,7 @@ fn link_device_to_removed_hub(
 #[test]
 #[should_panic(expected = "the removed hub received the write")]
 fn known_issue_the_key_and_history_of_a_removed_hub_pass_the_membership_proof() {
-    use kumo_sync::replication::{Message, Probe, ProbeReply};
+    use kumo_sync::replication::{Message, Topic};
 
     let (device, removed_hub) = (3, 4);
     let (mut cluster, write) = link_device_to_removed_hub(device, removed_hub).unwrap();
@@ -163,13 +163,17 @@ fn known_issue_the_key_and_history_of_a_removed_hub_pass_the_membership_proof() 
     let history = cluster.get_storage(removed_hub).unwrap().history();
     let hash = history.read_header(index).unwrap().0.compute_hash();
     let keypair = cluster.get_keypair(removed_hub);
-    let probe = Probe {
-        nonce: u128::from(index).to_le_bytes(),
-        candidate: Some(keypair.public_key()),
+    let signature = keypair.sign(
+        kumo_log::Domain::MembershipProof,
+        cluster.chain().database(),
+        &hash.0,
+    );
+    let proof = Message::Topic {
+        topic: Topic::MEMBERSHIP_PROOF,
+        is_bulk: false,
+        body: kumo_log::codec::encode(&(1_u8, signature)).into(),
     };
-    let tag = [&b"member"[..], &hash.0].concat();
-    let proof = ProbeReply::sign(keypair, cluster.chain().database(), probe, &tag);
-    cluster.inject_message(removed_hub, &Message::ProbeReply(proof));
+    cluster.inject_message(removed_hub, &proof);
     run_seconds(&mut cluster, 20).unwrap();
     assert!(
         find_receipt(&cluster, removed_hub, write).is_none(),

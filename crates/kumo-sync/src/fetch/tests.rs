@@ -4,7 +4,7 @@ use kumo_log::PublicKey;
 
 use super::*;
 use crate::{
-    replication::{Access, LINK_PROTOCOL_VERSION, Peers},
+    replication::{Access, Peers},
     topology::{LinkId, LinkKind},
 };
 
@@ -18,14 +18,7 @@ fn create_peers() -> Peers {
     let mut peers = Peers::default();
     for (link, round_trip_ms) in [(SILENT, 1), (REMOTE, 600), (LOCAL, 3)] {
         let (key, kind) = (PublicKey([link.0 as u8; 32]), LinkKind::Lateral);
-        peers.insert(
-            Duration::ZERO,
-            link,
-            key,
-            kind,
-            Access::Member,
-            LINK_PROTOCOL_VERSION,
-        );
+        peers.insert(Duration::ZERO, link, key, kind, Access::Member);
         peers.handle_round_trip(link, Duration::from_millis(round_trip_ms));
     }
     peers.set_silent(SILENT, true);

@@ -9,19 +9,18 @@ use kumo_log::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::compact_checkpoints;
-use super::queries::{Query, QueryAnswer};
+use super::{Probe, ProbeReply, Topic, compact_checkpoints};
 use crate::{snapshot::SnapshotMessage, topology::Lane};
 
 /// The first byte of every encoded message.
-pub const PROTOCOL_VERSION: u8 = 1;
-/// The newest link protocol version. Version 1 has the messages up to `CompactCheckpoints`.
-pub const LINK_PROTOCOL_VERSION: u8 = 2;
+pub const MESSAGE_FORMAT_VERSION: u8 = 1;
 
 /// A larger message between confirmers takes the bulk lane, so that heartbeats overtake it.
 const MAX_CONTROL_ENVELOPE_BYTES: usize = 16 << 10;
 
 /// A message between two replicas.
+///
+/// Bundles store `Genesis`, `Checkpoints`, `Batch` and `CompactCheckpoints`, so their variant indexes never change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Sent when a link opens, and when the peer needs to know of a change.
@@ -75,43 +74,35 @@ pub enum Message {
     Snapshot(SnapshotMessage),
     /// A smaller encoding of `Checkpoints`. [`Self::encode`] chooses it, and [`Self::decode`] expands it.
     CompactCheckpoints(Bytes),
-    /// A signed message about a lost quorum, or no bytes to withdraw a report. Needs version 2.
-    Recovery(Bytes),
-    /// A batch of runs in a coded stream. Needs version 2.
+    /// A batch of runs in a coded stream.
     CodedBatch {
         /// The number of earlier batches in the stream. Index 0 starts a new one.
         index: u64,
         /// The codec's output, or no bytes to end the stream.
         bytes: Bytes,
     },
-    /// The sender has discarded a `CodedBatch`, and has no stream. Needs version 2.
+    /// The sender has discarded a `CodedBatch`, and has no stream.
     StreamRefused,
-    /// A certified checkpoint in a coded stream. Needs version 2.
+    /// A certified checkpoint in a coded stream.
     CodedCheckpoint {
         /// The number of earlier checkpoints in the stream. Index 0 starts a new one.
         index: u64,
         /// The checkpoint, with the codec's output in place of its pack. `None` ends the stream.
         item: Option<Box<CheckpointItem>>,
     },
-    /// The checkpoint count that a lagging sender has yet to fetch. It precedes a `Status`. Needs version 2.
+    /// The checkpoint count that a lagging sender has yet to fetch. It precedes a `Status`.
     UpstreamCheckpointCount(u64),
-    /// Compares two nodes' confirmed chains. Needs version 2.
-    ChainComparison(Bytes),
-    /// A decision of the operator of the sending confirmer. Needs version 2.
-    OperatorRequest(Bytes),
-    /// The sender decodes a `CodedCheckpoint` more slowly than its pack would arrive. Needs version 2.
+    /// The sender decodes a `CodedCheckpoint` more slowly than its pack would arrive.
     PacksPreferred,
-    /// Asks the nearest confirmer to read history. Needs version 2.
-    Query(Query),
-    /// The end of the `Query` with `nonce`. Needs version 2.
-    Answer {
-        /// The query's nonce.
-        nonce: [u8; 16],
-        /// `None` if no confirmer answered.
-        answer: Option<QueryAnswer>,
+    /// A [`TopicMessage`](super::TopicMessage).
+    Topic {
+        /// The type of `body`.
+        topic: Topic,
+        /// Whether it travels on the bulk lane.
+        is_bulk: bool,
+        /// The encoded message.
+        body: Bytes,
     },
-    /// Members in contact and the progress of merges, for operators. Needs version 2.
-    Fleet(Bytes),
 }
 
 impl Message {
@@ -119,9 +110,7 @@ impl Message {
     pub(super) fn has_member_data(&self) -> bool {
         matches!(
             self,
-            Self::Pack(_)
-                | Self::History(_)
-                | Self::Snapshot(SnapshotMessage::Rows(_) | SnapshotMessage::OutcomeReply { .. })
+            Self::Pack(_) | Self::History(_) | Self::Snapshot(SnapshotMessage::Rows(_))
         )
     }
 
@@ -134,10 +123,7 @@ impl Message {
             | Self::Batch(_)
             | Self::CodedBatch { .. }
             | Self::CodedCheckpoint { .. }
-            | Self::OperatorRequest(_)
-            | Self::Answer {
-                answer: Some(_), ..
-            }
+            | Self::Topic { is_bulk: true, .. }
             | Self::Pack(_) => Lane::Bulk,
             Self::History(items) if !items.is_empty() => Lane::Bulk,
             Self::Confirmer(Envelope::Direct(body) | Envelope::Relayed { body, .. })
@@ -157,7 +143,7 @@ impl Message {
             _ => None,
         };
         let compact = compact.map(Self::CompactCheckpoints);
-        codec::encode(&(PROTOCOL_VERSION, compact.as_ref().unwrap_or(self))).into()
+        codec::encode(&(MESSAGE_FORMAT_VERSION, compact.as_ref().unwrap_or(self))).into()
     }
 
     /// Parses the bytes of one message.
@@ -168,7 +154,7 @@ impl Message {
     /// Like [`decode`](Self::decode), with the memory limit of the sender.
     pub fn decode_within(mut bytes: &[u8], limit: codec::MemoryLimit) -> Result<Self, DecodeError> {
         match codec::read_byte(&mut bytes)? {
-            PROTOCOL_VERSION => match codec::decode_within("message", bytes, limit)? {
+            MESSAGE_FORMAT_VERSION => match codec::decode_within("message", bytes, limit)? {
                 Self::CompactCheckpoints(bytes) => {
                     compact_checkpoints::decode(&bytes).map(Self::Checkpoints)
                 }
@@ -282,50 +268,5 @@ impl Envelope {
                 is_signed.then_some((sender, body))
             }
         }
-    }
-}
-
-/// A request for a fresh, signed answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probe {
-    /// Random, and new for each probe.
-    pub nonce: [u8; 16],
-    /// The member that must show that it may become a confirmer, or `None` to ask the nearest
-    /// confirmer for a round trip through a majority.
-    pub candidate: Option<PublicKey>,
-}
-
-/// A positive answer to a [`Probe`]. A negative one is silence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProbeReply {
-    /// The request.
-    pub probe: Probe,
-    /// Who answers.
-    pub signer: PublicKey,
-    /// The signature of `probe` and of a tag, which is not sent, for the kind of answer.
-    pub signature: Signature,
-}
-
-impl ProbeReply {
-    /// Answers `probe` with `tag`.
-    pub fn sign(keypair: &Keypair, database: &DatabaseId, probe: Probe, tag: &[u8]) -> Self {
-        let message = [&codec::encode(&probe), tag].concat();
-        let signature = keypair.sign(Domain::Probe, database, &message);
-        Self {
-            probe,
-            signer: keypair.public_key(),
-            signature,
-        }
-    }
-
-    /// Whether the signature is `signer`'s, with `tag`.
-    #[must_use]
-    pub fn verify(&self, database: &DatabaseId, tag: &[u8]) -> bool {
-        self.signer.verify(
-            Domain::Probe,
-            database,
-            &[&codec::encode(&self.probe), tag].concat(),
-            &self.signature,
-        )
     }
 }

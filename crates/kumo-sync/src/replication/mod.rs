@@ -12,18 +12,15 @@ mod link_estimate;
 mod message;
 mod peers;
 mod probes;
-mod queries;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod topic;
 
 pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};
 pub use link_estimate::LinkEstimate;
-pub use message::{
-    CheckpointItem, Envelope, LINK_PROTOCOL_VERSION, LogRange, Message, PROTOCOL_VERSION, Probe,
-    ProbeReply, Status,
-};
+pub use message::{CheckpointItem, Envelope, LogRange, MESSAGE_FORMAT_VERSION, Message, Status};
 pub use peers::{Access, ChainRelation, Peer, Peers, Transmit};
-pub use probes::ProbeRouter;
-pub use queries::{Query, QueryAnswer};
+pub use probes::{Probe, ProbeAnswer, ProbeCondition, ProbeReply, ProbeRouter};
 pub use subscriptions::{Subscriber, Subscriptions};
+pub use topic::{Topic, TopicMessage};

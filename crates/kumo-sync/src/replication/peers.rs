@@ -56,8 +56,6 @@ pub struct Peer {
     pub kind: LinkKind,
     /// What the peer may do.
     pub access: Access,
-    /// The negotiated link protocol version. The peer cannot decode messages of a later one.
-    pub protocol_version: u8,
     /// The measured speed of the link.
     pub estimate: LinkEstimate,
     /// Whether the link is open and has delivered nothing for several round trips.
@@ -121,12 +119,10 @@ impl Peer {
         self.chain_relation == ChainRelation::Compatible
     }
 
-    /// Whether it is ahead of `checkpoint_count`, and has yet to say whether it extends that chain. A peer of
-    /// version 1 has yet to supply its last checkpoints instead.
+    /// Whether it is ahead of `checkpoint_count`, and has yet to say whether it extends that chain.
     pub fn is_comparison_pending(&self, checkpoint_count: u64) -> bool {
         self.chain_relation == ChainRelation::Pending
-            && (self.protocol_version < 2
-                || (self.status).is_none_or(|status| status.checkpoint_count > checkpoint_count))
+            && (self.status).is_none_or(|status| status.checkpoint_count > checkpoint_count)
     }
 
     /// The number of checkpoints that the peer is known to have.
@@ -241,13 +237,11 @@ impl Peers {
         key: PublicKey,
         kind: LinkKind,
         access: Access,
-        protocol_version: u8,
     ) {
         let peer = self.peers.entry(link).or_insert(Peer {
             key,
             kind,
             access,
-            protocol_version,
             estimate: LinkEstimate::default(),
             is_silent: false,
             status: None,
@@ -566,8 +560,7 @@ impl Peers {
         let source = route.and_then(|route| self.get(route));
         let checkpoint_count = source.map_or(0, Peer::get_known_checkpoint_count);
         if checkpoint_count > self.local.checkpoint_count
-            && (self.get(link))
-                .is_some_and(|peer| peer.access == Access::Member && peer.protocol_version >= 2)
+            && (self.get(link)).is_some_and(|peer| peer.access == Access::Member)
         {
             self.send(link, &Message::UpstreamCheckpointCount(checkpoint_count));
         }
@@ -604,22 +597,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lagging_relay_reports_the_count_of_its_route_to_members_of_version_2() {
+    fn lagging_relay_reports_the_count_of_its_route_to_members() {
         let mut peers = Peers::default();
         let links = [
-            (LinkKind::Upstream, Access::Member, 2),
-            (LinkKind::Downstream, Access::Member, 2),
-            (LinkKind::Downstream, Access::Member, 1),
-            (LinkKind::Downstream, Access::Removed, 2),
+            (LinkKind::Upstream, Access::Member),
+            (LinkKind::Downstream, Access::Member),
+            (LinkKind::Downstream, Access::Removed),
         ];
-        for (index, (kind, access, version)) in (0..).zip(links) {
+        for (index, (kind, access)) in (0..).zip(links) {
             peers.insert(
                 Duration::ZERO,
                 LinkId(index),
                 PublicKey([0; 32]),
                 kind,
                 access,
-                version,
             );
         }
         let status = Status {
@@ -652,7 +643,6 @@ mod tests {
                 PublicKey([0; 32]),
                 kind,
                 Access::Member,
-                crate::replication::LINK_PROTOCOL_VERSION,
             );
         }
         let mut count_reports = |now, quorum_distance| {

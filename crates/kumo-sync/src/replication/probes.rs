@@ -1,9 +1,12 @@
-//! Routing of probes, and of their replies along the reverse path.
+//! The round trips that precede a membership change, and their routing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Access, Message, Peers, Probe, ProbeReply};
+use kumo_log::{DatabaseId, Domain, Keypair, PublicKey, Signature, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Message, Peers};
 use crate::topology::LinkId;
 
 /// The number of probes whose reverse path is remembered.
@@ -12,6 +15,77 @@ const MAX_REMEMBERED_PROBES: usize = 1024;
 /// than the nodes remember would circulate and multiply.
 const MAX_FLOODED_PROBES: usize = 256;
 const FLOOD_WINDOW: Duration = Duration::from_secs(5);
+
+/// A request for a fresh, signed answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// Random, and new for each probe.
+    pub nonce: [u8; 16],
+    /// The member that must show that it may be a confirmer, or `None` to ask the nearest
+    /// confirmer for a round trip through a majority.
+    pub candidate: Option<PublicKey>,
+    /// What that node must check.
+    pub condition: ProbeCondition,
+}
+
+/// What the node that answers a [`Probe`] checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProbeCondition {
+    /// Its plan permits this many confirmers.
+    ConfirmerCount(u64),
+    /// It durably stores this many checkpoints.
+    StoredCheckpointCount(u64),
+    /// It implements this rules version.
+    RulesVersion(u32),
+}
+
+/// What a [`ProbeReply`] states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProbeAnswer {
+    /// The signer satisfies the condition.
+    Satisfied,
+    /// It does not, and waiting will not change that.
+    Refused,
+    /// The candidate is no member, and is connected to the signer.
+    CandidateConnected,
+}
+
+/// The answer to a [`Probe`]. A node that may satisfy the condition later sends none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeReply {
+    /// The request.
+    pub probe: Probe,
+    /// The result.
+    pub answer: ProbeAnswer,
+    /// Who answers.
+    pub signer: PublicKey,
+    /// The signature of `probe` and `answer`.
+    pub signature: Signature,
+}
+
+impl ProbeReply {
+    /// Signs `answer` to `probe`.
+    pub fn sign(
+        keypair: &Keypair,
+        database: &DatabaseId,
+        probe: Probe,
+        answer: ProbeAnswer,
+    ) -> Self {
+        Self {
+            probe,
+            answer,
+            signer: keypair.public_key(),
+            signature: keypair.sign(Domain::Probe, database, &codec::encode(&(probe, answer))),
+        }
+    }
+
+    /// Whether the signature is `signer`'s.
+    #[must_use]
+    pub fn verify(&self, database: &DatabaseId) -> bool {
+        let message = codec::encode(&(self.probe, self.answer));
+        (self.signer).verify(Domain::Probe, database, &message, &self.signature)
+    }
+}
 
 /// Forwards each probe once, and its replies to where it came from.
 #[derive(Debug, Default)]

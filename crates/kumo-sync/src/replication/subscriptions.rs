@@ -100,7 +100,7 @@ impl Subscriptions {
         }
     }
 
-    /// Sets the message of link protocol version 2 that precedes each new subscription of this node.
+    /// Sets the message that precedes each new subscription of this node.
     pub fn set_resume_message(&mut self, message: Option<Message>) {
         self.resume_message = message;
     }
@@ -344,9 +344,7 @@ fn replace_source(
         peers.send(link, &Message::Unsubscribe);
     }
     if let Some(link) = next {
-        if let Some(message) = resume_message
-            && (peers.get(link)).is_some_and(|peer| peer.protocol_version >= 2)
-        {
+        if let Some(message) = resume_message {
             peers.send(link, message);
         }
         let first_index = peers.local_status().checkpoint_count;

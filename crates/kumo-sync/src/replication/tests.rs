@@ -122,14 +122,9 @@ impl Network {
                 (parent, child, LinkKind::Downstream),
             ] {
                 let (link, key) = (LinkId(peer as u64), PublicKey([peer as u8; 32]));
-                nodes[node].peers.insert(
-                    Duration::ZERO,
-                    link,
-                    key,
-                    kind,
-                    Access::Member,
-                    super::LINK_PROTOCOL_VERSION,
-                );
+                nodes[node]
+                    .peers
+                    .insert(Duration::ZERO, link, key, kind, Access::Member);
             }
         }
         Self {
@@ -219,14 +214,7 @@ fn the_early_batch_of_a_new_uplink_continues_a_log_that_the_lost_one_did_not_car
     truck.logs.0.extend([(LOG, 1000), (other_log, 1000)]);
     let mut connect = |link: LinkId, request: Option<LogRange>| {
         let (key, kind) = (PublicKey([0; 32]), LinkKind::Upstream);
-        (truck.peers).insert(
-            Duration::ZERO,
-            link,
-            key,
-            kind,
-            Access::Member,
-            super::LINK_PROTOCOL_VERSION,
-        );
+        (truck.peers).insert(Duration::ZERO, link, key, kind, Access::Member);
         truck.peers.handle_round_trip(link, Duration::ZERO);
         truck.exchange.add_uplink(link);
         (truck.exchange).advance(Duration::ZERO, &mut truck.peers, &mut truck.logs);
@@ -376,14 +364,7 @@ fn a_confirmer_announces_unanchored_entries_when_a_downward_link_joins_the_mesh(
     for (node, peer) in [(0, 1), (1, 0)] {
         let (link, key) = (LinkId(peer.into()), PublicKey([peer; 32]));
         let peers = &mut network.nodes[node].peers;
-        peers.insert(
-            network.now,
-            link,
-            key,
-            LinkKind::Mesh,
-            Access::Member,
-            super::LINK_PROTOCOL_VERSION,
-        );
+        peers.insert(network.now, link, key, LinkKind::Mesh, Access::Member);
     }
     network.run_until_idle();
     assert_eq!(network.get_lengths(), [5, 5]);
@@ -402,7 +383,6 @@ fn a_confirmer_fetches_a_long_tail_from_the_mesh_and_from_a_camp_only_if_none_of
             key,
             LinkKind::Mesh,
             Access::Member,
-            super::LINK_PROTOCOL_VERSION,
         );
         for (link, length) in [(LinkId(1), 1 << 20), (LinkId(2), mesh_length)] {
             let (log, indexes) = (LOG, 0..length);
@@ -474,7 +454,6 @@ fn a_confirmer_takes_no_quorum_from_reports_that_circulate_in_the_mesh() {
         PublicKey([0; 32]),
         LinkKind::Mesh,
         Access::Member,
-        LINK_PROTOCOL_VERSION,
     );
     let mut report_distance = |seconds, distance| {
         peers.handle_status(
@@ -492,32 +471,4 @@ fn a_confirmer_takes_no_quorum_from_reports_that_circulate_in_the_mesh() {
         assert_eq!(report_distance(8 * u64::from(distance), distance), None);
     }
     assert_eq!(report_distance(100, 9), Some(10));
-}
-
-#[test]
-#[should_panic(expected = "the stale report is repeated")]
-fn known_issue_a_confirmer_repeats_the_stale_quorum_report_of_an_earlier_release() {
-    let (mut peers, link, protocol_version) = (Peers::default(), LinkId(0), 1);
-    peers.insert(
-        Duration::ZERO,
-        link,
-        PublicKey([0; 32]),
-        LinkKind::Mesh,
-        Access::Member,
-        protocol_version,
-    );
-    // After its last evidence, an earlier release sends this for its election timeout of up to 24 s.
-    let report = Status {
-        quorum_distance: Some(0),
-        ..Status::default()
-    };
-    for seconds in 0..24 {
-        peers.handle_status(link, report);
-        peers.advance(Duration::from_secs(seconds), Status::default());
-    }
-    assert_eq!(
-        peers.local_status().quorum_distance,
-        None,
-        "the stale report is repeated"
-    );
 }

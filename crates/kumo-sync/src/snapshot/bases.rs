@@ -12,7 +12,7 @@ use std::{
 use kumo_log::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use super::{ROWS_PROTOCOL_VERSION, SharedSnapshot, SnapshotMessage, send_message};
+use super::{SharedSnapshot, SnapshotMessage, send_message};
 use crate::{
     replication::{Access, Peers},
     topology::{LinkId, LinkKind},
@@ -66,8 +66,7 @@ impl Bases {
             return;
         }
         let recipients = peers.iter().filter(|(link, peer)| {
-            peer.protocol_version >= ROWS_PROTOCOL_VERSION
-                && peer.access == Access::Member
+            peer.access == Access::Member
                 && peer.status.is_some()
                 && (peer.kind == LinkKind::Mesh || peers.route() == Some(*link))
         });

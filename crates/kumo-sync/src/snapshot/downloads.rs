@@ -7,10 +7,7 @@ use std::{
 
 use kumo_log::{Hash, PublicKey};
 
-use super::{
-    MAX_REQUESTED_CHUNKS, ROWS_PROTOCOL_VERSION, SharedSnapshot, SnapshotMessage, Supply,
-    send_message,
-};
+use super::{MAX_REQUESTED_CHUNKS, SharedSnapshot, SnapshotMessage, Supply, send_message};
 use crate::{
     fetch::{Backoff, RequestTracker, SourceSelector},
     replication::Peers,
@@ -202,9 +199,7 @@ impl Downloads {
             let is_recommended = self.offers.get(&link).is_some_and(|offer| {
                 offer.supply == Supply::Recommended && get_count(&offer.snapshot) > checkpoint_count
             });
-            (is_new_uplink || is_recommended)
-                && peer.protocol_version >= ROWS_PROTOCOL_VERSION
-                && peer.estimate.is_slow()
+            (is_new_uplink || is_recommended) && peer.estimate.is_slow()
         })
     }
 
@@ -357,12 +352,7 @@ impl Downloads {
             download.request.start_request(now, link);
             download.removal_report_count = get_removal_report_count(peers, link);
             download.requested = hashes.iter().copied().collect();
-            let request = match peers.get(link).map(|peer| peer.protocol_version) {
-                Some(ROWS_PROTOCOL_VERSION..) => {
-                    build_request(link, get_count(&download.snapshot), hashes)
-                }
-                _ => SnapshotMessage::ChunkRequest(hashes),
-            };
+            let request = build_request(link, get_count(&download.snapshot), hashes);
             send_message(peers, link, request);
         }
         download

@@ -1,14 +1,14 @@
-//! The messages that move snapshots, and the outcomes that a snapshot skips.
+//! The messages that move snapshots.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use kumo_chain::{CertifiedSnapshot, EpochProof, ManifestSignature};
-use kumo_log::{Hash, PublicKey, Signature};
+use kumo_log::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::BaseReport;
-use crate::{replication::LogRange, topology::Lane};
+use crate::topology::Lane;
 
 /// A message about snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,24 +33,6 @@ pub enum SnapshotMessage {
     },
     /// The sender lacks a requested chunk, and has dropped the request.
     ChunksRefused,
-    /// Asks the nearest confirmer for the outcomes of confirmed entries.
-    OutcomeRequest {
-        /// The link that the request came from, at each node that forwarded it.
-        return_path: Vec<u64>,
-        /// The entries.
-        ranges: Vec<LogRange>,
-    },
-    /// Answers an `OutcomeRequest`.
-    OutcomeReply {
-        /// What remains of the request's `return_path`.
-        return_path: Vec<u64>,
-        /// The confirmer.
-        signer: PublicKey,
-        /// The encoded outcomes.
-        outcomes: Bytes,
-        /// The signature of `outcomes`.
-        signature: Signature,
-    },
     /// From a confirmer to a device that lacks membership changes.
     Members(MemberUpdate),
     /// As `ChunkRequest`, but the receiver may answer with `Rows` instead of row chunks.
@@ -124,11 +106,9 @@ impl SnapshotMessage {
     /// The lane that the message travels on.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Chunk { .. }
-            | Self::Rows(_)
-            | Self::BaseReports(_)
-            | Self::ChunksRefused
-            | Self::OutcomeReply { .. } => Lane::Bulk,
+            Self::Chunk { .. } | Self::Rows(_) | Self::BaseReports(_) | Self::ChunksRefused => {
+                Lane::Bulk
+            }
             _ => Lane::Control,
         }
     }

@@ -28,9 +28,6 @@ use crate::{
 /// A verified snapshot, shared between the offers that refer to it.
 pub type SharedSnapshot = Arc<CertifiedSnapshot>;
 
-/// The first link protocol version that has row streams and base reports.
-pub const ROWS_PROTOCOL_VERSION: u8 = 2;
-
 /// The most hashes in one request.
 pub const MAX_REQUESTED_CHUNKS: usize = 4096;
 /// The most row streams of a supplier. Each has a model of about 30 MB, and one core encodes for about this many

@@ -43,7 +43,6 @@ fn add_peer(peers: &mut Peers, link: LinkId, kind: LinkKind, checkpoints: std::o
         PublicKey([link.0 as u8; 32]),
         kind,
         Access::Member,
-        crate::replication::LINK_PROTOCOL_VERSION,
     );
     let status = Status {
         first_checkpoint_index: checkpoints.start,
@@ -439,25 +438,6 @@ fn beyond_the_limits_the_oldest_bases_of_the_fewest_members_are_released() {
 }
 
 #[test]
-fn a_peer_of_protocol_version_1_gets_no_report_and_a_plain_request() {
-    let (mut peers, mut bases) = (Peers::default(), Bases::default());
-    let (now, key) = (Duration::ZERO, PublicKey([1; 32]));
-    peers.insert(now, HUB, key, LinkKind::Mesh, Access::Member, 1);
-    peers.handle_status(HUB, Status::default());
-    report_base(&mut bases, 2, 10);
-    bases.send_reports(&mut peers, &key);
-    assert_eq!(take_messages(&mut peers), []);
-
-    let (mut downloads, snapshot) = (Downloads::default(), create_snapshot(500));
-    let expected =
-        SnapshotMessage::ChunkRequest(snapshot.manifest.iter_chunks().copied().collect());
-    downloads.handle_offer(HUB, snapshot.clone(), Supply::Recommended, now);
-    downloads.start(snapshot, &BTreeSet::new());
-    downloads.advance(now, &mut peers, |_| true, |_, _, _| unreachable!());
-    assert_eq!(take_messages(&mut peers), [(HUB, expected)]);
-}
-
-#[test]
 fn an_interrupted_download_continues_before_the_next_hub_has_made_its_offer() {
     let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
     downloads.presume_offer(HUB);
@@ -469,32 +449,6 @@ fn an_interrupted_download_continues_before_the_next_hub_has_made_its_offer() {
         downloads.select_fast_forward(now, &peers, 0).0,
         Some(create_snapshot(500))
     );
-}
-
-#[test]
-fn a_peer_that_compares_no_chain_gets_its_next_checkpoint_before_a_snapshot() {
-    let (mut supplier, snapshot) = (Supplier::default(), create_snapshot(500));
-    let peers = &mut supplier.peers;
-    peers.insert(
-        Duration::ZERO,
-        DEVICE,
-        PublicKey([2; 32]),
-        LinkKind::Downstream,
-        Access::Member,
-        1,
-    );
-    peers.handle_status(
-        DEVICE,
-        Status {
-            checkpoint_count: 5,
-            ..Status::default()
-        },
-    );
-    assert_eq!(supplier.offer(&snapshot), []);
-    for (next_index, expected) in [(5, vec![]), (6, vec![(500, Supply::Recommended)])] {
-        (supplier.subscriptions).handle_subscribe(&mut supplier.peers, DEVICE, next_index, true);
-        assert_eq!(supplier.offer(&snapshot), expected);
-    }
 }
 
 #[test]
@@ -552,7 +506,6 @@ fn a_delayed_offer_of_the_source_does_not_restart_its_request() {
         PublicKey([1; 32]),
         LinkKind::Upstream,
         Access::Member,
-        1,
     );
     downloads.start(create_snapshot(500), &BTreeSet::new());
     for (retry_at, expected_count) in [(now, 1), (Duration::from_secs(1), 0)] {

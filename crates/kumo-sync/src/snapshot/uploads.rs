@@ -9,8 +9,8 @@ use std::{
 use kumo_log::Hash;
 
 use super::{
-    Bases, MAX_REQUESTED_CHUNKS, MAX_ROW_STREAM_COUNT, ROWS_PROTOCOL_VERSION, SharedSnapshot,
-    SnapshotMessage, Supply, send_message,
+    Bases, MAX_REQUESTED_CHUNKS, MAX_ROW_STREAM_COUNT, SharedSnapshot, SnapshotMessage, Supply,
+    send_message,
 };
 use crate::{
     replication::{Access, Peer, Peers, Subscriptions},
@@ -51,10 +51,8 @@ pub struct Inventory<'a> {
 impl Inventory<'_> {
     /// The checkpoint count of the base that a row stream to `peer` would have.
     fn find_base_count(&self, peer: &Peer) -> Option<u64> {
-        let accepts_rows =
-            peer.protocol_version >= ROWS_PROTOCOL_VERSION && peer.estimate.is_slow();
         self.bases
-            .filter(|_| accepts_rows)?
+            .filter(|_| peer.estimate.is_slow())?
             .find_base_count(&peer.key)
     }
 }
@@ -82,8 +80,6 @@ struct Upload {
     /// The snapshot that the peer downloads, or was first told to. Its chunks are kept meanwhile.
     lease: Option<SharedSnapshot>,
     is_streaming: bool,
-    /// The index from which the peer first subscribed to checkpoints.
-    subscribed_index: Option<u64>,
     requested: Vec<Hash>,
 }
 
@@ -236,8 +232,6 @@ impl Uploads {
         for (link, peer) in peers.iter() {
             if peer.access != Access::Member
                 || peer.status.is_none_or(|status| status.needs_genesis)
-                || (peer.protocol_version < 2
-                    && (peer.is_comparison_pending(0) || peer.is_diverged()))
             {
                 continue;
             }
@@ -262,18 +256,6 @@ impl Uploads {
             };
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
             let is_fast_forward = offer.is_some_and(|(_, supply)| supply != Supply::Available);
-            // Release 0.1.0 installs any certified snapshot, but closes the link at a checkpoint that does not
-            // extend its chain. It is therefore sent its next checkpoint before any chunk.
-            upload.subscribed_index = upload.subscribed_index.or(next_index);
-            if is_fast_forward
-                && peer.protocol_version < 2
-                && peer_count > 0
-                && upload.offer.is_none()
-                && next_index == upload.subscribed_index
-                && estimate_bytes(peer_count..peer_count + 1).is_some_and(|bytes| bytes > 0)
-            {
-                continue;
-            }
             upload.is_streaming |= !is_fast_forward && next_index.is_some();
             upload
                 .lease

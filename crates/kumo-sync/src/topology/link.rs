@@ -69,6 +69,8 @@ pub struct ObservedKeys {
     pub non_members: BTreeSet<PublicKey>,
     /// The keys, this node's included, that two processes use at once.
     pub cloned: BTreeSet<PublicKey>,
+    /// The members whose last connection was refused, because their release has an older link protocol.
+    pub outdated: BTreeSet<PublicKey>,
     /// One of the confirmers that this node's route reaches, if they are no majority.
     pub minority_confirmer: Option<PublicKey>,
     /// Whether this node's upstream link leads to a confirmer that answers.

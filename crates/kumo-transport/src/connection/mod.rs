@@ -138,7 +138,7 @@ pub(crate) struct Connection {
     path_meter: Option<PathMeter>,
     /// What the engine was last told.
     responsiveness: Responsiveness,
-    /// Whether the peer may have QUIC, and the engine has not been told that this TCP path is long.
+    /// Whether the engine has yet to be told that this TCP path is long.
     may_upgrade: bool,
 }
 
@@ -174,7 +174,7 @@ impl Connection {
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
             responsiveness: Responsiveness::Responsive,
-            may_upgrade: session.protocol_version >= 2,
+            may_upgrade: true,
         };
         connection.liveness.is_quic = is_quic;
         connection.configure(settings);

@@ -24,7 +24,7 @@ use crate::{
     quic::Quic,
     socket::{self, ByteCounters, Socket},
     task::{Reporter, TaskGuard},
-    tls::{HANDSHAKE_TIMEOUT, Tls},
+    tls::{HANDSHAKE_TIMEOUT, Protocol, Tls},
 };
 use race::RaceState;
 
@@ -89,7 +89,7 @@ impl Connector {
             timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await?
         };
         match handshake.await {
-            Ok(session) if session.is_enrolment() => {
+            Ok(session) if session.protocol == Protocol::Enrolment => {
                 if let Err(error) = serve_enrolment(session, &self.enrolment_requests).await {
                     tracing::debug!(%error, "enrolment connection failed");
                 }

@@ -73,15 +73,9 @@ impl Engine {
             "{link:?} was authenticated with another key"
         );
         assert!(state.kind.is_none(), "{link:?} is already up");
-        let protocol_version = state.protocol_version;
         self.set_kind(link, kind);
         self.offer_partial_messages(link);
-        (self.on_event)(Event::LinkUp {
-            link,
-            peer,
-            kind,
-            protocol_version,
-        });
+        (self.on_event)(Event::LinkUp { link, peer, kind });
         self.report_round_trip(link);
     }
 

@@ -1,14 +1,15 @@
-//! Reports the connected keys that are no member's, and those that two processes use.
+//! Reports the connected keys that are no member's, that two processes use, or whose release is outdated.
 
 use std::time::Duration;
 
+use kumo_log::PublicKey;
 use kumo_sync::topology::LinkId;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
-use crate::Event;
+use crate::{Event, tls::Protocol};
 
-/// From link protocol version 2 on, this follows the first status of a connection.
+/// Follows the first status of a connection.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProcessReport {
     /// Random, and the same on all connections of the sender's process.
@@ -18,6 +19,20 @@ pub(super) struct ProcessReport {
 }
 
 impl Engine {
+    /// Records the `protocol` of a new connection of `peer`. Only members are kept, which bounds memory.
+    pub(super) fn record_protocol(&mut self, peer: PublicKey, protocol: Protocol) {
+        let outdated = &mut self.reported_keys.outdated;
+        let is_changed = match protocol {
+            Protocol::OutdatedLink => {
+                self.topology.members().members.contains(&peer) && outdated.insert(peer)
+            }
+            Protocol::Link | Protocol::Enrolment => outdated.remove(&peer),
+        };
+        if is_changed {
+            (self.on_event)(Event::KeysObserved(self.reported_keys.clone()));
+        }
+    }
+
     pub(super) fn handle_process_report(&mut self, link: LinkId, report: ProcessReport) {
         let (now, members) = (self.get_time(), &self.topology.members().members);
         if let Some(state) = self
@@ -37,7 +52,7 @@ impl Engine {
     pub(super) fn take_process_report(&mut self, link: LinkId) -> Option<ProcessReport> {
         let state = self.links.get_mut(&link)?;
         let is_first = !std::mem::replace(&mut state.has_sent_status, true);
-        (is_first && state.protocol_version >= 2).then(|| ProcessReport {
+        is_first.then(|| ProcessReport {
             nonce: self.process_nonce,
             is_receiver_cloned: self.reported_keys.cloned.contains(&state.peer),
         })

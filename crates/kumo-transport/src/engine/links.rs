@@ -13,6 +13,7 @@ use super::{Engine, Link};
 use crate::{
     carrier::Established,
     connection::{Command, Connection, Settings},
+    tls::Protocol,
 };
 
 /// The heartbeat interval within a site and between hubs.
@@ -24,7 +25,8 @@ const ACCEPTOR_HEARTBEAT_DELAY: Duration = Duration::from_millis(500);
 
 impl Engine {
     pub(super) fn add_link(&mut self, session: Established, dialed: Option<Address>) {
-        if self.is_suspended {
+        self.record_protocol(session.peer, session.protocol);
+        if self.is_suspended || session.protocol != Protocol::Link {
             if let Some(address) = dialed {
                 self.topology.handle_dial_failed(self.get_time(), &address);
             }
@@ -44,7 +46,6 @@ impl Engine {
         let state = Link {
             commands,
             peer,
-            protocol_version: session.protocol_version,
             is_quic: session.carrier.as_quic().is_some(),
             is_outbound,
             dialed,

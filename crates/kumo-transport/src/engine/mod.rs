@@ -80,7 +80,6 @@ pub(crate) fn create_reporter<T: 'static>(
 struct Link {
     commands: mpsc::UnboundedSender<Command>,
     peer: PublicKey,
-    protocol_version: u8,
     is_quic: bool,
     dialed: Option<Address>,
     is_outbound: bool,

@@ -37,7 +37,7 @@ pub(crate) use streams::{BULK_STREAM, CONTROL_STREAM, QuicStreams};
 
 use crate::{
     socket::{ByteCounters, select_source_ip},
-    tls::{LINK_PROTOCOL, Tls, find_protocol_version, identify_peer},
+    tls::{Protocol, Tls, identify_peer},
 };
 use path::SharedPath;
 use peer_parameters::ParameterCheck;
@@ -57,7 +57,7 @@ const DATAGRAM_BUFFER_BYTES: usize = 32 << 10;
 pub(crate) struct QuicSession {
     pub streams: Box<QuicStreams>,
     pub peer: PublicKey,
-    pub protocol_version: u8,
+    pub protocol: Protocol,
     pub local_ip: Option<IpAddr>,
     pub remote_address: SocketAddr,
     pub handshake_time: Duration,
@@ -206,13 +206,11 @@ async fn finish_handshake(
     let connection = connecting.await?;
     let protocol = (connection.handshake_data())
         .and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
-    let protocol_version = protocol.and_then(|name| find_protocol_version(&name, LINK_PROTOCOL));
     let keys =
         (connection.peer_identity()).and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
     Ok(QuicSession {
         peer: identify_peer(keys.as_deref().map(Vec::as_slice))?,
-        protocol_version: protocol_version
-            .ok_or_else(|| io::Error::other("the peer named no link protocol"))?,
+        protocol: Protocol::parse(protocol.as_deref())?,
         local_ip,
         remote_address,
         handshake_time: started_at.elapsed(),

@@ -104,7 +104,7 @@ impl End {
 
 fn create_quic(index: u8) -> (Quic, Tls) {
     let keypair = Keypair::from_seed([index; 32]);
-    let tls = Tls::new(&keypair, &DatabaseId([0; 32]), &[LINK_PROTOCOL]);
+    let tls = Tls::new(&keypair, &DatabaseId([0; 32]), Protocol::Link);
     let mut quic = Quic::new(&tls, &keypair, Arc::default());
     quic.endpoint.rng_seed(Some([index; 32]));
     (quic, tls)

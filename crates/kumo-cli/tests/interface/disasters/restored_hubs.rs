@@ -2,7 +2,7 @@
 
 use kumo_log::{Hash, codec};
 use kumo_node::DataDirectory;
-use kumo_sync::replication::{LogRange, Message, Status};
+use kumo_sync::replication::{LogRange, Message, Status, Topic};
 
 use super::pruned_fleet::{get_checkpoint_count, wait_until_current};
 use super::*;
@@ -70,10 +70,16 @@ fn a_restored_hub_subscribes_to_a_device_that_is_ahead_without_delay() {
     });
     // The subscription is due after 300 ms, so even on a slow machine it precedes the answer to a later query.
     std::thread::sleep(std::time::Duration::from_secs(1));
-    let query_path = crate::formats::get_fixture_path("../format-2/messages/query");
-    peer.send_message(fs::read(query_path).unwrap().into());
+    peer.send_request(&kumo_replica::PingRequest);
     let message = peer.receive_message(|message| {
-        matches!(message, Message::Subscribe { .. } | Message::Answer { .. })
+        matches!(
+            message,
+            Message::Subscribe { .. }
+                | Message::Topic {
+                    topic: Topic::RPC,
+                    ..
+                }
+        )
     });
     assert!(matches!(message, Message::Subscribe { .. }), "{message:?}");
 }
@@ -134,8 +140,16 @@ fn connect_as_device(
             checkpoint_count,
             ..Status::default()
         }),
-        Message::ChainComparison(position.into()),
-        Message::ChainComparison(compatible_result.into()),
+        Message::Topic {
+            topic: Topic::CHAIN_COMPARISON,
+            is_bulk: false,
+            body: position.into(),
+        },
+        Message::Topic {
+            topic: Topic::CHAIN_COMPARISON,
+            is_bulk: false,
+            body: compatible_result.into(),
+        },
     ] {
         peer.send_message(message.encode());
     }

@@ -57,7 +57,7 @@ impl ViewComparison {
             return outgoing;
         };
         for (link, peer) in context.peers.iter() {
-            if peer.protocol_version < 2 || peer.access != Access::Member {
+            if peer.access != Access::Member {
                 continue;
             }
             if !context.storage.is_confirmer(&peer.key) {

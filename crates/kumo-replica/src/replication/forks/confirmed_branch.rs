@@ -5,13 +5,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kumo_log::{DatabaseId, ForkProof, Hash, Head, codec, extend_chain, pack};
+use kumo_log::{DatabaseId, ForkProof, Hash, Head, extend_chain, pack};
 use kumo_store::{HistoryReader, StoreError};
-use kumo_sync::{
-    replication::{Peers, Query},
-    topology::LinkId,
-};
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
+use serde::{Deserialize, Serialize};
 
 use super::Forks;
 use crate::{
@@ -19,44 +16,45 @@ use crate::{
         Context, environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
         storage::ChainStorage,
     },
-    replication::divergence::{Comparison, send_comparison},
-    rpc::hub_queries::{BRANCH_QUERY_PREFIX, answer_peer_query},
+    rpc::{Call, Method, RpcRequest},
 };
 
-const MAX_FORWARDING_HOPS: u8 = 16;
 const MAX_CONFIRMED_REPORTS: usize = 64;
 /// The pause after a comparison, which reads the disk. Reports that arrive meanwhile are dropped, and repeated.
 const COMPARISON_DELAY: Duration = Duration::from_secs(1);
 
-impl Forks {
-    /// Handles a member's `Message::ChainComparison`, if it is about a branch.
-    pub fn handle_comparison(&mut self, context: &mut Context, link: LinkId, bytes: &[u8]) {
-        let Ok(Comparison::Branch { proof, hop_count }) = codec::decode("chain comparison", bytes)
-        else {
-            return;
-        };
-        if !context.storage.is_confirmer(&context.env.key()) {
-            if hop_count < MAX_FORWARDING_HOPS {
-                send_proof(&mut context.peers, Some(link), proof, hop_count + 1);
-            }
-            return;
-        }
-        // Reports share one interval, so the pause after a repeated one could drop another every time.
-        let branch = proof.losing_branch;
-        if !self.confirmed_reports.contains(&(branch.head, branch.hash)) {
-            self.start_comparison(&context.storage, &mut context.env, proof, true);
-        }
-    }
+/// Asks a confirmer whether a branch is a prefix of its confirmed log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BranchRequest {
+    /// The log and the signed end of the branch.
+    pub proof: ForkProof,
+    /// Whether the sender has seen another branch of that log.
+    pub is_known_fork: bool,
+}
 
-    /// Compares the branch of `query`, or fails it if that is not possible now.
-    pub fn handle_branch_query(&mut self, context: &mut Context, link: LinkId, query: Query) {
-        if let Some(proof) = decode_branch_query(&query.body)
-            && let is_urgent = query.path.first() == Some(&proof.header.writer)
-            && self.start_comparison(&context.storage, &mut context.env, proof, is_urgent)
+impl RpcRequest for BranchRequest {
+    const METHOD: Method = Method::BRANCH_COMPARISON;
+    type Response = bool;
+}
+
+impl Forks {
+    /// Compares the branch of `call`, or fails it if that is not possible now.
+    pub fn answer_branch_request(&mut self, call: Call<BranchRequest>, context: &mut Context) {
+        let BranchRequest {
+            proof,
+            is_known_fork,
+        } = call.request;
+        let (branch, env) = (proof.losing_branch, &mut context.env);
+        let is_urgent = is_known_fork || call.sender == proof.header.writer;
+        // Reports share one interval, so the pause after a repeated one could drop another every time.
+        if self.confirmed_reports.contains(&(branch.head, branch.hash)) {
+            call.responder.send_response(env, &true);
+        } else if context.storage.is_confirmer(&env.key())
+            && self.start_comparison(&context.storage, env, proof, is_urgent)
         {
-            self.running_query = Some((link, query));
+            self.running_request = Some(call.responder);
         } else {
-            answer_peer_query(&mut context.peers, &mut context.env, link, &query, None);
+            call.responder.send_failure(env);
         }
     }
 
@@ -104,11 +102,11 @@ impl Forks {
             true => self.background_compare_at,
             false => context.env.now(),
         };
-        if let Some((link, query)) = self.running_query.take() {
-            let body = result
-                .as_ref()
-                .map(|(_, is_confirmed)| codec::encode(is_confirmed).into());
-            answer_peer_query(&mut context.peers, &mut context.env, link, &query, body);
+        if let Some(responder) = self.running_request.take() {
+            responder.send_result(
+                &mut context.env,
+                result.as_ref().map(|(_, is_confirmed)| is_confirmed),
+            );
         }
         let Some((proof, is_confirmed)) = result else {
             return;
@@ -130,10 +128,6 @@ impl Forks {
             self.insert(proof, Bytes::new());
         }
     }
-}
-
-pub(super) fn decode_branch_query(body: &[u8]) -> Option<ForkProof> {
-    codec::decode("branch query", body.strip_prefix(BRANCH_QUERY_PREFIX)?).ok()
 }
 
 /// Compares the own runs that began below their log's confirmed length in the WAL with the confirmed branch.
@@ -180,21 +174,6 @@ pub(crate) fn compare_recovered_runs(
         env.emit_event(Event::ForkDetected(vec![run]));
     }
     Ok(())
-}
-
-/// Sends `proof` one hop towards the confirmers, but not back to `origin`.
-pub(super) fn send_proof(
-    peers: &mut Peers,
-    origin: Option<LinkId>,
-    proof: ForkProof,
-    hop_count: u8,
-) {
-    let route = peers.iter().find(|(link, peer)| {
-        peers.is_upward(*link) && Some(*link) != origin && peer.protocol_version >= 2
-    });
-    if let Some((link, _)) = route {
-        send_comparison(peers, link, Comparison::Branch { proof, hop_count });
-    }
 }
 
 /// The chain hash of the confirmed branch at `head`, which the checkpoints up to `last_index` cover.

@@ -11,18 +11,18 @@ use kumo_store::{RecordChange, StoreError};
 use kumo_sync::fetch::Backoff;
 use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
-use super::{Forks, confirmed_branch::decode_branch_query};
+use super::{Forks, confirmed_branch::BranchRequest};
 use crate::{
     context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
     local_log::displaced_entries::{
         build_displacement_key, build_displacement_record, publish_displacements,
     },
-    rpc::hub_queries::HubQueries,
+    rpc::{Destination, send_request},
 };
 
 /// It differs from the interval of fork reports, since a confirmer refuses a query that directly follows one.
 const QUERY_INTERVAL: Duration = Duration::from_secs(3);
-/// The time between unanswered queries for other writers' branches, which a hub of an earlier release never answers.
+/// The time between unanswered queries for other writers' branches.
 const BACKGROUND_QUERY_INTERVAL: Backoff = Backoff::new(QUERY_INTERVAL, Duration::from_secs(300));
 
 type SkippedBranch = (ForkProof, DisplacedRange);
@@ -89,13 +89,13 @@ pub(crate) fn describe_unverified_entries(storage: &ChainStorage) -> Option<Stri
         .sum();
     (entry_count > 0).then(|| format!(
         "a snapshot replaced {entry_count} entries of this node, which have no receipts until a hub has compared them \
-         with the history; connect this node to a hub of this release, through no relay of release 0.1.0"
+         with the history; connect this node to a hub"
     ))
 }
 
 impl Forks {
     /// Has a confirmer compare the next skipped branch. Own branches come first, since their receipts wait.
-    pub fn report_skipped_branch(&mut self, context: &mut Context, queries: &mut HubQueries) {
+    pub fn report_skipped_branch(&mut self, context: &mut Context) {
         let prefix = [RecordKind::SkippedBranch as u8];
         if context.storage.iter_records(&prefix).next().is_none()
             || context.peers.local_status().quorum_distance.is_none()
@@ -120,24 +120,28 @@ impl Forks {
         if context.storage.is_confirmer(&context.env.key()) {
             self.start_comparison(&context.storage, &mut context.env, proof, is_urgent);
         } else {
-            queries.start_branch_query(&mut context.peers, &mut context.env, &proof);
+            let request = BranchRequest {
+                proof,
+                is_known_fork: false,
+            };
+            send_request(&mut context.env, Destination::NearestConfirmer, &request);
         }
     }
 
-    /// Handles a confirmer's `answer` to this node's branch `query`.
-    pub fn handle_branch_answer(
+    pub fn handle_branch_response(
         &mut self,
-        storage: &mut ChainStorage,
+        (request, is_confirmed): (BranchRequest, bool),
+        context: &mut Context,
         view: &ViewHandle,
-        env: &mut Environment,
-        query: &[u8],
-        answer: &[u8],
     ) {
-        if let Some(proof) = decode_branch_query(query)
-            && let Ok(is_confirmed) = codec::decode("branch answer", answer)
-        {
-            self.handle_branch_report(storage, view, env, proof.losing_branch, is_confirmed);
-        }
+        let (storage, env) = (&mut context.storage, &mut context.env);
+        self.handle_branch_report(
+            storage,
+            view,
+            env,
+            request.proof.losing_branch,
+            is_confirmed,
+        );
     }
 
     /// Handles a confirmer's result for `branch`.

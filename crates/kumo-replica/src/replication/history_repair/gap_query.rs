@@ -11,20 +11,30 @@ use std::{
 use kumo_log::{Hash, PublicKey};
 use kumo_order::recovery::ChainPosition;
 use kumo_sync::{
-    replication::{Peer, Peers},
+    replication::{Peer, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    context::storage::ChainStorage,
-    replication::divergence::{Comparison, send_comparison},
-};
+use crate::context::storage::ChainStorage;
 
 /// The most checkpoints that are read for one answer.
 const MAX_PROBED_CHECKPOINTS: usize = 64;
 
-/// The answer to a [`Comparison::HistoryQuery`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum GapMessage {
+    /// Asks for the receiver's newest stored checkpoint before the index `end`.
+    Query {
+        end: u64,
+    },
+    Answer(HistoryAnswer),
+}
+
+impl TopicMessage for GapMessage {
+    const TOPIC: Topic = Topic::HISTORY_GAP;
+}
+
+/// The answer to a [`GapMessage::Query`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct HistoryAnswer {
     /// The query's index.
@@ -45,7 +55,7 @@ pub(super) struct StoredRange {
 
 #[derive(Debug, Default)]
 pub(super) struct HistoryGapQuery {
-    /// By link and query index. `None` until it is answered, which an earlier release never does.
+    /// By link and query index. `None` until it is answered.
     answers: BTreeMap<(LinkId, u64), Option<HistoryAnswer>>,
 }
 
@@ -86,7 +96,6 @@ fn iter_hubs<'a>(
         gap_end > 0
             && (peer.status).is_some_and(|status| status.first_checkpoint_index >= gap_end)
             && !peer.is_diverged()
-            && peer.protocol_version >= 2
             && storage.is_confirmer(&peer.key)
     })
 }
@@ -131,7 +140,7 @@ impl HistoryGapQuery {
         for link in links {
             for &end in &ends {
                 self.answers.entry((link, end)).or_insert_with(|| {
-                    send_comparison(peers, link, Comparison::HistoryQuery { end });
+                    peers.send(link, &GapMessage::Query { end }.to_message());
                     None
                 });
             }

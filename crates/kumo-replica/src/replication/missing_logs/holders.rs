@@ -9,8 +9,30 @@ use std::{
 };
 
 use kumo_log::{EntryId, LogId, PublicKey};
+use serde::{Deserialize, Serialize};
 
-use crate::context::storage::ChainStorage;
+use crate::{
+    context::storage::ChainStorage,
+    rpc::{Method, RpcRequest},
+};
+
+/// Asks who may store these entries. For each, the response has such a member if its signer knows one, itself included.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HolderRequest(pub Vec<EntryId>);
+
+impl RpcRequest for HolderRequest {
+    const METHOD: Method = Method::ENTRY_HOLDERS;
+    type Response = Vec<Option<PublicKey>>;
+}
+
+/// Asks a confirmer for the logs with missing entries, and the names of the members that may store each.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MissingLogsRequest;
+
+impl RpcRequest for MissingLogsRequest {
+    const METHOD: Method = Method::MISSING_LOGS;
+    type Response = BTreeMap<LogId, BTreeSet<String>>;
+}
 
 /// How long a confirmer's answer is valid. It is renewed with each scan.
 pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(40);

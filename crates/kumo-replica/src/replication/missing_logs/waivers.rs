@@ -7,8 +7,7 @@ use kumo_log::{EntryId, LogId, MAX_HEADS, Payload};
 use kumo_order::build_waiver_heads;
 
 use super::{
-    EntrySources, HolderSearch, MissingEntries, MissingLogs, Remedy, can_apply_waivers,
-    find_missing_entries,
+    EntrySources, HolderSearch, MissingEntries, MissingLogs, Remedy, find_missing_entries,
 };
 use crate::{
     Reply, RequestError,
@@ -105,9 +104,6 @@ impl MissingLogs {
         }
         if let Some(log) = logs.difference(&missing_logs).next() {
             return Err(RequestError::LogNotMissing(*log));
-        }
-        if !can_apply_waivers(holders.context) {
-            return Err(RequestError::WaiverUnsupported);
         }
         for id @ EntryId { log, .. } in ids.into_iter().filter(|id| logs.contains(&id.log)) {
             for remedy in self.list_copy_remedies(holders, id) {

@@ -26,7 +26,7 @@ use self::reports::{
     Download, ExportError, Provenance, Report, Reports, check_exports, choose_rows, find_page,
     is_choice_assumed, merge_exports,
 };
-pub(super) use self::reports::{SignedPage, parse_page_request};
+use self::reports::{PageRequest, SignedPage};
 use super::{
     RETRY_DELAY, SnapshotJobOutput, candidates::Candidates, catalog::Catalog,
     installation::Installation,
@@ -427,9 +427,41 @@ impl LegacyAgreement {
         find_page(&choice.signed_pages, offset).filter(|page| storage.is_confirmer(&page.signer))
     }
 
-    /// Handles the outcome reply `page`, whose signer is a confirmer.
-    pub fn handle_reply(&mut self, link: LinkId, page: SignedPage) {
-        if let Some(choice) = self.reports.handle_reply(link, page) {
+    pub fn answer_request(&self, call: crate::rpc::Call<PageRequest>, context: &mut Context) {
+        let (storage, env, offset) = (&context.storage, &mut context.env, call.request.offset);
+        let stored = self
+            .find_signed_page(storage, offset)
+            .filter(|_| !storage.is_confirmer(&env.key()));
+        let page = stored.cloned().unwrap_or_else(|| {
+            let bytes = self.encode_reply(offset, storage.is_confirmer(&call.sender));
+            let signature = env
+                .keypair()
+                .sign(kumo_log::Domain::Outcomes, &env.database(), &bytes);
+            SignedPage {
+                signer: env.key(),
+                bytes,
+                signature,
+            }
+        });
+        call.responder.send_response(env, &page);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        (request, mut page): (PageRequest, SignedPage),
+        context: &Context,
+    ) {
+        if !context.storage.is_confirmer(&page.signer)
+            || !page.signer.verify(
+                kumo_log::Domain::Outcomes,
+                &context.env.database(),
+                &page.bytes,
+                &page.signature,
+            )
+        {
+            page.bytes.clear();
+        }
+        if let Some(choice) = self.reports.handle_reply(LinkId(request.link_id), page) {
             self.handle_signed_choice(choice);
         }
     }

@@ -1,21 +1,15 @@
 //! Fetching the confirmers' reports of their legacy rows, and choosing among them.
-//!
-//! A report travels as the reply to an outcome request, which the relays of every release forward.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kumo_log::{Domain, LogId, PublicKey, Signature, codec};
-use kumo_sync::{
-    fetch::Backoff,
-    replication::{Access, LogRange},
-    snapshot::{SnapshotMessage, send_message},
-    topology::LinkId,
-};
+use kumo_sync::{fetch::Backoff, replication::Access, topology::LinkId};
 use kumo_view::{AdditiveHash, LegacyRows};
 use serde::{Deserialize, Serialize};
 
 use super::Choice;
 use crate::context::{Context, environment::Environment};
+use crate::rpc::{Destination, Method, RpcRequest, send_request};
 
 const PAGE_BYTES: usize = 16 << 10;
 /// How often a confirmer, and any other node, repeats its request on a link.
@@ -94,12 +88,16 @@ pub(super) struct Reports {
     reports: BTreeMap<PublicKey, Report>,
 }
 
-/// Returns the offset of the page that an outcome request for `ranges` asks for, if it asks for one.
-pub(crate) fn parse_page_request(ranges: &[LogRange]) -> Option<usize> {
-    match ranges {
-        [range] if range.log == PAGE_PREFIX.0 => range.indexes.start.try_into().ok(),
-        _ => None,
-    }
+/// Asks the peer of the sender's link `link_id` for the page at `offset`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PageRequest {
+    pub link_id: u64,
+    pub offset: usize,
+}
+
+impl RpcRequest for PageRequest {
+    const METHOD: Method = Method::LEGACY_ROWS;
+    type Response = SignedPage;
 }
 
 /// Returns the one of `pages` at `offset`, or the first one if there is none.
@@ -227,14 +225,13 @@ impl Reports {
                 poll.request_count = poll.request_count.saturating_add(1);
                 poll.next_request_at = context.env.now() + interval;
                 context.env.wake_at(poll.next_request_at);
-                let request = SnapshotMessage::OutcomeRequest {
-                    return_path: Vec::new(),
-                    ranges: vec![LogRange {
-                        log: PAGE_PREFIX.0,
-                        indexes: poll.offset as u64..poll.offset as u64 + 1,
-                    }],
+                let request = PageRequest {
+                    link_id: link.0,
+                    offset: poll.offset,
                 };
-                send_message(&mut context.peers, link, request);
+                if let Some(peer) = context.peers.get(link) {
+                    send_request(&mut context.env, Destination::Member(peer.key), &request);
+                }
             }
         }
     }

@@ -113,8 +113,7 @@ impl CodedUpload {
     ) -> bool {
         let is_suitable = peers.get(link).is_some_and(|peer| {
             let round_trip = peer.estimate.round_trip().unwrap_or_default();
-            peer.protocol_version >= 2
-                && peer.kind != LinkKind::Mesh
+            peer.kind != LinkKind::Mesh
                 && peer.estimate.is_slow()
                 && !self
                     .load

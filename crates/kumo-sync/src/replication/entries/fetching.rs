@@ -75,19 +75,6 @@ impl EntryExchange {
         })
     }
 
-    /// The ends of the ranges that wait to be sent on `link`.
-    pub fn iter_unsent(&self, link: LinkId) -> impl Iterator<Item = Head> {
-        let ranges = self
-            .sessions
-            .get(&link)
-            .into_iter()
-            .flat_map(|session| &session.pending);
-        ranges.map(|(log, indexes)| Head {
-            log: *log,
-            length: indexes.end,
-        })
-    }
-
     /// Whether a linked peer offers the entry `id`.
     pub fn is_offered(&self, id: EntryId) -> bool {
         let mut states = self

@@ -1,0 +1,121 @@
+//! Routes members' requests, and the responses to this node's, by their method.
+
+use kumo_sync::topology::LinkId;
+
+use super::Replica;
+use crate::{
+    RequestId,
+    context::calls::RpcCommand,
+    membership::revocations::{RevocationRequest, deliver_revocation},
+    replication::missing_logs::EntrySources,
+    rpc::{
+        CompletedCall, IncomingCall, Method, message::RpcMessage, ping::answer_ping,
+        router::Delivery,
+    },
+};
+
+impl Replica {
+    /// `client` is the driver's request that gets the response, unless a component does.
+    pub(super) fn route_rpc_command(&mut self, command: RpcCommand, client: Option<RequestId>) {
+        let locator = |link, key: &_| self.fleet.is_connected_through(link, key);
+        let delivery = match command {
+            RpcCommand::SendRequest(call) => {
+                self.rpc
+                    .send_request(&mut self.context, &locator, call, client)
+            }
+            RpcCommand::SendResponse(address, body) => {
+                self.rpc.send_response(&mut self.context, address, body)
+            }
+        };
+        self.route_delivery(delivery);
+    }
+
+    pub(super) fn route_rpc_message(&mut self, link: LinkId, message: RpcMessage) {
+        let locator = |link, key: &_| self.fleet.is_connected_through(link, key);
+        let delivery = self
+            .rpc
+            .handle_message(&mut self.context, &locator, link, message);
+        self.route_delivery(delivery);
+    }
+
+    fn route_delivery(&mut self, delivery: Option<Delivery>) {
+        match delivery {
+            Some(Delivery::Request(call)) => self.route_call(call),
+            Some(Delivery::Response(call)) => self.route_response(&call),
+            None => None,
+        };
+    }
+
+    /// Returns `None` if the request does not decode.
+    fn route_call(&mut self, call: IncomingCall) -> Option<()> {
+        let context = &mut self.context;
+        let env = &mut context.env;
+        let sources = EntrySources {
+            fleet: &self.fleet,
+            exchange: self.replicator.exchange(),
+            forks: &self.forks,
+        };
+        match call.method {
+            _ if self.is_observer => call.send_failure(env),
+            Method::PING => answer_ping(call.decode(env)?, context),
+            Method::APPLICATION_QUERY => self
+                .application_queries
+                .enqueue_query(call.decode(env)?, env),
+            Method::BRANCH_COMPARISON => {
+                self.forks.answer_branch_request(call.decode(env)?, context)
+            }
+            Method::ENTRY_HOLDERS => {
+                self.missing_logs
+                    .answer_holder_request(call.decode(env)?, context, &sources)
+            }
+            Method::MISSING_LOGS => {
+                self.missing_logs
+                    .answer_missing_logs_request(call.decode(env)?, context, &sources)
+            }
+            Method::REVOCATION => {
+                self.revocations
+                    .answer_request(call.decode(env)?, context, &self.view)
+            }
+            Method::OUTCOMES => self
+                .snapshots
+                .answer_outcome_request(call.decode(env)?, context),
+            Method::LEGACY_ROWS => self
+                .snapshots
+                .legacy()
+                .answer_request(call.decode(env)?, context),
+            _ => call.send_failure(env),
+        }
+        Some(())
+    }
+
+    /// Returns `None` if the response does not decode.
+    fn route_response(&mut self, call: &CompletedCall) -> Option<()> {
+        let context = &mut self.context;
+        match call.method {
+            Method::PING => self
+                .snapshots
+                .hub_chain_length
+                .handle_response(call.decode()?),
+            Method::BRANCH_COMPARISON => {
+                self.forks
+                    .handle_branch_response(call.decode()?, context, &self.view)
+            }
+            Method::ENTRY_HOLDERS => {
+                self.missing_logs
+                    .record_answers(call.decode()?, call.signer, context.env.now())
+            }
+            Method::REVOCATION => {
+                deliver_revocation(&mut context.peers, call.decode::<RevocationRequest>()?.1)
+            }
+            Method::OUTCOMES => self
+                .snapshots
+                .handle_outcome_response(call.decode()?, context),
+            Method::LEGACY_ROWS => self
+                .snapshots
+                .legacy_mut()
+                .handle_response(call.decode()?, context),
+            _ => {}
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,32 @@
+//! The request that any member answers at once.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Call, Method, RpcRequest};
+use crate::context::Context;
+
+/// Asks a member how far it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PingRequest;
+
+/// The state of the member that answered a [`PingRequest`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PingResponse {
+    /// The number of its checkpoints.
+    pub checkpoint_count: u64,
+    /// Whether it has yet to catch up for the first time, or after losing data.
+    pub is_catching_up: bool,
+}
+
+impl RpcRequest for PingRequest {
+    const METHOD: Method = Method::PING;
+    type Response = PingResponse;
+}
+
+pub(crate) fn answer_ping(call: Call<PingRequest>, context: &mut Context) {
+    let response = PingResponse {
+        checkpoint_count: context.storage.checkpoint_count(),
+        is_catching_up: context.peers.local_status().is_catching_up,
+    };
+    call.responder.send_response(&mut context.env, &response);
+}
