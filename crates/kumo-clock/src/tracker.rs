@@ -74,13 +74,16 @@ impl ClockTracker {
         }
     }
 
-    /// Records that operations were saved. `state` was read before they were stamped.
-    pub fn record_write(&mut self, state: ClockState) {
+    /// Records that operations were saved. `state` was read before they were stamped. Returns whether that
+    /// changed the tracker.
+    pub fn record_write(&mut self, state: ClockState) -> bool {
+        let previous = self.current.clone();
         if let Some(current) = &mut self.current {
             current.has_writes_since_sample = true;
             current.needs_evidence_entry |=
                 state.sample.is_none() || state.reading.clock != current.id;
         }
+        self.current != previous
     }
 
     /// Whether `sample`, which was taken with `clock`, contradicts an earlier one.

@@ -240,6 +240,19 @@ impl Application for Ledger {
             && is_guaranteed)
     }
 
+    fn attach_clock_evidence(&self, bytes: &[u8], evidence: &[u8]) -> Option<Vec<u8>> {
+        crate::reconcile::attach_evidence(bytes, evidence)
+    }
+
+    fn build_clock_operation(&self, rules_version: u32) -> Option<Vec<u8>> {
+        (rules_version >= RULES_VERSION).then(crate::reconcile::build_clock_operation)
+    }
+
+    fn create_reconciler(&self, rules_version: u32) -> Option<Box<dyn kumo_view::Reconciler>> {
+        let reconciler = Box::<crate::reconcile::StockReconciler>::default();
+        (rules_version >= RULES_VERSION).then_some(reconciler)
+    }
+
     // Only earlier versions need the remaining methods. An entry of this version is malformed to them.
 
     fn find_refusal(

@@ -20,6 +20,7 @@ pub mod names;
 pub mod operation;
 mod prepare;
 pub mod reason;
+pub mod reconcile;
 pub mod rows;
 mod rules;
 pub mod tag;

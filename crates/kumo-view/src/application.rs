@@ -176,6 +176,22 @@ pub trait Application: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// Returns the prepared `operation` with the writer's clock `evidence`, which must not change its effect. Only an
+    /// application whose [`Reconciler`](crate::Reconciler) compares the times of entries needs this.
+    fn attach_clock_evidence(&self, _operation: &[u8], _evidence: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns an operation without effect. A node saves it to carry the clock evidence that its earlier entries lack.
+    fn build_clock_operation(&self, _rules_version: u32) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns the work that the leader does in the background under `rules_version`.
+    fn create_reconciler(&self, _rules_version: u32) -> Option<Box<dyn crate::Reconciler>> {
+        None
+    }
+
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
     /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
     fn may_use_escrow(&self, _operation: &[u8]) -> bool {

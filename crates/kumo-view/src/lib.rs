@@ -29,6 +29,7 @@ mod preparation;
 mod published;
 mod reader;
 mod receipt_index;
+mod reconciler;
 pub mod reference;
 mod requests;
 mod revocation;
@@ -61,6 +62,7 @@ pub use outcome::{Outcome, OutcomeCode, Reason};
 pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
+pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
 pub use requests::REQUEST_WINDOW_LENGTH;
 pub use revocation::Revocation;
 pub use snapshot::{

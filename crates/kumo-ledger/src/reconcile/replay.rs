@@ -1,0 +1,241 @@
+//! Replays one row's counts and postings in physical order.
+
+use std::collections::BTreeSet;
+
+use kumo_clock::{ClockMap, TimeDifference, Timestamp, WriterClock};
+use kumo_log::EntryId;
+use kumo_view::HubClocks;
+
+const MAX_RECORDING_DELAY_MS: u64 = 1000 * crate::MAX_RECORDING_DELAY_SECONDS;
+/// A row with more counts that may be the last stays flagged, which bounds the work for it.
+const MAX_BASE_COUNT: usize = 16;
+
+/// Where and when an operation was written.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Origin {
+    pub id: EntryId,
+    /// The operation's index in its entry.
+    pub operation_index: u32,
+    /// The checkpoint that confirmed the entry.
+    pub checkpoint_index: u64,
+    /// The number of checkpoints that its writer had seen.
+    pub checkpoint_count: u64,
+    pub timestamp_ms: i64,
+    pub clock: Option<WriterClock>,
+}
+
+impl Origin {
+    /// Whether the writer of `self` is known to have seen `other`. Dependencies through heads are not followed.
+    pub fn follows(&self, other: &Self) -> bool {
+        let get_offset = |origin: &Self| (origin.id.index, origin.operation_index);
+        other.checkpoint_index < self.checkpoint_count
+            || (self.id.log == other.id.log && get_offset(other) < get_offset(self))
+    }
+
+    fn to_timestamp(self) -> Option<Timestamp> {
+        Some(Timestamp {
+            clock: self.clock?,
+            timestamp_ms: self.timestamp_ms,
+        })
+    }
+}
+
+/// A count that shows what was on the shelf.
+pub(super) struct Count {
+    pub origin: Origin,
+    pub counted: i64,
+}
+
+/// A change of the shelf.
+pub(super) struct Change {
+    pub origin: Origin,
+    pub delta: i64,
+    /// The movement's `occurred_at`.
+    pub occurred_at_ms: Option<i64>,
+}
+
+/// The result of a replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Estimate {
+    pub balance: i128,
+    /// Whether every order that the clocks allow gives `balance`.
+    pub is_certain: bool,
+    /// Whether an `occurred_at` may be on another side of a count than its writer's node has assumed.
+    pub has_ambiguous_date: bool,
+}
+
+/// Whether one event physically followed another.
+#[derive(Clone, Copy)]
+struct Order {
+    is_later: bool,
+    is_certain: bool,
+}
+
+/// Orders events by causality where that is known, and otherwise by verified clocks.
+pub(super) struct Timeline<'a> {
+    clocks: &'a ClockMap,
+    /// A reading of the reconciling hub's wall clock.
+    hub_time: Timestamp,
+    /// Whether that clock agrees with another hub's, if there is one.
+    hub_agrees_with_peer: Option<bool>,
+    /// The clocks of each comparison that lacked evidence.
+    pub unverified_clocks: BTreeSet<WriterClock>,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn new(clocks: &'a ClockMap, hub: &HubClocks) -> Self {
+        Self {
+            clocks,
+            hub_time: hub.now,
+            hub_agrees_with_peer: hub.samples.agrees_with_peer(hub.now.clock.clock),
+            unverified_clocks: BTreeSet::new(),
+        }
+    }
+
+    /// Estimates the balance from the physically latest of `counts`. Returns `None` without a count.
+    pub fn estimate_balance(&mut self, counts: &[Count], changes: &[Change]) -> Option<Estimate> {
+        let latest = counts.iter().reduce(|latest, count| {
+            match self.compare_entries(&latest.origin, &count.origin).is_later {
+                true => count,
+                false => latest,
+            }
+        })?;
+        let mut bases = Vec::from_iter(counts);
+        bases.retain(|count| {
+            let order = self.compare_entries(&count.origin, &latest.origin);
+            !(order.is_later && order.is_certain)
+        });
+        let mut estimate = self.replay_changes(latest, changes);
+        estimate.is_certain &= bases.len() <= MAX_BASE_COUNT;
+        for &count in bases.iter().take(MAX_BASE_COUNT) {
+            if !std::ptr::eq(count, latest) {
+                let alternative = self.replay_changes(count, changes);
+                estimate.is_certain &=
+                    alternative.is_certain && alternative.balance == estimate.balance;
+                estimate.has_ambiguous_date |= alternative.has_ambiguous_date;
+            }
+        }
+        Some(estimate)
+    }
+
+    fn replay_changes(&mut self, count: &Count, changes: &[Change]) -> Estimate {
+        let mut estimate = Estimate {
+            balance: count.counted.into(),
+            is_certain: true,
+            has_ambiguous_date: false,
+        };
+        for change in changes {
+            let mut order = self.compare_entries(&count.origin, &change.origin);
+            // A movement precedes its entry, so its date matters only if the entry may follow the count.
+            if let Some(occurred_at_ms) = change.occurred_at_ms
+                && (order.is_later || !order.is_certain)
+            {
+                let date_order = self.compare_date(&count.origin, &change.origin, occurred_at_ms);
+                estimate.has_ambiguous_date |=
+                    date_order.is_none_or(|order| !order.is_certain && !order.is_later);
+                order = date_order.unwrap_or(Order {
+                    is_later: occurred_at_ms >= count.origin.timestamp_ms,
+                    is_certain: false,
+                });
+            }
+            estimate.balance += i128::from(if order.is_later { change.delta } else { 0 });
+            estimate.is_certain &= order.is_certain;
+        }
+        estimate
+    }
+
+    /// Whether the work of `second` followed that of `first`.
+    fn compare_entries(&mut self, first: &Origin, second: &Origin) -> Order {
+        if second.follows(first) || first.follows(second) {
+            return Order {
+                is_later: second.follows(first),
+                is_certain: true,
+            };
+        }
+        match self.measure_difference(first, second.to_timestamp()) {
+            Some(TimeDifference {
+                estimate_ms,
+                error_ms,
+            }) => Order {
+                is_later: estimate_ms >= 0,
+                is_certain: estimate_ms.unsigned_abs() > error_ms + MAX_RECORDING_DELAY_MS,
+            },
+            None => Order {
+                is_later: second.timestamp_ms >= first.timestamp_ms,
+                is_certain: false,
+            },
+        }
+    }
+
+    /// Whether `occurred_at_ms` of `movement` follows `count`. A date is an absolute time, so it is compared with
+    /// the count's time on three wall clocks: both writers' and the hub's. Returns `None` unless all give the same
+    /// order, and another machine confirms one of them.
+    fn compare_date(
+        &mut self,
+        count: &Origin,
+        movement: &Origin,
+        occurred_at_ms: i64,
+    ) -> Option<Order> {
+        let to_entry = self.measure_difference(count, movement.to_timestamp())?;
+        let to_hub = self.measure_difference(count, Some(self.hub_time))?;
+        let error_ms = to_entry.error_ms.max(to_hub.error_ms);
+        let count_times = [
+            (count.clock?.writer, count.timestamp_ms),
+            (
+                movement.clock?.writer,
+                movement.timestamp_ms.saturating_sub(to_entry.estimate_ms),
+            ),
+            (
+                self.hub_time.clock.writer,
+                self.hub_time
+                    .timestamp_ms
+                    .saturating_sub(to_hub.estimate_ms),
+            ),
+        ];
+        let comparisons = [(0, 1), (0, 2), (1, 2)]
+            .into_iter()
+            .filter_map(|(first, second)| {
+                let (first, second) = (count_times[first], count_times[second]);
+                (first.0 != second.0).then_some(first.1.abs_diff(second.1) <= error_ms)
+            });
+        // The clock of an only machine is all that there is to trust.
+        let is_confirmed = comparisons
+            .chain(self.hub_agrees_with_peer)
+            .max()
+            .unwrap_or(true);
+
+        // A clerk who enters a movement right after seeing the count has dated it against that count's clock.
+        let is_prompt = movement.follows(count)
+            && to_entry.estimate_ms.unsigned_abs() <= MAX_RECORDING_DELAY_MS;
+        let mut order = Order {
+            is_later: occurred_at_ms >= count.timestamp_ms,
+            is_certain: true,
+        };
+        for (_, counted_at_ms) in count_times {
+            if is_prompt && order.is_later && counted_at_ms.abs_diff(count.timestamp_ms) <= error_ms
+            {
+                continue;
+            }
+            let distance_ms = occurred_at_ms.abs_diff(counted_at_ms);
+            if (occurred_at_ms >= counted_at_ms) != order.is_later || distance_ms <= error_ms {
+                return None;
+            }
+            order.is_certain &= (order.is_later && movement.follows(count))
+                || distance_ms > error_ms + MAX_RECORDING_DELAY_MS;
+        }
+        is_confirmed.then_some(order)
+    }
+
+    fn measure_difference(
+        &mut self,
+        start: &Origin,
+        end: Option<Timestamp>,
+    ) -> Option<TimeDifference> {
+        let (start, end) = start.to_timestamp().zip(end)?;
+        let difference = self.clocks.measure_difference(start, end);
+        if difference.is_none() {
+            self.unverified_clocks.extend([start.clock, end.clock]);
+        }
+        difference
+    }
+}

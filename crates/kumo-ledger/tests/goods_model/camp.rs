@@ -1,0 +1,149 @@
+//! How many rows are right, and how many flagged, after honest clerks have worked on separate tablets for days.
+
+use rand::RngExt;
+use serde_json::json;
+
+use crate::fleet::{Fleet, HOUR_MS, HUB_COUNT, MINUTE_MS, Precheck, RULES_VERSION, START_MS};
+use crate::world::read_row;
+
+const TABLET_COUNT: usize = 4;
+const ROW_COUNT: usize = 150;
+const DAY_COUNT: i64 = 4;
+const OPENING_HOUR: i64 = 8;
+const CLOSING_HOUR: i64 = 18;
+
+#[derive(Clone, Copy, Debug)]
+struct Routine {
+    daily_movements_per_row: usize,
+    /// The hour in which each day's stocktake starts. It takes two hours.
+    stocktake_hour: i64,
+    /// How long before and after its count a shelf is closed.
+    closure_ms: i64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Accuracy {
+    row_count: usize,
+    right_count: usize,
+    flagged_count: usize,
+}
+
+impl Accuracy {
+    fn add_rows(&mut self, fleet: &Fleet, shelves: &[i64]) {
+        for (index, &shelf) in shelves.iter().enumerate() {
+            let row = read_row(fleet.confirmed_view(), "camp", &format!("item-{index}"));
+            assert!(
+                row.balance == shelf || row.needs_recount(),
+                "{row:?} differs from its shelf, {shelf}"
+            );
+            self.row_count += 1;
+            self.right_count += usize::from(row.balance == shelf);
+            self.flagged_count += usize::from(row.needs_recount());
+        }
+    }
+}
+
+/// Returns the time, the row and the tablet of each task in their order, and whether it is a count.
+fn plan_work(fleet: &mut Fleet, routine: Routine) -> Vec<(i64, usize, usize, bool)> {
+    let (random, mut tasks) = (&mut fleet.random, Vec::new());
+    for day_ms in (0..DAY_COUNT).map(|day| START_MS + day * 24 * HOUR_MS) {
+        let counting_tablet = random.random_range(0..TABLET_COUNT);
+        for row in 0..ROW_COUNT {
+            let count_ms = routine.stocktake_hour * HOUR_MS + random.random_range(0..2 * HOUR_MS);
+            tasks.push((day_ms + count_ms, row, counting_tablet, true));
+            for _ in 0..routine.daily_movements_per_row {
+                let mut time_ms =
+                    random.random_range(OPENING_HOUR * HOUR_MS..CLOSING_HOUR * HOUR_MS);
+                if (time_ms - count_ms).abs() < routine.closure_ms {
+                    time_ms = count_ms + routine.closure_ms;
+                }
+                tasks.push((
+                    day_ms + time_ms,
+                    row,
+                    random.random_range(0..TABLET_COUNT),
+                    false,
+                ));
+            }
+        }
+    }
+    tasks.sort_unstable();
+    tasks
+}
+
+/// Returns the accuracy of `camp_count` camps after their merge, and after their reconciliation.
+fn measure_accuracy(routine: Routine, camp_count: u64) -> [Accuracy; 2] {
+    let mut accuracies = [Accuracy::default(); 2];
+    for seed in 0..camp_count {
+        let mut fleet = Fleet::new(seed, TABLET_COUNT, RULES_VERSION, None);
+        fleet.max_checkpoint_length = 400;
+        let mut shelves = vec![2_000; ROW_COUNT];
+        for (row, quantity) in shelves.iter().enumerate() {
+            let receipt = json!({"type": "stock.receive", "site": "camp", "item": format!("item-{row}"), "quantity": quantity});
+            fleet.write_entry(0, &receipt, Precheck::On).unwrap();
+        }
+        for node in 0..fleet.nodes.len() {
+            fleet.nodes[node].clock.drift_ppm = fleet.random.random_range(-50..=50);
+            fleet.synchronize_with_hub(node);
+        }
+        fleet.start_period();
+        for (time_ms, row, tablet, is_count) in plan_work(&mut fleet, routine) {
+            let quantity = fleet.random.random_range(1..=10);
+            let mut operation = if is_count {
+                shelves[row] -= i64::from(fleet.random.random_bool(0.1));
+                json!({"type": "stock.count", "counted": shelves[row]})
+            } else if fleet.random.random_bool(0.2) {
+                shelves[row] += quantity;
+                json!({"type": "stock.receive", "quantity": quantity})
+            } else {
+                shelves[row] -= quantity;
+                json!({"type": "stock.issue", "quantity": quantity, "completed": true})
+            };
+            (operation["site"], operation["item"], fleet.now_ms) =
+                (json!("camp"), json!(format!("item-{row}")), time_ms);
+            let delay_ms = fleet.random.random_range(0..2 * MINUTE_MS);
+            fleet
+                .write_request(HUB_COUNT + tablet, &operation, Precheck::On, None, delay_ms)
+                .unwrap();
+        }
+        fleet.now_ms += HOUR_MS;
+        (0..fleet.nodes.len()).for_each(|node| fleet.synchronize_with_hub(node));
+        accuracies[0].add_rows(&fleet, &shelves);
+        fleet.reconcile_until_idle().unwrap();
+        accuracies[1].add_rows(&fleet, &shelves);
+    }
+    println!("{routine:?}: {accuracies:?}");
+    accuracies
+}
+
+#[test]
+fn daily_stocktakes_on_separate_tablets_leave_99_percent_right_and_at_most_2_percent_flagged() {
+    let routine = Routine {
+        daily_movements_per_row: 8,
+        stocktake_hour: CLOSING_HOUR,
+        closure_ms: 0,
+    };
+    let [merged, reconciled] = measure_accuracy(routine, 4);
+    assert!(
+        2 * merged.right_count < merged.row_count,
+        "the merge alone must not suffice"
+    );
+    assert!(100 * reconciled.right_count >= 99 * reconciled.row_count);
+    assert!(100 * reconciled.flagged_count <= 2 * reconciled.row_count);
+}
+
+#[test]
+#[ignore = "prints the table of docs/reconciliation.md"]
+fn other_routines_leave_no_row_wrong_and_unflagged() {
+    for (stocktake_hour, closure_ms) in [(CLOSING_HOUR, 0), (12, 20 * MINUTE_MS), (12, 0)] {
+        for daily_movements_per_row in [1, 8, 40] {
+            measure_accuracy(
+                Routine {
+                    daily_movements_per_row,
+                    stocktake_hour,
+                    closure_ms,
+                },
+                20,
+            );
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Clerks make mistakes, reverse them, and decide conflicts.
+
+use kumo_log::EntryId;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use serde_json::json;
+
+use super::checks::list_conflicts;
+use super::{Feature, RecordKind, World};
+use crate::fleet::Precheck;
+
+impl World {
+    pub(super) fn write_erroneous_entry(&mut self) {
+        if self.has_feature(Feature::ErroneousEntries) {
+            let (site, _) = self.choose_row();
+            let node = self.choose_writer(site);
+            let mut draft = self.start_draft(node);
+            draft
+                .shelves
+                .values_mut()
+                .for_each(|quantity| *quantity += 1);
+            self.add_movement(&mut draft, site);
+            self.save_draft(&draft, RecordKind::Erroneous, Precheck::On);
+        }
+    }
+
+    /// One or two clerks reverse an erroneous entry that they see.
+    pub(super) fn reverse_erroneous_entry(&mut self) {
+        let Some(index) = self.choose_record(|_, record| {
+            record.kind == RecordKind::Erroneous && record.reversals.is_empty()
+        }) else {
+            return;
+        };
+        let mut candidates = Vec::new();
+        for &id in &self.records[index].attempts {
+            let nodes = (0..self.fleet.nodes.len())
+                .filter(|&node| self.fleet.is_held(node, id) && self.has_current_rules(node));
+            candidates.extend(nodes.map(|node| (node, id)));
+        }
+        let reversal_count = 1 + usize::from(self.fleet.random.random_bool(0.3));
+        for &(node, id) in candidates.sample(&mut self.fleet.random, reversal_count) {
+            let reversal = self.fleet.write_entry(
+                node,
+                &json!({"type": "entry.reverse", "id": id.to_string()}),
+                Precheck::On,
+            );
+            self.records[index]
+                .reversals
+                .extend(reversal.map(|id| (id, true)));
+        }
+    }
+
+    fn write_decision(&mut self, node: usize, id: EntryId, is_right: bool) -> Option<EntryId> {
+        let has_target = self.has_current_rules(node);
+        let record = self
+            .records
+            .iter_mut()
+            .find(|record| record.attempts.contains(&id));
+        let is_erroneous = record
+            .as_ref()
+            .is_none_or(|record| record.kind == RecordKind::Erroneous);
+        let kind = if is_erroneous == is_right {
+            "conflict.resolve"
+        } else {
+            "conflict.correct"
+        };
+        let decision = self.fleet.write_entry(
+            node,
+            &json!({"type": kind, "id": id.to_string()}),
+            Precheck::On,
+        )?;
+        if let Some(record) = record.filter(|_| is_erroneous && is_right) {
+            record.reversals.push((decision, has_target));
+        }
+        Some(decision)
+    }
+
+    pub(super) fn decide_conflict(&mut self) {
+        let node = self.choose_node();
+        let conflicts = list_conflicts(self.fleet.read_view(node));
+        let Some(&id) = conflicts.choose(&mut self.fleet.random) else {
+            return;
+        };
+        let Some(decision) = self.write_decision(node, id, true) else {
+            return;
+        };
+        // A wrong decision is undetectable if the right one is lost.
+        let is_contested =
+            self.has_feature(Feature::OppositeDecisions) && !self.has_feature(Feature::LostEntries);
+        for other in (0..self.fleet.nodes.len()).filter(|_| is_contested) {
+            if self.fleet.random.random_bool(0.4)
+                && self.fleet.is_held(other, id)
+                && !self.fleet.is_held(other, decision)
+            {
+                self.write_decision(other, id, false);
+            }
+        }
+    }
+
+    /// An admin who sees everything decides each conflict rightly.
+    pub(super) fn close_conflicts(&mut self) -> Result<(), String> {
+        self.fleet.confirm_all_entries();
+        self.fleet.download_checkpoints(0);
+        while let Some(&id) = list_conflicts(self.fleet.read_view(0)).choose(&mut self.fleet.random)
+        {
+            self.write_decision(0, id, true)
+                .ok_or_else(|| format!("an admin cannot close the conflict {id}"))?;
+        }
+        self.fleet.confirm_all_entries();
+        Ok(())
+    }
+}

@@ -1,0 +1,334 @@
+//! One random history of shelves, trucks, clerks and faults.
+
+mod checks;
+mod decisions;
+mod infrastructure;
+mod movements;
+mod shipments;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kumo_log::EntryId;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+pub use self::checks::{Statistics, read_row};
+use self::shipments::Truck;
+use crate::faults::Fault;
+use crate::fleet::{Disk, Fleet, HOUR_MS, HUB_COUNT, Key, MINUTE_MS, Precheck, RULES_VERSION};
+
+const SITES: [&str; 3] = ["depot", "north", "south"];
+const ITEMS: [&str; 2] = ["insulin", "rice"];
+const DEVICES_PER_SITE: usize = 2;
+
+/// A site and an item.
+type RowKey = (&'static str, &'static str);
+type Shelves = BTreeMap<RowKey, i64>;
+
+/// Something that only some histories have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Feature {
+    Counts,
+    HotRow,
+    Batches,
+    StaleCounts,
+    Theft,
+    RecordingDelays,
+    LateRecords,
+    ErroneousEntries,
+    OppositeDecisions,
+    SkippedPrechecks,
+    ReusedNames,
+    MistypedNames,
+    RepeatedReceipts,
+    FalseReturns,
+    Retries,
+    RequestFloods,
+    Policies,
+    Reservations,
+    Removals,
+    LostEntries,
+    ShortPeriods,
+    EarlierRules,
+    Reconciles,
+    WrongClocks,
+    Reboots,
+}
+
+const FEATURE_PROBABILITIES: [(Feature, f64); 25] = [
+    (Feature::Counts, 0.85),
+    (Feature::HotRow, 0.5),
+    (Feature::Batches, 0.3),
+    (Feature::StaleCounts, 0.15),
+    (Feature::Theft, 0.3),
+    (Feature::RecordingDelays, 0.4),
+    (Feature::LateRecords, 0.3),
+    (Feature::ErroneousEntries, 0.3),
+    (Feature::OppositeDecisions, 0.2),
+    (Feature::SkippedPrechecks, 0.3),
+    (Feature::ReusedNames, 0.3),
+    (Feature::MistypedNames, 0.2),
+    (Feature::RepeatedReceipts, 0.3),
+    (Feature::FalseReturns, 0.2),
+    (Feature::Retries, 0.3),
+    (Feature::RequestFloods, 0.04),
+    (Feature::Policies, 0.25),
+    (Feature::Reservations, 0.2),
+    (Feature::Removals, 0.15),
+    (Feature::LostEntries, 0.15),
+    (Feature::ShortPeriods, 0.4),
+    (Feature::EarlierRules, 0.2),
+    (Feature::Reconciles, 0.8),
+    (Feature::WrongClocks, 0.4),
+    (Feature::Reboots, 0.3),
+];
+
+/// One request of a clerk, and the entries that record it.
+#[derive(Clone)]
+struct Record {
+    operation: Value,
+    kind: RecordKind,
+    /// The rows whose balance it changes.
+    keys: Vec<RowKey>,
+    /// When the work was done.
+    time_ms: i64,
+    /// Whether it was entered from paper, with `occurred_at`.
+    is_late: bool,
+    /// The rules version of its writer.
+    rules_version: u32,
+    /// The first attempt, and any retry.
+    attempts: Vec<EntryId>,
+    /// The decisions that void it, and whether each embeds it. Those of earlier rules do not.
+    reversals: Vec<(EntryId, bool)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RecordKind {
+    /// Goods have moved.
+    Movement,
+    Count,
+    /// No goods have moved, and a clerk will reverse the entry.
+    Erroneous,
+    /// No goods have moved, and nobody notices that.
+    FalseReceipt,
+}
+
+/// A request that its client will repeat after its node has been restored.
+#[derive(Clone)]
+struct Retry {
+    record: usize,
+    node: usize,
+    key: Key,
+    backup: Disk,
+}
+
+#[derive(Clone)]
+pub struct World {
+    pub fleet: Fleet,
+    pub features: BTreeSet<Feature>,
+    pub statistics: Statistics,
+    pub step_count: usize,
+    seed: u64,
+    shelves: Shelves,
+    /// The last time at which goods left each shelf without a record.
+    theft_times_ms: BTreeMap<RowKey, i64>,
+    records: Vec<Record>,
+    retries: Vec<Retry>,
+    trucks: Vec<Truck>,
+    /// The name, row and holder of each reservation.
+    reservations: Vec<(String, RowKey, usize)>,
+    completed_probability: f64,
+    sync_probabilities: Vec<f64>,
+    sync_weight: u32,
+    max_step_ms: i64,
+}
+
+impl World {
+    pub fn new(seed: u64, fault: Option<Fault>) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(!seed);
+        let mut features: BTreeSet<_> = (FEATURE_PROBABILITIES.iter())
+            .filter_map(|&(feature, probability)| {
+                random.random_bool(probability).then_some(feature)
+            })
+            .collect();
+        features.extend(fault.iter().flat_map(|fault| fault.list_needed_features()));
+        let rules_version = match features.contains(&Feature::EarlierRules) {
+            true => choose_value(&mut random, &[1, 2, 3, 4, 4, 4]),
+            false => RULES_VERSION,
+        };
+        let mut fleet = Fleet::new(seed, SITES.len() * DEVICES_PER_SITE, rules_version, fault);
+        let period_length = choose_value(&mut random, &[3, 6, 12]);
+        if features.contains(&Feature::ShortPeriods) {
+            fleet.period_length = period_length;
+        }
+        for node in &mut fleet.nodes {
+            node.clock.drift_ppm = random.random_range(-90..=90);
+        }
+        Self {
+            sync_probabilities: fleet
+                .nodes
+                .iter()
+                .map(|_| choose_value(&mut random, &[1.0, 1.0, 0.5, 0.1]))
+                .collect(),
+            fleet,
+            features,
+            statistics: Statistics::default(),
+            step_count: choose_value(&mut random, &[16, 50, 100]),
+            seed,
+            shelves: Shelves::new(),
+            theft_times_ms: BTreeMap::new(),
+            records: Vec::new(),
+            retries: Vec::new(),
+            trucks: Vec::new(),
+            reservations: Vec::new(),
+            completed_probability: choose_value(&mut random, &[0.0, 0.5, 1.0]),
+            sync_weight: choose_value(&mut random, &[4, 15, 40]),
+            max_step_ms: choose_value(&mut random, &[5 * MINUTE_MS, HOUR_MS, 6 * HOUR_MS]),
+        }
+    }
+
+    /// Runs the history without the steps in `skipped_steps`. Returns the first violation.
+    pub fn run_history(&mut self, skipped_steps: &BTreeSet<usize>) -> Result<(), String> {
+        self.stock_shelves();
+        for step in (0..self.step_count).filter(|step| !skipped_steps.contains(step)) {
+            self.start_step(step);
+            self.run_random_action();
+            if self.fleet.is_raised() && self.fleet.random.random_bool(0.1) {
+                self.check_alternative(Self::check_merge)?;
+            }
+        }
+        // The unconfirmed entries merge in three orders.
+        for step in self.step_count..self.step_count + 3 {
+            self.start_step(step);
+            self.check_alternative(Self::check_ending)?;
+        }
+        Ok(())
+    }
+
+    /// Each step has its own random stream and time, so that skipping one changes the others little.
+    fn start_step(&mut self, step: usize) {
+        self.fleet.random = ChaCha8Rng::seed_from_u64(self.seed);
+        self.fleet.random.set_stream(step as u64 + 1);
+        let jitter_ms = self
+            .fleet
+            .random
+            .random_range(0..self.max_step_ms / 2 - 20_000);
+        self.fleet.now_ms =
+            crate::fleet::START_MS + (step as i64 + 1) * self.max_step_ms / 2 + jitter_ms;
+    }
+
+    fn stock_shelves(&mut self) {
+        for key @ (site, item) in iter_row_keys() {
+            let quantity = choose_value(&mut self.fleet.random, &[0, 2, 6, 12]);
+            self.shelves.insert(key, quantity);
+            if quantity > 0 {
+                let operation = json!({"type": "stock.receive", "site": site, "item": item, "quantity": quantity});
+                self.fleet.write_entry(0, &operation, Precheck::On).unwrap();
+            }
+        }
+        for node in 0..self.fleet.nodes.len() {
+            self.step_clock();
+            self.fleet.synchronize_with_hub(node);
+        }
+    }
+
+    fn run_random_action(&mut self) {
+        type Action = fn(&mut World);
+        let actions: [(Action, u32); _] = [
+            (Self::move_goods, 24),
+            (Self::count_shelves, 12),
+            (Self::steal_goods, 2),
+            (Self::write_late_record, 4),
+            (Self::write_retry, 4),
+            (Self::reserve_stock, 3),
+            (Self::dispatch_truck, 9),
+            (Self::receive_truck, 9),
+            (Self::write_false_receipt, 4),
+            (Self::join_stray_receipt, 3),
+            (Self::write_erroneous_entry, 3),
+            (Self::reverse_erroneous_entry, 4),
+            (Self::decide_conflict, 7),
+            (Self::set_policy, 3),
+            (Self::remove_member, 2),
+            (Self::lose_entries, 3),
+            (Self::raise_rules, 6),
+            (Self::step_clock, 3),
+            (Self::restart_node, 3),
+            (Self::reconcile_on_hub, 8),
+            (Self::synchronize_peers, 10),
+            (Self::synchronize_node, self.sync_weight),
+        ];
+        actions
+            .choose_weighted(&mut self.fleet.random, |action| action.1)
+            .unwrap()
+            .0(self);
+    }
+
+    fn has_feature(&self, feature: Feature) -> bool {
+        self.features.contains(&feature)
+    }
+
+    fn is_sampled(&mut self, feature: Feature, probability: f64) -> bool {
+        self.fleet.random.random_bool(probability) && self.has_feature(feature)
+    }
+
+    fn has_current_rules(&self, node: usize) -> bool {
+        self.fleet.get_rules_version(node) == RULES_VERSION
+    }
+
+    fn choose_node(&mut self) -> usize {
+        self.fleet.random.random_range(0..self.fleet.nodes.len())
+    }
+
+    /// Chooses the node that records work at `site`, which usually is one of its devices.
+    fn choose_writer(&mut self, site: &str) -> usize {
+        let first =
+            HUB_COUNT + DEVICES_PER_SITE * SITES.iter().position(|other| *other == site).unwrap();
+        match self.fleet.random.random_bool(0.6) {
+            true => first + self.fleet.random.random_range(0..DEVICES_PER_SITE),
+            false => self.choose_node(),
+        }
+    }
+
+    fn choose_row(&mut self) -> RowKey {
+        if self.is_sampled(Feature::HotRow, 0.7) {
+            return (SITES[self.seed as usize % 2], ITEMS[0]);
+        }
+        (
+            choose_value(&mut self.fleet.random, &SITES),
+            choose_value(&mut self.fleet.random, &ITEMS),
+        )
+    }
+
+    /// Chooses the index of a record that `is_eligible` accepts.
+    fn choose_record(&mut self, is_eligible: impl Fn(&Self, &Record) -> bool) -> Option<usize> {
+        let indexes = Vec::from_iter(
+            (0..self.records.len()).filter(|&index| is_eligible(self, &self.records[index])),
+        );
+        indexes.choose(&mut self.fleet.random).copied()
+    }
+
+    /// Whether an entry of `record` exists.
+    fn is_saved(&self, record: &Record) -> bool {
+        record.attempts.iter().any(|&id| !self.fleet.is_lost(id))
+    }
+}
+
+fn iter_row_keys() -> impl Iterator<Item = RowKey> {
+    SITES
+        .into_iter()
+        .flat_map(|site| ITEMS.map(|item| (site, item)))
+}
+
+fn choose_value<T: Copy>(random: &mut ChaCha8Rng, values: &[T]) -> T {
+    *values.choose(random).unwrap()
+}
+
+fn build_batch(mut operations: Vec<Value>) -> Value {
+    match operations.len() {
+        1 => operations.remove(0),
+        _ => json!({"type": "batch", "operations": operations}),
+    }
+}

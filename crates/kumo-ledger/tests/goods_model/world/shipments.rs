@@ -1,0 +1,235 @@
+//! Trucks carry goods between sites. Clerks record both ends, sometimes twice or under a wrong name.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use serde_json::{Value, json};
+
+use super::movements::Draft;
+use super::{Feature, ITEMS, RecordKind, SITES, World};
+use crate::fleet::Precheck;
+
+const REUSED_NAME: &str = "WB-1";
+
+#[derive(Clone)]
+pub(super) struct Truck {
+    pub name: String,
+    pub from: &'static str,
+    pub to: &'static str,
+    /// Each item, its dispatched quantity, and the quantity that arrives.
+    pub lines: Vec<(&'static str, i64, i64)>,
+    /// The site that has received it, and the index of that record.
+    pub delivery: Option<(&'static str, usize)>,
+    /// The name in its receipt.
+    pub receipt_name: String,
+}
+
+impl Truck {
+    /// The forms of its receipt at `site` under `rules_version`, in the order in which a clerk tries them.
+    fn list_receipts(
+        &self,
+        name: &str,
+        site: &str,
+        rules_version: u32,
+        prefers_handoff: bool,
+    ) -> Vec<Value> {
+        let Self { from, to, .. } = self;
+        let mut receipts = Vec::new();
+        if let [(item, expected, quantity)] = self.lines[..]
+            && (prefers_handoff || rules_version < 5)
+        {
+            if name != REUSED_NAME && site == *to {
+                receipts
+                    .push(json!({"type": "handoff.accept", "handoff": name, "quantity": quantity}));
+            } else if name != REUSED_NAME && quantity == expected {
+                receipts.push(json!({"type": "handoff.cancel", "handoff": name}));
+            }
+            if site == *to && quantity == expected && rules_version >= 2 {
+                receipts.push(json!({"type": "handoff.accept", "handoff": name, "from": from, "to": to, "item": item, "quantity": quantity}));
+            }
+        }
+        if rules_version >= 5 {
+            let lines = self.lines.iter().map(|(item, expected, quantity)| json!({"item": item, "expected": expected, "quantity": quantity}));
+            receipts.push(json!({"type": "shipment.receive", "shipment": name, "from": from, "to": to, "site": site, "lines": Vec::from_iter(lines)}));
+        }
+        receipts
+    }
+}
+
+impl World {
+    pub(super) fn dispatch_truck(&mut self) {
+        let [mut from, mut to] = SITES.sample_array(&mut self.fleet.random).unwrap();
+        let is_reused = self.is_sampled(Feature::ReusedNames, 0.8);
+        if is_reused && self.fleet.random.random_bool(0.7) {
+            [from, to] = [SITES[0], SITES[1]];
+        }
+        let node = self.choose_writer(from);
+        let (mut draft, mut lines) = (self.start_draft(node), Vec::new());
+        let is_handoff = self.fleet.random.random() || !self.has_current_rules(node);
+        for &item in ITEMS.sample(&mut self.fleet.random, if is_handoff { 1 } else { 2 }) {
+            let quantity = self.shelves[&(from, item)].min(self.fleet.random.random_range(1..=3));
+            if quantity > 0 {
+                draft.change_shelf((from, item), -quantity);
+                lines.push((
+                    item,
+                    quantity,
+                    quantity - i64::from(self.fleet.random.random_bool(0.2)),
+                ));
+            }
+        }
+        let name = match is_reused && self.has_current_rules(node) {
+            true => REUSED_NAME.to_owned(),
+            false => format!("trip-{}", self.trucks.len()),
+        };
+        let mut operation = match lines[..] {
+            [] => return,
+            [(item, quantity, _)] if is_handoff => {
+                json!({"type": "handoff.offer", "handoff": name, "item": item, "quantity": quantity})
+            }
+            _ => {
+                let lines = lines
+                    .iter()
+                    .map(|(item, quantity, _)| json!({"item": item, "quantity": quantity}));
+                json!({"type": "shipment.dispatch", "shipment": name, "lines": Vec::from_iter(lines)})
+            }
+        };
+        (operation["from"], operation["to"]) = (json!(from), json!(to));
+        self.mark_completed(&mut operation, node);
+        draft.operations.push(operation);
+        if self.save_draft(&draft, RecordKind::Movement, Precheck::On) {
+            self.trucks.push(Truck {
+                receipt_name: name.clone(),
+                name,
+                from,
+                to,
+                lines,
+                delivery: None,
+            });
+        }
+    }
+
+    fn choose_truck(&mut self, is_eligible: impl Fn(&Truck) -> bool) -> Option<(usize, Truck)> {
+        let trucks = Vec::from_iter(
+            self.trucks
+                .iter()
+                .enumerate()
+                .filter(|(_, truck)| is_eligible(truck)),
+        );
+        trucks
+            .choose(&mut self.fleet.random)
+            .map(|&(index, truck)| (index, truck.clone()))
+    }
+
+    /// Saves the first form of the receipt that the precheck accepts. The last form has `last_precheck`.
+    fn save_receipt(
+        &mut self,
+        mut draft: Draft,
+        truck: &Truck,
+        site: &'static str,
+        kind: RecordKind,
+        last_precheck: Precheck,
+    ) -> bool {
+        truck
+            .lines
+            .iter()
+            .for_each(|&(item, _, quantity)| draft.change_shelf((site, item), quantity));
+        draft.operations.push(Value::Null);
+        if kind == RecordKind::Movement && self.is_sampled(Feature::Batches, 0.3) {
+            self.add_movement(&mut draft, site);
+        }
+        let rules_version = self.fleet.get_rules_version(draft.node);
+        let receipts = truck.list_receipts(
+            &truck.receipt_name,
+            site,
+            rules_version,
+            self.fleet.random.random(),
+        );
+        // A refused receipt without its goods names no row, so no clerk saves one.
+        let skips_prechecks = self.features.take(&Feature::SkippedPrechecks);
+        let is_saved = receipts.into_iter().any(|receipt| {
+            let precheck = if receipt["type"] == "shipment.receive" {
+                last_precheck
+            } else {
+                Precheck::On
+            };
+            draft.operations[0] = receipt;
+            self.save_draft(&draft, kind, precheck)
+        });
+        self.features.extend(skips_prechecks);
+        is_saved
+    }
+
+    pub(super) fn receive_truck(&mut self) {
+        let Some((index, mut truck)) = self.choose_truck(|truck| truck.delivery.is_none()) else {
+            return;
+        };
+        let site = if self.fleet.random.random_bool(0.1) {
+            truck.from
+        } else {
+            truck.to
+        };
+        let node = self.choose_writer(site);
+        if self.is_sampled(Feature::MistypedNames, 0.5)
+            && site == truck.to
+            && truck.name != REUSED_NAME
+            && self.has_current_rules(node)
+        {
+            truck.receipt_name.push_str("/02");
+        }
+        if self.save_receipt(
+            self.start_draft(node),
+            &truck,
+            site,
+            RecordKind::Movement,
+            Precheck::Off,
+        ) {
+            self.trucks[index] = Truck {
+                delivery: Some((site, self.records.len() - 1)),
+                ..truck
+            };
+        }
+    }
+
+    /// Reports a delivery again, or reports a delivered truck as returned.
+    pub(super) fn write_false_receipt(&mut self) {
+        let Some((_, mut truck)) = self.choose_truck(|truck| truck.delivery.is_some()) else {
+            return;
+        };
+        let (mut site, record) = truck.delivery.unwrap();
+        // An acceptance of version 1 or 2 does not name its source, so it cannot flag that.
+        if self.is_sampled(Feature::FalseReturns, 0.5) && self.records[record].rules_version >= 3 {
+            (site, truck.receipt_name) = (truck.from, truck.name.clone());
+            truck.lines.iter_mut().for_each(|line| line.2 = line.1);
+        } else if !self.has_feature(Feature::RepeatedReceipts) {
+            return;
+        }
+        let node = self.choose_writer(site);
+        // Such a report equals the receipt of the name's next trip.
+        let is_undecidable = truck.name == REUSED_NAME
+            && self.records[record]
+                .attempts
+                .iter()
+                .any(|&id| self.fleet.is_held(node, id));
+        let precheck = if self.is_sampled(Feature::SkippedPrechecks, 0.5) {
+            Precheck::Off
+        } else {
+            Precheck::On
+        };
+        if !is_undecidable && (self.fleet.is_raised() || self.fleet.get_rules_version(node) >= 3) {
+            self.save_receipt(
+                self.start_draft(node),
+                &truck,
+                site,
+                RecordKind::FalseReceipt,
+                precheck,
+            );
+        }
+    }
+
+    pub(super) fn join_stray_receipt(&mut self) {
+        if let Some((_, truck)) = self.choose_truck(|truck| truck.name != truck.receipt_name) {
+            let operation = json!({"type": "shipment.join", "shipment": truck.name, "receipt": truck.receipt_name});
+            let node = self.choose_node();
+            self.fleet.write_entry(node, &operation, Precheck::On);
+        }
+    }
+}
