@@ -62,6 +62,12 @@ impl ChainState {
     }
 }
 
+/// Whether an empty `entry` of a member with `roles` waives a log. Its effect has no changes, and only marks a gap.
+fn is_waiver(mut entry: Entry<'_>, roles: crate::Roles) -> bool {
+    (roles.contains(Role::Admin) || roles.contains(Role::Confirmer))
+        && entry.heads.any(|head| head.length == 0)
+}
+
 /// The effects of a prefix of one checkpoint's entries.
 struct EffectsBuilder<'a> {
     base: &'a ChainState,
@@ -94,6 +100,9 @@ impl<'a> EffectsBuilder<'a> {
                     }
                 }
                 Payload::ForkProof(body) if is_permitted() => self.add_fork_proof(id, body),
+                Payload::Empty if is_waiver(entry, self.base.membership().get_roles(&writer)) => {
+                    self.add_effect(id, Vec::new(), None)
+                }
                 _ => {}
             }
         }

@@ -8,6 +8,7 @@
 mod certificate;
 mod checkpoint;
 mod effects;
+mod gap;
 mod genesis;
 mod membership;
 mod membership_entry;
@@ -19,13 +20,14 @@ mod state;
 
 pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote};
 pub use checkpoint::{Checkpoint, Cut, Effect, LogUpdate, MAX_CUTS};
+pub use gap::RECOVERY_MARKER_PREFIX;
 pub use genesis::{DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, UNPLANNED_CONFIRMER_COUNT};
 pub use membership::{
     Change, ChangeError, MAX_CHANGES, MAX_CONFIRMERS, MAX_NAME_BYTES, Member, Membership,
 };
 pub use membership_entry::{MembershipEntry, decode_changes, iter_effective_changes};
 pub use parameters::{DEFAULT_PERIOD_LENGTH, FIRST_PROTOCOL_VERSION, PROTOCOL_VERSION, Parameters};
-pub use period::Periods;
+pub use period::{PeriodHistory, Periods};
 pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,

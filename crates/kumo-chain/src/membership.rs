@@ -6,7 +6,9 @@ use imbl::OrdMap;
 use kumo_log::{PublicKey, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{PROTOCOL_VERSION, Parameters, Role, Roles, parameters::VersionedField};
+use crate::{
+    PROTOCOL_VERSION, Parameters, PeriodHistory, Periods, Role, Roles, parameters::VersionedField,
+};
 
 /// The longest member name.
 pub const MAX_NAME_BYTES: usize = 128;
@@ -125,29 +127,38 @@ struct Settings {
     rules_versions: Vec<(u64, u32)>,
     /// [`Parameters::FIRST`] precedes these.
     parameters: Vec<(u64, Parameters)>,
+    periods: PeriodHistory,
 }
 
 /// The encoding of [`Settings`], which under protocol version 1 is that of earlier releases.
-type SettingsRecord = VersionedField<(u64, u32), (Vec<(u64, Parameters)>, Vec<(u64, u32)>)>;
+type SettingsRecord =
+    VersionedField<(u64, u32), (Vec<(u64, Parameters)>, Vec<(u64, u32)>, PeriodHistory)>;
 
 impl From<Settings> for SettingsRecord {
     fn from(settings: Settings) -> Self {
         match settings.parameters.is_empty() && !settings.rules_versions.is_empty() {
             true => Self::First(settings.rules_versions),
-            false => Self::Later((settings.parameters, settings.rules_versions)),
+            false => Self::Later((
+                settings.parameters,
+                settings.rules_versions,
+                settings.periods,
+            )),
         }
     }
 }
 
 impl From<SettingsRecord> for Settings {
     fn from(record: SettingsRecord) -> Self {
-        let (parameters, rules_versions) = match record {
-            VersionedField::First(rules_versions) => (Vec::new(), rules_versions),
+        let (parameters, rules_versions, periods) = match record {
+            VersionedField::First(rules_versions) => {
+                (Vec::new(), rules_versions, PeriodHistory::default())
+            }
             VersionedField::Later(fields) => fields,
         };
         Self {
             rules_versions,
             parameters,
+            periods,
         }
     }
 }
@@ -287,6 +298,40 @@ impl Membership {
     /// The engine's settings for entries that follow `checkpoint_count` checkpoints.
     pub fn get_parameters_at(&self, checkpoint_count: u64) -> Parameters {
         find_value_at(&self.settings.parameters, checkpoint_count).unwrap_or(Parameters::FIRST)
+    }
+
+    /// The periods of the entries that follow `checkpoint_count` checkpoints.
+    pub fn get_periods_at(&self, checkpoint_count: u64) -> Periods {
+        if !self.get_parameters_at(checkpoint_count).has_periods() {
+            return Periods::default();
+        }
+        let mut starts = self.settings.rules_versions.iter().map(|(count, _)| *count);
+        let rules_start = starts
+            .rfind(|&count| count <= checkpoint_count)
+            .unwrap_or(0);
+        (self.settings.periods).get_periods_at(rules_start, checkpoint_count)
+    }
+
+    /// The starts of all periods.
+    pub fn period_history(&self) -> &PeriodHistory {
+        &self.settings.periods
+    }
+
+    /// Records whether `checkpoint`, which follows `previous_length` entries, ends a period or has a gap.
+    pub(crate) fn update_periods(&mut self, checkpoint: &crate::Checkpoint, previous_length: u64) {
+        let parameters = self.get_parameters_at(checkpoint.index);
+        if parameters.has_periods() {
+            let (positions, has_gap) = (
+                previous_length..checkpoint.confirmed_length,
+                checkpoint.has_gap(self),
+            );
+            (self.settings.periods).push_checkpoint(
+                checkpoint.index,
+                positions,
+                parameters.period_length,
+                has_gap,
+            );
+        }
     }
 
     /// The first checkpoint count whose protocol version is at least `version`.

@@ -29,6 +29,10 @@ impl Parameters {
         protocol_version: FIRST_PROTOCOL_VERSION,
         period_length: DEFAULT_PERIOD_LENGTH,
     };
+
+    pub(crate) fn has_periods(self) -> bool {
+        self.protocol_version > FIRST_PROTOCOL_VERSION
+    }
 }
 
 impl Default for Parameters {

@@ -1,8 +1,46 @@
 //! Periods: ranges of checkpoints, by which views expire rows without a clock.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+
+/// Where the periods of a chain start. It grows by one integer per period.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeriodHistory {
+    /// The checkpoint count at which each period after the first starts.
+    starts: Arc<Vec<u64>>,
+    /// The index of each checkpoint that [has a gap](crate::Checkpoint::has_gap).
+    gaps: Arc<Vec<u64>>,
+}
+
+impl PeriodHistory {
+    /// Adds the checkpoint with `index`, which confirms the entries at `positions`.
+    pub(crate) fn push_checkpoint(
+        &mut self,
+        index: u64,
+        positions: Range<u64>,
+        period_length: u64,
+        has_gap: bool,
+    ) {
+        if positions.start.checked_div(period_length) != positions.end.checked_div(period_length) {
+            Arc::make_mut(&mut self.starts).push(index + 1);
+        }
+        if has_gap {
+            Arc::make_mut(&mut self.gaps).push(index);
+        }
+    }
+
+    /// The periods of the entries that follow `checkpoint_count` checkpoints, under a rules version that applies from
+    /// the checkpoint count `rules_start` on.
+    pub fn get_periods_at(&self, rules_start: u64, checkpoint_count: u64) -> Periods {
+        let gap_end = match self.gaps.iter().rfind(|&&index| index <= checkpoint_count) {
+            // The entries of a merged chain count the checkpoints of that chain.
+            Some(&index) if index == checkpoint_count => u64::MAX,
+            index => index.map_or(0, |index| index + 1),
+        };
+        Periods::new(self.starts.clone(), rules_start, checkpoint_count).with_gap(gap_end)
+    }
+}
 
 /// The periods up to one position in the order. Each rules version numbers its periods from 0.
 ///
@@ -118,21 +156,3 @@ impl PartialEq for Periods {
 }
 
 impl Eq for Periods {}
-
-impl crate::Membership {
-    /// The periods of the entries that follow `checkpoint_count` checkpoints.
-    pub fn get_periods_at(&self, checkpoint_count: u64) -> Periods {
-        let version = self.get_rules_version_at(checkpoint_count);
-        let (mut rules_start, mut end) = (0, checkpoint_count);
-        while rules_start < end {
-            let middle = rules_start.midpoint(end);
-            match self.get_rules_version_at(middle) < version {
-                true => rules_start = middle + 1,
-                false => end = middle,
-            }
-        }
-        let mut periods = Periods::from_starts([rules_start]);
-        periods.position.is_enabled = false;
-        periods
-    }
-}

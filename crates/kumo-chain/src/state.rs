@@ -225,6 +225,7 @@ impl ChainState {
         next.checkpoint_count += 1;
         next.last_hash = checkpoint.compute_hash();
         next.apply_log_updates(checkpoint)?;
+        (next.membership).update_periods(checkpoint, self.confirmed_length);
         if next.confirmed_length != checkpoint.confirmed_length {
             return Err(ChainError::Cuts(index));
         }

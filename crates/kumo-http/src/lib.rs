@@ -28,6 +28,7 @@ mod missing_outcomes;
 mod names;
 mod openapi;
 mod operations;
+mod periods;
 pub mod pinned_views;
 mod read;
 mod recovery;
@@ -67,6 +68,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
         .routes(routes!(operations::post_operations))
         .routes(routes!(idempotency_keys::issue_idempotency_key))
+        .routes(routes!(periods::get_periods, periods::set_period_length))
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))
         .routes(routes!(ledger::list_sites))

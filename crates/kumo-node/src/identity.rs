@@ -1,6 +1,6 @@
 //! A node's secret key and the database that it belongs to.
 
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU64};
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_log::{DatabaseId, Keypair, PublicKey, codec};
@@ -67,6 +67,11 @@ impl Identity {
     /// Starts the new database of [`Self::generate_founder`] with `rules_version`, which changes its id.
     pub fn with_rules_version(self, rules_version: u32) -> Self {
         self.edit_genesis(|genesis| genesis.rules_version = rules_version)
+    }
+
+    /// Gives the new database of [`Self::generate_founder`] periods of `entry_count` entries, which changes its id.
+    pub fn with_period_length(self, entry_count: NonZeroU64) -> Self {
+        self.edit_genesis(|genesis| genesis.parameters.period_length = entry_count.get())
     }
 
     fn edit_genesis(self, edit: impl FnOnce(&mut Genesis)) -> Self {

@@ -191,6 +191,15 @@ impl<'a> Replay<'a> {
         self.apply_transition(&Transition::new(membership, checkpoint_count, entry_count));
     }
 
+    /// Like [`finish_checkpoint`](Self::finish_checkpoint), given any writer of that checkpoint and of the next one.
+    pub fn finish_checkpoint_between(&mut self, writers: [&Writer; 2], entry_count: u64) {
+        let (versions, periods) = (
+            writers.map(|writer| writer.rules_version),
+            writers.map(|writer| writer.periods.clone()),
+        );
+        self.apply_transition(&Transition::from_states(versions, periods, entry_count));
+    }
+
     /// Converts the rows as a view does after a raise.
     pub fn migrate_rows(&mut self, raise: Raise) {
         self.rules_version = Some(raise.old_version);
@@ -205,6 +214,7 @@ impl<'a> Replay<'a> {
         self.apply_transition(&Transition {
             raise: None,
             starts_period: true,
+            changes_context: true,
             rules_version: writer.rules_version,
             periods: writer.periods.clone(),
             max_swept_rows: u64::MAX,

@@ -24,6 +24,8 @@ const BYTES_PER_SWEPT_ROW: usize = 256;
 pub(crate) struct Transition {
     pub raise: Option<Raise>,
     pub starts_period: bool,
+    /// Whether the next entries have another context than the previous ones.
+    pub changes_context: bool,
     pub rules_version: u32,
     pub periods: Periods,
     pub max_swept_rows: u64,
@@ -33,8 +35,20 @@ impl Transition {
     /// Follows `checkpoint_count` checkpoints, of which the last confirms `entry_count` entries.
     pub fn new(membership: &Membership, checkpoint_count: u64, entry_count: u64) -> Self {
         let counts = [checkpoint_count - 1, checkpoint_count];
-        let [old_version, new_version] = counts.map(|count| membership.get_rules_version_at(count));
-        let [old_periods, periods] = counts.map(|count| membership.get_periods_at(count));
+        let versions = counts.map(|count| membership.get_rules_version_at(count));
+        Self::from_states(
+            versions,
+            counts.map(|count| membership.get_periods_at(count)),
+            entry_count,
+        )
+    }
+
+    /// Takes the rules versions and the periods before and after a checkpoint.
+    pub fn from_states(
+        [old_version, new_version]: [u32; 2],
+        [old_periods, periods]: [Periods; 2],
+        entry_count: u64,
+    ) -> Self {
         let raise = Raise {
             old_version,
             new_version,
@@ -42,16 +56,12 @@ impl Transition {
         };
         Self {
             raise: (old_version != new_version).then_some(raise),
+            changes_context: old_version != new_version || old_periods != periods,
             starts_period: old_periods.index() != periods.index(),
             rules_version: new_version,
             periods,
             max_swept_rows: MIN_SWEPT_ROWS + SWEPT_ROWS_PER_ENTRY * entry_count,
         }
-    }
-
-    /// Whether the next entries have another context than the previous ones.
-    pub fn changes_context(&self) -> bool {
-        self.starts_period || self.raise.is_some()
     }
 
     /// Continues the sweep of `rows`, or starts one with a period.

@@ -4,7 +4,7 @@ use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use kumo_chain::MAX_CONFIRMERS;
+use kumo_chain::{DEFAULT_PERIOD_LENGTH, MAX_CONFIRMERS};
 use kumo_ledger::Ledger;
 use kumo_log::DatabaseId;
 use kumo_node::{DataDirectory, Identity};
@@ -37,6 +37,10 @@ pub struct InitArguments {
         default_value_t = Ledger.default_rules_version(),
         value_parser = clap::value_parser!(u32).range(1..=i64::from(Ledger.rules_version())))]
     rules_version: u32,
+    /// The number of confirmed entries in a period. It should outlast a device's longest absence.
+    #[arg(long, value_name = "COUNT", conflicts_with = "database",
+        default_value_t = DEFAULT_PERIOD_LENGTH, value_parser = clap::value_parser!(u64).range(1..))]
+    period_entries: u64,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -48,7 +52,8 @@ pub fn initialize_node(arguments: InitArguments, is_json: bool) -> Result<()> {
             let name = arguments.name.unwrap_or_default();
             let name = kumo_ledger::names::clean_name(&name);
             let identity = Identity::generate_founder(&name, &Ledger)?
-                .with_rules_version(arguments.rules_version);
+                .with_rules_version(arguments.rules_version)
+                .with_period_length(arguments.period_entries.try_into()?);
             match arguments.planned_hubs {
                 Some(count) => identity.with_planned_hubs(NonZeroU8::try_from(count)?),
                 None => identity,

@@ -11,6 +11,7 @@ mod invite;
 mod list;
 mod log;
 mod member;
+mod period;
 mod recover;
 mod rules;
 pub mod serve;
@@ -69,6 +70,8 @@ pub enum Command {
     Import(Group<import::ImportCommand>),
     /// Raise the version of the ledger's rules.
     Rules(Group<rules::RulesCommand>),
+    /// Show or set the periods after which closed records expire.
+    Period(Group<period::PeriodCommand>),
     /// Synchronize through a file.
     Bundle(Group<bundle::BundleCommand>),
     /// Recover from the loss of a log's entries.
@@ -183,6 +186,7 @@ impl Command {
                 is_json,
             )),
             Self::Rules(group) => group.call(is_json, rules::run_rules_command),
+            Self::Period(group) => group.call(is_json, period::run_period_command),
             Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),
             Self::Log(group) => group.call(is_json, log::run_log_command),
             Self::Confirmer(group) => group.call(is_json, confirmer::run_confirmer_command),

@@ -110,3 +110,34 @@ fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
     assert_eq!(hub.count_operations(), 4);
     assert_rice(&hub, 20);
 }
+
+#[test]
+fn a_key_from_before_the_previous_period_is_undecidable_only_without_its_process_and_record() {
+    let (hub, mut device) = start_pair(&["--period-entries", "1000"]);
+    assert_eq!(hub.run_json(&["period", "show"])["period_entries"], 1000);
+    let operation = build_receive("north", "rice", 10);
+    let [key, late_key] = [(); 2].map(|()| issue_key(&device, &operation));
+    let first = post_with_key(&device, &key, &operation).expect_ok();
+    device.assert_command_fails(&["period", "set", "1"], b"", "admin role");
+    hub.run_json(&["period", "set", "1"]);
+    for _ in 0..3 {
+        hub.write_confirmed(&[build_receive("north", "salt", 1)]);
+    }
+    device.wait_for_same_view(&hub);
+    assert!(device.get("/v1/periods").expect_ok()["period"].as_u64() >= Some(3));
+    assert_eq!(
+        post_with_key(&device, &key, &operation).expect_ok()["id"],
+        first["id"]
+    );
+    post_with_key(&device, &late_key, &operation).expect_ok();
+
+    wipe_node(&mut device, &hub);
+    let response = post_with_key(&device, &key, &operation);
+    response.assert_error(409, "retry_undecidable", "check the history");
+    let (log, _) = first["id"].as_str().unwrap().split_once(':').unwrap();
+    assert_eq!(
+        response.body["error"]["candidates"],
+        json!([{"log": log, "first_index": 0, "end_index": 2}])
+    );
+    assert_rice(&hub, 20);
+}

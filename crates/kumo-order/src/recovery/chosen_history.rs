@@ -6,7 +6,7 @@ use kumo_chain::{ChainState, Change, Checkpoint, Member, Role, Roles};
 use kumo_log::{EntryId, PublicKey};
 
 use super::shared_prefix::list_marker_indexes;
-use super::{LostChainError, LostEntries, get_effect_source, is_merge};
+use super::{LostChainError, LostEntries, get_effect_source};
 
 /// Reads the checkpoints of the chosen chain that changed members, for the merge of one bundle.
 pub struct ChosenHistory<F> {
@@ -147,7 +147,7 @@ impl<F: Fn(u64) -> Option<Checkpoint>> ChosenHistory<F> {
     ) -> Result<bool, LostChainError> {
         let (membership, key) = (chosen.membership(), member.key);
         if let Some(checkpoint) = (self.read_checkpoint)(index) {
-            return Ok(is_merge(membership, &checkpoint));
+            return Ok(checkpoint.is_merge(membership));
         }
         let is_shared = self.shared_changes.contains(&(index, key));
         if is_shared || (index >= self.first_index && !self.marker_indexes.contains(&index)) {

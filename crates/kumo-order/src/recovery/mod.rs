@@ -17,7 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kumo_chain::{
     CertificateError, ChainState, Change, ChangeError, Checkpoint, Cut, Effect, LogUpdate,
-    MAX_NAME_BYTES, Member, Membership, MembershipEntry, Role, Roles,
+    MAX_NAME_BYTES, Member, Membership, MembershipEntry, RECOVERY_MARKER_PREFIX as MARKER_PREFIX,
+    Role, Roles,
 };
 use kumo_log::{
     DecodeError, EntriesBuilder, EntryFields, EntryId, ForkProof, Hash, Head, LogHeader, LogId,
@@ -31,9 +32,6 @@ pub use self::lost_chain::LostChainReader;
 pub use self::lost_members::MergedPrefix;
 pub use self::shared_prefix::SharedPrefixFinder;
 use crate::{Proposal, order_checkpoint};
-
-/// The start of a marker's log nonce.
-const MARKER_PREFIX: &[u8; 8] = b"recovery";
 
 /// Why the entries of a lost chain cannot be confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -487,17 +485,6 @@ fn get_effect_source(effect: &Effect) -> EntryId {
         index,
         ..effect.entry
     }
-}
-
-/// Whether `checkpoint` confirms a lost chain's entries. Only then does a marker have no effect.
-fn is_merge(membership: &Membership, checkpoint: &Checkpoint) -> bool {
-    checkpoint.logs.iter().any(|update| {
-        update.header.is_some_and(|header| {
-            header.nonce.starts_with(MARKER_PREFIX)
-                && (membership.get_roles_at(&header.writer, checkpoint.index))
-                    .contains(Role::Confirmer)
-        }) && (checkpoint.effects.iter()).all(|effect| effect.entry.log != update.log)
-    })
 }
 
 /// The chosen chain keeps its confirmers, its own removals and its names.

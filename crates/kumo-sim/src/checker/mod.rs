@@ -374,6 +374,11 @@ impl Checker {
                 .closed_lengths
                 .insert(log, chain.get_log_length(&log));
         }
+        (model.replay).finish_checkpoint(
+            chain.membership(),
+            chain.checkpoint_count(),
+            ordered.len() as u64,
+        );
         model.chain = chain;
         self.models.push(model);
         Ok(())

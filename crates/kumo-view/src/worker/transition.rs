@@ -18,7 +18,7 @@ type RowBuffer = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 impl ViewWorker {
     pub(super) fn apply_transition(&mut self, transition: &Transition) -> Result<(), ViewError> {
-        if transition.changes_context() {
+        if transition.changes_context {
             self.overlay.discard_executions(&self.confirmed)?;
         }
         let application = self.shared.application.clone();

@@ -2,12 +2,15 @@
 
 use kumo_log::{EntryId, LogId};
 use kumo_view::{
-    Application, Conflict, Context, KeyList, Outcome, Reason, Rows, Slot, Transaction, ViewError,
+    Application, Conflict, Context, KeyList, Outcome, Raise, Reason, RowWriter, Rows, Slot,
+    Transaction, ViewError,
 };
 
 pub const INSUFFICIENT: Reason = Reason::new(0, "insufficient");
 pub const NOT_FOUND: Reason = Reason::new(1, "not_found");
 pub const NOT_ADMIN: Reason = Reason::new(2, "not_admin");
+pub const OUTDATED: Reason = Reason::new(3, "outdated");
+pub const POSSIBLE_RETRY: Reason = Reason::new(4, "possible_retry");
 
 /// `[ADD, account, amount]`
 pub const ADD: u8 = 0;
@@ -41,6 +44,10 @@ pub const ERASE_ROWS: u8 = 13;
 pub const ERASE_UNDECLARED_ROWS: u8 = 14;
 /// `[FILL_ROWS, count]` gives each of them a value of 64 KiB.
 pub const FILL_ROWS: u8 = 15;
+/// `[STAMP, row, row]` stores its context in a row that expires after the next period, unless it is outdated.
+pub const STAMP: u8 = 16;
+/// `[REQUIRE_FIRST]` is rejected if it may be a duplicate.
+pub const REQUIRE_FIRST: u8 = 17;
 
 pub struct Accounts;
 
@@ -123,6 +130,21 @@ fn execute_operation(
                 transaction.put(Slot::declared(index), &vec![0; 64 << 10]);
             }
         }
+        [STAMP, _, _] if context.is_outdated() => return Err(OUTDATED),
+        [STAMP, _, _] => {
+            let write_count = transaction
+                .get(first)
+                .map_or(0, |value| i64::from(value[3]));
+            let fields = [
+                context.period(),
+                context.writer_period(),
+                context.timestamp_ms,
+                write_count + 1,
+            ];
+            transaction.put(first, &fields.map(|field| field as u8));
+        }
+        [REQUIRE_FIRST] if context.may_be_duplicate => return Err(POSSIBLE_RETRY),
+        [REQUIRE_FIRST] => {}
         [ERASE, _, _] => transaction.delete(first),
         [WRITE_RESERVED] => transaction.put(first, b"value"),
         [OBSERVE, _, observed] if read_balance(transaction, first) as u8 == observed => {}
@@ -138,11 +160,11 @@ impl Application for Accounts {
     }
 
     fn rules_version(&self) -> u32 {
-        1
+        2
     }
 
     fn reasons(&self) -> &'static [Reason] {
-        &[INSUFFICIENT, NOT_FOUND, NOT_ADMIN]
+        &[INSUFFICIENT, NOT_FOUND, NOT_ADMIN, OUTDATED, POSSIBLE_RETRY]
     }
 
     fn declare_keys(&self, operation: &[u8], keys: &mut KeyList) {
@@ -159,6 +181,7 @@ impl Application for Accounts {
                 log: LogId(id[..16].try_into().unwrap()),
                 index: u64::from_le_bytes(id[16..].try_into().unwrap()),
             })),
+            [STAMP, high, low] => keys.push(&[b't', high, low]),
             [GROW | ERASE, high, low, ..] => keys.push(&[b'g', high, low]),
             [CHECK_ROWS | ERASE_ROWS | FILL_ROWS, count] => {
                 for [high, low] in (0..256 * u16::from(count)).map(u16::to_be_bytes) {
@@ -191,6 +214,28 @@ impl Application for Accounts {
         let balance = read_balance(transaction, Slot::declared(0));
         transaction.delete(Slot::declared(0));
         Some(vec![OBSERVE, account, balance as u8])
+    }
+
+    fn list_expiring_prefixes(&self, _: u32) -> &'static [u8] {
+        b"t"
+    }
+
+    fn is_expired(&self, _: &[u8], value: &[u8], _: u32, period: i64) -> bool {
+        i64::from(value[0]) + 1 < period
+    }
+
+    /// Doubles every balance.
+    fn migrate_rows(
+        &self,
+        _: Raise,
+        rows: &dyn Rows,
+        write_row: &mut RowWriter<'_>,
+    ) -> Result<(), ViewError> {
+        rows.scan(b"a", Some(b"b"), &mut |key, value| {
+            let balance = u32::from_le_bytes(value.try_into().unwrap());
+            write_row(key, Some(&(2 * balance).to_le_bytes()));
+            std::ops::ControlFlow::Continue(())
+        })
     }
 
     fn may_use_escrow(&self, operation: &[u8]) -> bool {

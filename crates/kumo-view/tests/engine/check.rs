@@ -61,6 +61,12 @@ pub fn check_replay(reader: &ViewReader, history: &History) -> Vec<HistoryItem> 
             expected = Outcome::Rejected(Reason::INVALID_CHANGE);
         }
         assert_eq!((item.position, item.outcome), (position, expected));
+        if let Some((checkpoint, slices)) = checkpoints.get(index)
+            && checkpoint.confirmed_length == position + 1
+        {
+            let entry_count = slices.iter().map(|slice| slice.entries.len() as u64).sum();
+            replay.finish_checkpoint(reader.chain().membership(), index as u64 + 1, entry_count);
+        }
         let receipt = (item.id, position, index < checkpoints.len(), expected);
         expected_receipts
             .entry(item.id.log)

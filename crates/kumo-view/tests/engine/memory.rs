@@ -211,9 +211,42 @@ fn known_issue_a_tail_on_a_full_disk_takes_bounded_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the view allocated")]
-fn known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory() {
+fn local_writes_are_refused_while_a_full_disk_keeps_the_tail_above_its_budget() {
     let mut world = create_world();
-    world.append_operations(2, 0, &[[FILL_ROWS, 3]]);
-    publish_in_bounded_memory(&mut world);
+    let check_budget = |world: &World| {
+        let guard = world
+            .handle
+            .begin_write(world.writers[LOCAL_MEMBER].header(), 0);
+        guard.unwrap().check_memory_budget()
+    };
+    world.file_system.set_free_bytes(Some(0));
+    assert!(check_budget(&world).is_ok());
+    append_large_rows(&mut world);
+    world.set_target();
+    world.run_until_idle();
+    assert!(matches!(
+        check_budget(&world),
+        Err(kumo_view::ViewError::MemoryFull(_))
+    ));
+    world.file_system.set_free_bytes(None);
+    world.now += std::time::Duration::from_secs(60);
+    world.run_until_idle();
+    assert!(check_budget(&world).is_ok());
+}
+
+#[test]
+fn an_entry_that_writes_more_than_the_limit_is_rejected_in_bounded_memory() {
+    let mut world = create_world();
+    // Without the limit, this writes 1 GiB.
+    let rejected_id = world.append_operations(2, 0, &[[FILL_ROWS, 64]]);
+    let peak_bytes = allocation_counter::measure(|| world.run_until_published()).bytes_max;
+    assert!(
+        peak_bytes < 4 * kumo_view::MAX_WRITTEN_BYTES as u64,
+        "the view allocated {peak_bytes} bytes"
+    );
+    let largest_id = world.append_operations(2, 0, &[[FILL_ROWS, 2]]);
+    world.confirm_everything();
+    check_converged(&mut world);
+    let reasons = [rejected_id, largest_id].map(|id| world.get_outcome(id).reason());
+    assert_eq!(reasons, [Some(kumo_view::Reason::TOO_LARGE), None]);
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kumo_chain::{Change, Checkpoint, Role};
-use kumo_log::EntryId;
+use kumo_log::{EntryId, Request};
 use kumo_view::{
     AdditiveHash, CheckpointObserver, ConfirmedCapture, Event, Outcome, RebaseStrategy, ViewConfig,
     ViewKind, ViewReader,
@@ -67,6 +67,8 @@ struct Run {
     random: ChaCha8Rng,
     time_ms: i64,
     has_anchors: bool,
+    /// Whether entries use periods and requests, and the rules are raised.
+    has_periods: bool,
     subscriber: Subscriber,
     old_reader: Option<ViewReader>,
     captures: Captures,
@@ -96,8 +98,51 @@ impl Run {
             random,
             time_ms: 0,
             has_anchors: seed % 5 < 3,
+            has_periods: false,
             subscriber: Subscriber::default(),
             old_reader: None,
+        }
+    }
+
+    fn with_periods(mut self, period_length: u64) -> Self {
+        self.world = World::with_period_length(self.world.config, period_length);
+        self.world.handle.set_observer(self.captures.clone());
+        Self {
+            has_periods: true,
+            ..self
+        }
+    }
+
+    /// Replaces some `operations` by ones that read their context, and gives each a request that often repeats.
+    fn add_requests(&mut self, member: usize, operations: &mut [Vec<u8>]) {
+        self.world.requests.clear();
+        for operation in operations {
+            let [kind, form, number, count] =
+                [4, 4, 24, 300].map(|end| self.random.random_range(0..end));
+            match kind {
+                0 => *operation = vec![STAMP, 0, number as u8],
+                1 => *operation = vec![REQUIRE_FIRST],
+                _ => {}
+            }
+            self.world.requests.push_back(match form {
+                0 => Request::Issued {
+                    sequence: 100 * number,
+                },
+                1 => Request::IssuedEarlier {
+                    series: self.world.writers[member].head().log.to_series(),
+                    sequence: 100 * number,
+                    checkpoint_count: count % 20,
+                },
+                2 => Request::ShortTag {
+                    tag: number as u32,
+                    observed_count: count,
+                },
+                _ => Request::LongTag {
+                    tag: number,
+                    observed_count: count,
+                    index: count % 3,
+                },
+            });
         }
     }
 
@@ -126,7 +171,10 @@ impl Run {
     }
 
     fn write_operations(&mut self, member: usize) {
-        let operations = self.generate_operations();
+        let mut operations = self.generate_operations();
+        if self.has_periods {
+            self.add_requests(member, &mut operations);
+        }
         let timestamp_ms = self.time_ms + self.random.random_range(-40..40);
         let published = self.world.handle.read(ViewKind::Latest);
         let chain = match &published {
@@ -166,6 +214,8 @@ impl Run {
         let change = match self.random.random_range(0..4) {
             0 => Change::Remove(describe_member(member, &[]).name),
             1 => Change::Put(describe_member(member, &[Role::Writer, Role::Admin])),
+            2 if self.has_periods => Change::SetRulesVersion(2),
+            3 if self.has_periods => Change::SetPeriodLength(3 * member as u64),
             _ => Change::Put(describe_member(member, &[Role::Writer])),
         };
         self.world.append_changes(side, &[change]);
@@ -346,6 +396,20 @@ fn batches_that_end_at_the_byte_limit_equal_a_plain_replay() {
             run.world.set_quorum(seed % 4 < 2);
             run.world.now += Duration::from_millis(300);
             run.run_action(5);
+        }
+        check_converged(&mut run.world);
+        run.world.confirm_everything();
+        check_converged(&mut run.world);
+    }
+}
+
+#[test]
+fn views_with_periods_and_requests_equal_a_plain_replay() {
+    for seed in list_seeds(60) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed, |_| {}).with_periods([3, 10, 25, 60][seed as usize % 4]);
+        for _ in 0..ACTION_COUNT {
+            run.run_action([5, 12, 25][seed as usize % 3]);
         }
         check_converged(&mut run.world);
         run.world.confirm_everything();

@@ -87,10 +87,12 @@ pub struct World {
     pub file_system: MemoryFileSystem,
     /// The difference between the timestamps of consecutive entries of one append.
     pub timestamp_step_ms: i64,
+    /// The requests of the next operations. Later ones have none.
+    pub requests: VecDeque<kumo_log::Request>,
     /// The runs that each side has not received yet.
     undelivered: [VecDeque<Vec<Run>>; 2],
     batch_count: u64,
-    config: ViewConfig,
+    pub config: ViewConfig,
 }
 
 pub fn create_keypair(member: usize) -> Keypair {
@@ -119,6 +121,10 @@ fn open_stores(directory: &TempDir, file_system: &MemoryFileSystem) -> ViewStore
 
 impl World {
     pub fn new(config: ViewConfig) -> Self {
+        Self::with_period_length(config, kumo_chain::DEFAULT_PERIOD_LENGTH)
+    }
+
+    pub fn with_period_length(config: ViewConfig, period_length: u64) -> Self {
         let get_roles = |member| match member {
             0 | 1 => &[Role::Admin, Role::Confirmer, Role::Writer][..],
             _ => &[Role::Writer],
@@ -127,7 +133,10 @@ impl World {
             nonce: [0; 16],
             application: "accounts".into(),
             rules_version: 1,
-            parameters: Default::default(),
+            parameters: kumo_chain::Parameters {
+                period_length,
+                ..Default::default()
+            },
             members: (0..MEMBER_COUNT)
                 .map(|member| describe_member(member, get_roles(member)))
                 .collect(),
@@ -151,6 +160,7 @@ impl World {
             directory,
             file_system,
             timestamp_step_ms: 1,
+            requests: VecDeque::new(),
             undelivered: Default::default(),
             batch_count: 0,
             config,
@@ -172,6 +182,11 @@ impl World {
 
     pub fn read(&self, kind: ViewKind) -> ViewReader {
         self.handle.read(kind).unwrap()
+    }
+
+    pub fn get_outcome(&self, id: EntryId) -> Outcome {
+        let receipt = self.read(ViewKind::Latest).get_receipt(id);
+        receipt.unwrap().unwrap().outcome
     }
 
     /// Drops the view without a flush, calls `while_closed`, and opens the view again.
@@ -270,9 +285,10 @@ impl World {
         let payloads = operations.iter().map(|bytes| Payload::Operation {
             bytes: bytes.as_ref(),
             writer_applied: true,
-            request: None,
+            request: self.requests.pop_front(),
         });
-        self.append_entries(member, timestamp_ms, &payloads.collect::<Vec<_>>())
+        let payloads = Vec::from_iter(payloads);
+        self.append_entries(member, timestamp_ms, &payloads)
     }
 
     pub fn append_changes(&mut self, side: usize, changes: &[Change]) -> EntryId {
@@ -303,24 +319,24 @@ impl World {
         guard
             .prefetch(operations.iter().skip(1).map(AsRef::as_ref))
             .unwrap();
-        let evaluate = |bytes: &_| guard.evaluate(AsRef::as_ref(bytes)).unwrap();
-        let evaluations: Vec<_> = operations.iter().map(evaluate).collect();
+        let evaluate = |(offset, bytes): (usize, &_)| {
+            guard.set_timestamp_ms(timestamp_ms + offset as i64 * self.timestamp_step_ms);
+            guard
+                .evaluate_request(AsRef::as_ref(bytes), self.requests.get(offset).copied())
+                .unwrap()
+        };
+        let evaluations: Vec<_> = operations.iter().enumerate().map(evaluate).collect();
         let payloads = operations
             .iter()
             .zip(&evaluations)
             .map(|(bytes, evaluation)| Payload::Operation {
                 bytes: evaluation.prepared.as_deref().unwrap_or(bytes.as_ref()),
                 writer_applied: evaluation.outcome.is_applied(),
-                request: None,
+                request: self.requests.pop_front(),
             });
+        let payloads = Vec::from_iter(payloads);
         let (count, heads) = (guard.checkpoint_count(), guard.compute_heads());
-        let slice = self.sign_entries(
-            LOCAL_MEMBER,
-            timestamp_ms,
-            count,
-            &heads,
-            &payloads.collect::<Vec<_>>(),
-        );
+        let slice = self.sign_entries(LOCAL_MEMBER, timestamp_ms, count, &heads, &payloads);
         let id = slice.get_id(0);
         guard.commit(slice);
         Some((
@@ -375,7 +391,7 @@ impl World {
             .unwrap();
     }
 
-    fn sign_entries(
+    pub fn sign_entries(
         &mut self,
         member: usize,
         timestamp_ms: i64,
