@@ -1,9 +1,9 @@
 //! One link of the confirmers' chain.
 
-use kumo_log::{EntryId, Hash, Head, LogHeader, LogId, codec};
+use kumo_log::{EntryId, Hash, Head, LogHeader, LogId, PublicKey, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::Change;
+use crate::{Change, confirmer_proof::compute_epoch_end_hash};
 
 /// The most cuts in one checkpoint.
 pub const MAX_CUTS: usize = 4096;
@@ -40,7 +40,37 @@ pub struct Checkpoint {
 impl Checkpoint {
     /// The hash that the next checkpoint and a certificate refer to.
     pub fn compute_hash(&self) -> Hash {
+        let hash = self.compute_content_hash();
+        (self.find_next_confirmers()).map_or(hash, |keys| compute_epoch_end_hash(hash, keys))
+    }
+
+    pub(crate) fn compute_content_hash(&self) -> Hash {
         Hash::compute("kumo checkpoint 1", &[&codec::encode(self)])
+    }
+
+    /// Makes the checkpoint the first of a term. `nonce` must be random.
+    pub fn start_term(&mut self, nonce: u64) {
+        self.effects
+            .push(Effect::from_leader(Change::StartTerm(nonce)));
+    }
+
+    /// Whether the checkpoint may change members, settings or closed logs. The start of a term does not.
+    pub fn has_effects(&self) -> bool {
+        !strip_term_start(&self.effects).is_empty()
+    }
+
+    /// A takeover has no leader, and ends its epoch.
+    pub(crate) fn starts_term(&self) -> bool {
+        strip_term_start(&self.effects).len() < self.effects.len()
+            || self.find_next_confirmers().is_some()
+    }
+
+    /// The keys that the checkpoint states for the next epoch.
+    pub(crate) fn find_next_confirmers(&self) -> Option<&[PublicKey]> {
+        match &strip_term_start(&self.effects).last()?.changes[..] {
+            [Change::StartEpoch(keys)] => Some(keys),
+            _ => None,
+        }
     }
 
     /// An upper estimate of the heap memory that the checkpoint takes.
@@ -142,11 +172,31 @@ pub struct Effect {
 }
 
 impl Effect {
-    /// The `entry` of the raise of the protocol version, which the leader derives from no entry.
+    /// The `entry` of an effect that the leader adds by itself.
     pub const NO_ENTRY: EntryId = EntryId {
         log: LogId([0; 16]),
         index: 0,
     };
+
+    pub(crate) fn from_leader(change: Change) -> Self {
+        Self {
+            entry: Self::NO_ENTRY,
+            changes: vec![change],
+            closed_log: None,
+        }
+    }
+}
+
+/// Omits the effect of [`Checkpoint::start_term`].
+pub(crate) fn strip_term_start(effects: &[Effect]) -> &[Effect] {
+    match effects {
+        [rest @ .., last]
+            if matches!(last.changes[..], [Change::StartTerm(_)]) && last.closed_log.is_none() =>
+        {
+            rest
+        }
+        _ => effects,
+    }
 }
 
 #[cfg(test)]

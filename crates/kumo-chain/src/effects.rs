@@ -6,7 +6,8 @@ use kumo_log::{Entry, EntryId, ForkProof, LogHeader, Payload, PublicKey, codec};
 
 use crate::{
     ChainState, Change, Effect, FIRST_PROTOCOL_VERSION, Membership, MembershipEntry,
-    PROTOCOL_VERSION, Role, iter_effective_changes, membership_entry::decode_first_format,
+    PROTOCOL_VERSION, Role, checkpoint::strip_term_start, iter_effective_changes,
+    membership_entry::decode_first_format,
 };
 
 impl ChainState {
@@ -24,10 +25,27 @@ impl ChainState {
             let raise = Change::SetProtocolVersion(PROTOCOL_VERSION);
             builder.add_effect(Effect::NO_ENTRY, vec![raise], None);
         }
-        builder.add_entries(entries, |builder, body, checkpoint_count| {
+        let mut effects = builder.add_entries(entries, |builder, body, checkpoint_count| {
             let entry = MembershipEntry::decode(body).ok()?;
             (builder.is_applicable(&entry, checkpoint_count)).then_some(entry.changes)
-        })
+        });
+        self.append_epoch_start(&mut effects);
+        effects
+    }
+
+    /// Appends [`Change::StartEpoch`] to the `effects` of the next checkpoint, if they change the confirmers.
+    pub fn append_epoch_start(&self, effects: &mut Vec<Effect>) {
+        let changes = Vec::from_iter(effects.iter().flat_map(|effect| &effect.changes).cloned());
+        if !changes.is_empty()
+            && let Ok(next) = self
+                .membership()
+                .apply(&changes, self.checkpoint_count() + 1)
+            && next.get_parameters_at(u64::MAX).protocol_version > FIRST_PROTOCOL_VERSION
+            && let keys = next.get_keys_with_role(Role::Confirmer)
+            && keys != self.confirmers().keys
+        {
+            effects.push(Effect::from_leader(Change::StartEpoch(keys)));
+        }
     }
 
     /// Whether a leader may have derived `effects` from `entries`, as in [`Self::derive_effects`].
@@ -36,6 +54,7 @@ impl ChainState {
         entries: impl Iterator<Item = (EntryId, PublicKey, Entry<'a>)> + Clone,
         effects: &[Effect],
     ) -> bool {
+        let effects = strip_term_start(effects);
         self.derive_effects(entries.clone()) == effects
             || (self.protocol_version() == FIRST_PROTOCOL_VERSION
                 && self.verify_first_protocol_effects(entries, effects))

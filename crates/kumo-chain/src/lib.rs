@@ -7,6 +7,7 @@
 
 mod certificate;
 mod checkpoint;
+mod confirmer_proof;
 mod effects;
 mod gap;
 mod genesis;
@@ -17,9 +18,11 @@ mod period;
 mod role;
 mod snapshot;
 mod state;
+mod term;
 
 pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote};
 pub use checkpoint::{Checkpoint, Cut, Effect, LogUpdate, MAX_CUTS};
+pub use confirmer_proof::ConfirmerProof;
 pub use gap::RECOVERY_MARKER_PREFIX;
 pub use genesis::{DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, UNPLANNED_CONFIRMER_COUNT};
 pub use membership::{
@@ -33,3 +36,4 @@ pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
 };
 pub use state::{ChainError, ChainState, LogState};
+pub use term::MAX_TERMS;

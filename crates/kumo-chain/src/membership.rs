@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     PROTOCOL_VERSION, Parameters, PeriodHistory, Periods, Role, Roles, parameters::VersionedField,
+    term::TermHistory,
 };
 
 /// The longest member name.
@@ -41,6 +42,10 @@ pub enum Change {
     SetProtocolVersion(u32),
     /// Sets the number of confirmed entries in one period.
     SetPeriodLength(u64),
+    /// A leader's random number in the first checkpoint of its term. No admin may make this change.
+    StartTerm(u64),
+    /// The confirmers that result from the checkpoint's other effects. No admin may make this change.
+    StartEpoch(Vec<PublicKey>),
 }
 
 impl Change {
@@ -54,7 +59,10 @@ impl Change {
 
     /// Whether a membership entry may have this change.
     pub fn is_permitted_for_admin(&self) -> bool {
-        !matches!(self, Self::SetProtocolVersion(_))
+        !matches!(
+            self,
+            Self::SetProtocolVersion(_) | Self::StartTerm(_) | Self::StartEpoch(_)
+        )
     }
 }
 
@@ -128,11 +136,19 @@ struct Settings {
     /// [`Parameters::FIRST`] precedes these.
     parameters: Vec<(u64, Parameters)>,
     periods: PeriodHistory,
+    terms: TermHistory,
 }
 
 /// The encoding of [`Settings`], which under protocol version 1 is that of earlier releases.
-type SettingsRecord =
-    VersionedField<(u64, u32), (Vec<(u64, Parameters)>, Vec<(u64, u32)>, PeriodHistory)>;
+type SettingsRecord = VersionedField<
+    (u64, u32),
+    (
+        Vec<(u64, Parameters)>,
+        Vec<(u64, u32)>,
+        PeriodHistory,
+        TermHistory,
+    ),
+>;
 
 impl From<Settings> for SettingsRecord {
     fn from(settings: Settings) -> Self {
@@ -142,6 +158,7 @@ impl From<Settings> for SettingsRecord {
                 settings.parameters,
                 settings.rules_versions,
                 settings.periods,
+                settings.terms,
             )),
         }
     }
@@ -149,16 +166,17 @@ impl From<Settings> for SettingsRecord {
 
 impl From<SettingsRecord> for Settings {
     fn from(record: SettingsRecord) -> Self {
-        let (parameters, rules_versions, periods) = match record {
-            VersionedField::First(rules_versions) => {
-                (Vec::new(), rules_versions, PeriodHistory::default())
-            }
-            VersionedField::Later(fields) => fields,
-        };
-        Self {
-            rules_versions,
-            parameters,
-            periods,
+        match record {
+            VersionedField::First(rules_versions) => Self {
+                rules_versions,
+                ..Self::default()
+            },
+            VersionedField::Later((parameters, rules_versions, periods, terms)) => Self {
+                rules_versions,
+                parameters,
+                periods,
+                terms,
+            },
         }
     }
 }
@@ -343,6 +361,14 @@ impl Membership {
         item.map(|(count, _)| *count)
     }
 
+    pub(crate) fn terms(&self) -> &TermHistory {
+        &self.settings.terms
+    }
+
+    pub(crate) fn terms_mut(&mut self) -> &mut TermHistory {
+        &mut self.settings.terms
+    }
+
     /// The present key of each name that `changes` remove.
     pub fn collect_removed_keys(&self, changes: &[Change]) -> BTreeSet<PublicKey> {
         let find_key = |change: &Change| match change {
@@ -424,6 +450,7 @@ impl Membership {
                 versions.push((checkpoint_count, *version));
                 return Ok(());
             }
+            Change::StartTerm(_) | Change::StartEpoch(_) => return Ok(()),
             Change::SetProtocolVersion(_) | Change::SetPeriodLength(_) => {
                 return self.change_parameters(change, checkpoint_count);
             }

@@ -6,7 +6,10 @@ use imbl::OrdMap;
 use kumo_log::{DatabaseId, Hash, LogHeader, LogId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChangeError, Checkpoint, ConfirmerSet, Genesis, Membership, Parameters, Role};
+use crate::{
+    ChangeError, Checkpoint, ConfirmerSet, FIRST_PROTOCOL_VERSION, Genesis, Membership, Parameters,
+    Role,
+};
 
 /// The fewest and the most logs in a piece of an encoded state.
 const PIECE_LOG_COUNTS: std::ops::RangeInclusive<usize> = 512..=8192;
@@ -169,15 +172,17 @@ impl ChainState {
         self.logs.get(log).map_or(0, |state| state.length)
     }
 
-    /// Whether the logs of `later` can result from further checkpoints. If not, it is of another chain.
+    /// Whether `later` can result from further checkpoints. If not, it is of another chain. Without a term, only
+    /// the logs can show that.
     pub fn can_lead_to(&self, later: &Self) -> bool {
-        self.logs.iter().all(|(log, state)| {
-            later.logs.get(log).is_some_and(|next| {
-                next == state
-                    || (next.checkpoint_index >= self.checkpoint_count
-                        && next.length >= state.length)
+        later.compare_term(self.checkpoint_count, self.last_term()) != Some(false)
+            && self.logs.iter().all(|(log, state)| {
+                later.logs.get(log).is_some_and(|next| {
+                    next == state
+                        || (next.checkpoint_index >= self.checkpoint_count
+                            && next.length >= state.length)
+                })
             })
-        })
     }
 
     /// Encodes the state as pieces that decode as their concatenation.
@@ -229,8 +234,11 @@ impl ChainState {
         if next.confirmed_length != checkpoint.confirmed_length {
             return Err(ChainError::Cuts(index));
         }
-        if !checkpoint.effects.is_empty() {
+        if checkpoint.has_effects() {
             next.apply_effects(checkpoint)?;
+        }
+        if checkpoint.starts_term() && next.protocol_version() > FIRST_PROTOCOL_VERSION {
+            (next.membership.terms_mut()).start_term(next.checkpoint_count, next.last_hash);
         }
         Ok(next)
     }

@@ -83,7 +83,7 @@ impl Session {
         for checkpoint in self.checkpoints.values() {
             let last = extension.last();
             let parent = last.map_or(chain.last_hash(), HashedCheckpoint::hash);
-            if checkpoint.parent != parent || last.is_some_and(|last| !last.effects.is_empty()) {
+            if checkpoint.parent != parent || last.is_some_and(|last| last.has_effects()) {
                 break;
             }
             extension.push(checkpoint.clone());
@@ -379,7 +379,7 @@ impl Confirmer {
         // An earlier process of this node may have voted in the epoch that follows such a chain. The
         // process signs in this ballot all the same, or the epoch could never end.
         let may_end_epoch = verified.iter().any(|checkpoint| {
-            checkpoint.index < session.adopted_length && !checkpoint.effects.is_empty()
+            checkpoint.index < session.adopted_length && checkpoint.has_effects()
         });
         if session.is_named && !may_end_epoch {
             self.finish_recovery();

@@ -302,7 +302,7 @@ impl Confirmer {
         let follows_effects = leader
             .uncertified
             .last()
-            .is_some_and(|last| !last.effects.is_empty());
+            .is_some_and(|last| last.has_effects());
         if !self.has_new_entries || follows_effects || leader.uncertified.len() >= max_depth {
             return;
         }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 
 use crate::{
-    DecodeError, Entries, Hash, LogHeader, LogId, PublicKey, Run, Signature, Slice,
+    DecodeError, Entries, Hash, LogHeader, LogId, PublicKey, Run, RunSignature, Slice,
     codec::{check_limit, read_array, read_varint, write_varint},
     pack::{self, Content, SliceBounds},
 };
@@ -44,7 +44,7 @@ pub struct RunInfo {
     /// See [`Run::end_hash`].
     pub end_hash: Hash,
     /// See [`Run::signature`].
-    pub signature: Signature,
+    pub signature: RunSignature,
 }
 
 impl From<&Run> for RunInfo {
@@ -164,7 +164,7 @@ fn write_group(output: &mut Vec<u8>, runs: &[Run]) {
         assert!(entry_count > 0, "run of log {} is empty", run.slice.log);
         write_varint(output, entry_count);
         output.extend_from_slice(&run.end_hash.0);
-        output.extend_from_slice(&run.signature.to_bytes());
+        run.signature.write(output);
     }
 }
 
@@ -195,7 +195,7 @@ fn read_groups(input: &mut &[u8]) -> Result<Vec<RunInfo>, DecodeError> {
                 end,
                 previous_hash,
                 end_hash,
-                signature: Signature::from_bytes(read_array(input)?),
+                signature: RunSignature::read(input)?,
             });
             (start, previous_hash) = (end, end_hash);
         }

@@ -13,7 +13,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, Hash, Head, LogId, Request, RequestFields, Signature,
+    DecodeError, Hash, Head, LogId, Request, RequestFields, RunSignature,
     codec::{
         self, check_limit, read_array, read_byte, read_valid_varint, read_varint, write_varint,
     },
@@ -262,7 +262,7 @@ pub struct SignedHead {
     /// The chain hash at that length.
     pub hash: Hash,
     /// The writer's signature.
-    pub signature: Signature,
+    pub signature: RunSignature,
 }
 
 /// A confirmer's record that a writer signed two branches of one log.

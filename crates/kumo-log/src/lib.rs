@@ -15,6 +15,7 @@ mod id;
 pub mod pack;
 mod request;
 mod run;
+mod run_signature;
 mod slice;
 
 pub use codec::DecodeError;
@@ -26,4 +27,5 @@ pub use entry::{
 pub use id::{DatabaseId, EntryId, Hash, Head, LogHeader, LogId, ParseIdError};
 pub use request::{Request, RequestFields};
 pub use run::{LogWriter, MAX_RUN_BYTES, Run, RunError, extend_chain};
+pub use run_signature::{RunSignature, TermId};
 pub use slice::{Entries, EntriesBuilder, Slice};

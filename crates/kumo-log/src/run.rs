@@ -3,8 +3,8 @@
 use sha2::{Digest, Sha256};
 
 use crate::{
-    DatabaseId, Domain, Entries, Hash, Head, Keypair, LogHeader, LogId, Signature, SignedHead,
-    Slice,
+    DatabaseId, Entries, Hash, Head, Keypair, LogHeader, LogId, RunSignature, SignedHead, Slice,
+    TermId,
 };
 
 /// The most entry bytes under one signature, so that a cut transfer keeps its progress.
@@ -36,7 +36,7 @@ pub struct Run {
     /// The chain hash after the last entry.
     pub end_hash: Hash,
     /// The signature of the log id, the length after the last entry and `end_hash`.
-    pub signature: Signature,
+    pub signature: RunSignature,
     /// The entries.
     pub slice: Slice,
 }
@@ -121,7 +121,7 @@ impl Run {
         let slice = self.slice.intersect(0..end);
         (!slice.entries.is_empty()).then(|| Self {
             end_hash: extend_chain(self.previous_hash, &slice.entries),
-            signature: Signature::from_bytes([0; 64]),
+            signature: RunSignature::default(),
             slice,
             ..*self
         })
@@ -129,7 +129,7 @@ impl Run {
 
     /// Whether this is the result of [`Self::split_unsigned`], which verifies only together with the rest.
     pub fn is_unsigned(&self) -> bool {
-        self.signature.to_bytes() == [0; 64]
+        self.signature == RunSignature::default()
     }
 
     /// Joins consecutive runs of one log under the last one's signature. Panics if there is none.
@@ -153,15 +153,8 @@ impl SignedHead {
     /// Whether the signature is that of `header`'s writer.
     #[must_use]
     pub fn verify(&self, header: &LogHeader, database: &DatabaseId) -> bool {
-        let message = encode_signed_message(self.head, self.hash);
-        header
-            .writer
-            .verify(Domain::Run, database, &message, &self.signature)
+        (self.signature).verify(&header.writer, database, (self.head, self.hash))
     }
-}
-
-fn encode_signed_message(head: Head, hash: Hash) -> Vec<u8> {
-    [&head.log.0[..], &head.length.to_le_bytes(), &hash.0].concat()
 }
 
 /// The appending end of one incarnation of a writer's log.
@@ -204,24 +197,29 @@ impl LogWriter {
         self.head
     }
 
-    /// Appends `entries` and returns them as signed runs.
+    /// Appends `entries` and returns them as signed runs that state no term.
     pub fn append(&mut self, entries: &Entries) -> Vec<Run> {
+        self.append_in_term(entries, None)
+    }
+
+    /// Like [`Self::append`], for `entries` whose checkpoint counts all have `term` on the writer's chain.
+    pub fn append_in_term(&mut self, entries: &Entries, term: Option<TermId>) -> Vec<Run> {
         let mut runs = Vec::new();
         let (mut start, mut byte_count) = (0, 0);
         for (offset, bytes) in entries.iter_bytes().enumerate() {
             if offset > start && byte_count + bytes.len() > TARGET_RUN_BYTES {
-                runs.push(self.sign_run(entries.slice(start..offset)));
+                runs.push(self.sign_run(entries.slice(start..offset), term));
                 (start, byte_count) = (offset, 0);
             }
             byte_count += bytes.len();
         }
         if start < entries.len() {
-            runs.push(self.sign_run(entries.slice(start..entries.len())));
+            runs.push(self.sign_run(entries.slice(start..entries.len()), term));
         }
         runs
     }
 
-    fn sign_run(&mut self, entries: Entries) -> Run {
+    fn sign_run(&mut self, entries: Entries, term: Option<TermId>) -> Run {
         let previous_hash = self.hash;
         self.hash = extend_chain(previous_hash, &entries);
         let slice = Slice {
@@ -230,8 +228,8 @@ impl LogWriter {
             entries,
         };
         self.head.length = slice.end();
-        let message = encode_signed_message(self.head, self.hash);
-        let signature = self.keypair.sign(Domain::Run, &self.database, &message);
+        let signature =
+            RunSignature::sign(&self.keypair, &self.database, (self.head, self.hash), term);
         Run {
             header: self.header,
             previous_hash,

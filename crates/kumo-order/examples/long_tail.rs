@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_log::{
-    EntriesBuilder, EntryFields, Hash, Head, Keypair, LogHeader, Payload, Run, Signature, Slice,
+    EntriesBuilder, EntryFields, Hash, Head, Keypair, LogHeader, Payload, Run, RunSignature, Slice,
     batch::Batch, codec, extend_chain,
 };
 use kumo_order::{BatchId, BatchLoader, Graph, OrderTracker, ProposalLimits, order_segment};
@@ -110,7 +110,7 @@ impl Workload {
             header: log.header,
             previous_hash,
             end_hash: log.hash,
-            signature: Signature::default(),
+            signature: RunSignature::default(),
             slice,
         }
     }

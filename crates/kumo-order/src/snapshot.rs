@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use hashbrown::HashSet;
 use imbl::Vector;
 use kumo_chain::ChainState;
-use kumo_log::{Entry, Hash, Head, LogHeader, LogId, PublicKey, Run, Signature, Slice};
+use kumo_log::{Entry, Hash, Head, LogHeader, LogId, PublicKey, Run, RunSignature, Slice};
 
 use crate::{
     BatchId, LoadError, LogLengths, LogSlot,
@@ -423,7 +423,7 @@ fn build_unsigned_run(header: LogHeader, slice: Slice) -> RunRef {
         header,
         previous_hash: Hash::default(),
         end_hash: Hash::default(),
-        signature: Signature::default(),
+        signature: RunSignature::default(),
         slice,
     };
     RunRef {

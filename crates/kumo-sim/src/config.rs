@@ -27,6 +27,8 @@ pub struct ClusterConfig {
     pub allows_growth_past_plan: bool,
     /// Replaces the rules version of the genesis record.
     pub rules_version: Option<u32>,
+    /// Whether the nodes run a minimal application at rules version 1, and not the ledger.
+    pub has_custom_application: bool,
     /// The engine's settings in the genesis record.
     pub parameters: kumo_chain::Parameters,
     /// Writers of the genesis record.
@@ -133,7 +135,15 @@ impl ClusterConfig {
             max_event_count: u64::MAX,
             defect: None,
             rules_version: None,
+            has_custom_application: false,
             parameters: Default::default(),
+        }
+    }
+
+    pub(crate) fn application(&self) -> &'static dyn kumo_view::Application {
+        match self.has_custom_application {
+            true => &crate::custom_application::CustomApplication,
+            false => &kumo_ledger::Ledger,
         }
     }
 

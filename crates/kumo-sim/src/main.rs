@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use kumo_sim::{run_seed, run_seed_with_camps, run_seed_without_plan};
+use kumo_sim::{
+    run_seed, run_seed_with_camps, run_seed_with_custom_application, run_seed_without_plan,
+};
 use parking_lot::Mutex;
 
 /// In a run of several seeds, each violation is cut to this length.
@@ -27,6 +29,9 @@ struct Arguments {
     /// Grows every database without a fork from one founder, with no planned hub count.
     #[arg(long, conflicts_with = "camps")]
     no_plan: bool,
+    /// Runs a custom application at rules version 1. Odd seeds start at protocol version 1.
+    #[arg(long, conflicts_with_all = ["camps", "no_plan"])]
+    custom_application: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
@@ -55,6 +60,8 @@ fn main() -> ExitCode {
             let has_camps = arguments.camps.unwrap_or(seed % 4 == 1);
             let run = if arguments.no_plan {
                 run_seed_without_plan
+            } else if arguments.custom_application {
+                run_seed_with_custom_application
             } else if has_camps {
                 run_seed_with_camps
             } else {

@@ -34,17 +34,33 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Like [`run_seed`], with a deliberate bug.
 pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, defect, None, true, false))
+    catch_panic(|| simulate(seed, true, |config| config.defect = defect))
 }
 
 /// Like [`run_seed`], for a database that grows from one founder with no planned count, as by default.
 pub fn run_seed_without_plan(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, None, None, false, false))
+    catch_panic(|| simulate(seed, false, |_| {}))
 }
 
 /// Like [`run_seed`], with one or two camps: see [`ClusterConfig::camp_count`].
 pub fn run_seed_with_camps(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, None, select_camp_count(seed), true, false))
+    catch_panic(|| {
+        simulate(seed, true, |config| {
+            config.camp_count = select_camp_count(seed)
+        })
+    })
+}
+
+/// Like [`run_seed`], with a custom application at rules version 1. An odd seed starts at protocol version 1.
+pub fn run_seed_with_custom_application(seed: u64) -> Result<Statistics, Violation> {
+    catch_panic(|| {
+        simulate(seed, true, |config| {
+            config.has_custom_application = true;
+            if seed % 2 == 1 {
+                config.parameters = kumo_chain::Parameters::FIRST;
+            }
+        })
+    })
 }
 
 /// Like [`run_seed`], but a database that grows from one founder refuses promotions past its plan, as in
@@ -55,7 +71,12 @@ pub fn run_seed_with_enforced_plan(
     has_plan: bool,
 ) -> Result<Statistics, Violation> {
     let camp_count = select_camp_count(seed).filter(|_| has_camps);
-    catch_panic(|| simulate(seed, None, camp_count, has_plan, true))
+    catch_panic(|| {
+        simulate(seed, has_plan, |config| {
+            config.camp_count = camp_count;
+            config.allows_growth_past_plan &= !config.has_single_founder;
+        })
+    })
 }
 
 /// Whether the database of [`run_seed`] grows from one founder.
@@ -111,17 +132,12 @@ fn draw_config(seed: u64, has_plan: bool) -> (ClusterConfig, bool, ChaCha8Rng) {
 
 fn simulate(
     seed: u64,
-    defect: Option<Defect>,
-    camp_count: Option<NonZeroUsize>,
     has_plan: bool,
-    is_plan_enforced: bool,
+    configure: impl FnOnce(&mut ClusterConfig),
 ) -> Result<Statistics, Violation> {
     let (mut config, is_aimed_at_hubs, mut random) = draw_config(seed, has_plan);
     let random = &mut random;
-    (config.defect, config.camp_count) = (defect, camp_count);
-    if is_plan_enforced && config.has_single_founder {
-        config.allows_growth_past_plan = false;
-    }
+    configure(&mut config);
     let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;
     let is_aimed_at_forks = is_fork_seed(seed);
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");

@@ -5,13 +5,17 @@ use kumo_log::batch::MAX_BATCH_ENTRIES;
 use kumo_log::codec::check_limit;
 use kumo_log::pack::MAX_PACK_ENTRIES;
 use kumo_log::{
-    DatabaseId, DecodeError, Hash, LogHeader, LogId, PublicKey, Run, Signature, Slice, extend_chain,
+    DatabaseId, DecodeError, Hash, LogHeader, LogId, PublicKey, Run, RunSignature, Signature,
+    Slice, TermId, extend_chain,
 };
 
 use crate::model::{Alphabet, Contexts, Domain, Predictor};
 
 /// A table with this many logs takes none from heads, and is cleared before the next batch.
 const MAX_LOG_COUNT: usize = 16_384;
+
+/// Set in the last byte of a signature whose term differs from the previous one. It is 0 in a valid signature.
+const NEW_TERM_FLAG: u8 = 0x80;
 
 /// The index of a log in the [`LogTable`].
 pub type Slot = u32;
@@ -43,13 +47,15 @@ pub struct RunHeader {
     header: LogHeader,
     /// `None` if it is the end hash of the previous run of the log.
     previous_hash: Option<Hash>,
-    signature: Signature,
+    signature: RunSignature,
 }
 
 pub struct LogTable {
     database: DatabaseId,
     logs: Vec<LogState>,
     slots: HashMap<LogId, Slot>,
+    /// The term of the last signed run.
+    term: Option<TermId>,
 }
 
 impl LogTable {
@@ -58,6 +64,7 @@ impl LogTable {
             database,
             logs: Vec::new(),
             slots: HashMap::new(),
+            term: None,
         }
     }
 
@@ -209,16 +216,39 @@ impl LogTable {
         if let Some(run) = run {
             log.end_hash = run.end_hash;
         }
-        let mut signature = run.map_or([0; 64], |run| run.signature.to_bytes());
-        if predictor.code_flag(get_context(2), signature != [0; 64]) {
-            signature = predictor.coder.code_array(signature);
-        }
+        let signature =
+            self.code_signature(predictor, run.map(|run| run.signature).unwrap_or_default());
         predictor.coder.check_input()?;
         Ok(RunHeader {
             header,
             previous_hash,
-            signature: Signature::from_bytes(signature),
+            signature,
         })
+    }
+
+    fn code_signature(
+        &mut self,
+        predictor: &mut Predictor,
+        signature: RunSignature,
+    ) -> RunSignature {
+        let get_context = |index| [Domain::Directory.hash_member(2), index];
+        if !predictor.code_flag(get_context(2), signature != RunSignature::default()) {
+            return RunSignature::default();
+        }
+        let mut bytes = signature.value.to_bytes();
+        bytes[63] =
+            bytes[63] & !NEW_TERM_FLAG | (u8::from(signature.term != self.term) * NEW_TERM_FLAG);
+        bytes = predictor.coder.code_array(bytes);
+        if bytes[63] & NEW_TERM_FLAG != 0 {
+            bytes[63] &= !NEW_TERM_FLAG;
+            let has_term = predictor.code_flag(get_context(3), signature.term.is_some());
+            let TermId(bytes) = signature.term.unwrap_or_default();
+            self.term = has_term.then(|| TermId(predictor.coder.code_array(bytes)));
+        }
+        RunSignature {
+            value: Signature::from_bytes(bytes),
+            term: self.term,
+        }
     }
 
     /// Computes the chain hashes of a decoded run. It must be called in the order of the directory.

@@ -3,7 +3,7 @@ use kumo_log::batch::MAX_BATCH_BYTES;
 use kumo_log::field::write_bytes;
 use kumo_log::{
     DatabaseId, DecodeError, Entries, EntriesBuilder, Entry, EntryFields, Head, Keypair, LogId,
-    LogWriter, Payload, Run, Signature, Slice,
+    LogWriter, Payload, Run, RunSignature, Slice,
 };
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -100,7 +100,7 @@ fn any_runs_round_trip_in_any_order() {
                 3 => runs
                     .iter_mut()
                     .step_by(2)
-                    .for_each(|run| run.signature = Signature::from_bytes([0; 64])),
+                    .for_each(|run| run.signature = RunSignature::default()),
                 _ => runs = join_runs(runs),
             }
             if random.random_bool(0.3) {

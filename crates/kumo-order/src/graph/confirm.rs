@@ -69,7 +69,7 @@ impl Graph {
         {
             is_withdrawn |= self.close_log(header.log_id(chain_after.database()));
         }
-        if is_withdrawn || (!checkpoint.effects.is_empty() && self.has_miscounted_anchor()) {
+        if is_withdrawn || (checkpoint.has_effects() && self.has_miscounted_anchor()) {
             self.withdraw_held_entries();
         }
         self.hold_ready_entries()?;

@@ -19,6 +19,8 @@ enum Wait {
     },
     /// Its writer lacked the needed role, or it depends on itself.
     Invalid,
+    /// It follows a checkpoint of another confirmed chain.
+    OtherChain,
 }
 
 /// Each log with a staged entry is either ready to be examined or waiting.
@@ -42,7 +44,7 @@ impl Waits {
             Wait::Heads { heads, .. } => {
                 self.by_head.extend(heads.iter().map(|head| (*head, slot)))
             }
-            Wait::Invalid => {}
+            Wait::Invalid | Wait::OtherChain => {}
         }
         self.reasons.insert(slot, wait);
     }
@@ -57,7 +59,7 @@ impl Waits {
                     self.by_head.remove(&(head, slot));
                 }
             }
-            Some(Wait::Invalid) | None => {}
+            Some(Wait::Invalid | Wait::OtherChain) | None => {}
         }
     }
 
@@ -74,6 +76,13 @@ impl Graph {
     pub fn iter_waiting_writers(&self, log: &LogId) -> impl Iterator<Item = (PublicKey, u64)> {
         let waits = self.waits.iter_by_head(*log, u64::MAX);
         waits.map(|(head, slot)| (self.state.get_tail(slot).header.writer, head.length))
+    }
+
+    /// The writers with an entry that follows another confirmed chain. Only an operator's merge confirms it.
+    pub fn collect_other_chain_writers(&self) -> BTreeSet<PublicKey> {
+        let tails = (self.iter_active_tails())
+            .filter(|tail| matches!(self.waits.reasons.get(&tail.slot), Some(Wait::OtherChain)));
+        tails.map(|tail| tail.header.writer).collect()
     }
 
     /// The logs whose first staged entry waits for `log`.
@@ -204,13 +213,18 @@ impl Graph {
         if length >= tail.lengths.stored || self.waits.reasons.contains_key(&slot) {
             return Ok(());
         }
-        let slice = tail.load_run(length)?.slice.intersect(length..u64::MAX);
+        let run = tail.load_run(length)?;
+        let (slice, term) = (run.slice.intersect(length..u64::MAX), run.signature.term);
         let mut cached_roles: Option<(u64, Roles)> = None;
         let mut result = Ok(());
         for entry in slice.entries.iter() {
             let count = entry.checkpoint_count;
             let roles = match cached_roles {
                 Some((cached_count, roles)) if cached_count == count => roles,
+                _ if self.chain().compare_term(count, term) == Some(false) => {
+                    self.waits.insert(slot, Wait::OtherChain);
+                    break;
+                }
                 _ => self.chain().membership().get_roles_at(&writer, count),
             };
             cached_roles = Some((count, roles));

@@ -1,6 +1,6 @@
 //! Stores runs that extend their logs, and detects forks.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use kumo_log::{
     Hash, LogId, Run,
@@ -45,7 +45,24 @@ impl Graph {
     /// trusted to be a [`RunStatus::Gap`].
     pub fn classify(&self, run: &RunInfo) -> RunStatus {
         // `insert` meets the same error, and reports it.
-        self.compare_run(run).unwrap_or(RunStatus::New)
+        (self.compare_run(run, &[], |_| Ok(None))).unwrap_or(RunStatus::New)
+    }
+
+    /// Classifies each of `runs` as [`Self::insert`] would, which stores the new ones before it first.
+    pub fn classify_runs(&self, runs: &[Run]) -> Result<Vec<RunStatus>, LoadError> {
+        let mut new_runs = BTreeMap::<LogId, Vec<&Run>>::new();
+        let mut statuses = Vec::with_capacity(runs.len());
+        for run in runs {
+            let earlier_runs = new_runs.entry(run.slice.log).or_default();
+            let status = self.compare_run(&run.into(), earlier_runs, |length| {
+                Ok(run.compute_hash_at(length))
+            })?;
+            if status == RunStatus::New {
+                earlier_runs.push(run);
+            }
+            statuses.push(status);
+        }
+        Ok(statuses)
     }
 
     /// Stores each run of a verified batch that extends its log, and holds every entry that it can.
@@ -100,7 +117,7 @@ impl Graph {
         insertion: &mut Insertion,
     ) -> Result<(), LoadError> {
         let load_run = || stored.batch.load_run(stored.run_index);
-        match self.compare_run(run)? {
+        match self.compare_run(run, &[], |length| Ok(load_run()?.compute_hash_at(length)))? {
             RunStatus::New => {}
             RunStatus::Duplicate | RunStatus::Gap | RunStatus::Closed => return Ok(()),
             RunStatus::Fork => {
@@ -108,14 +125,7 @@ impl Graph {
                 return Ok(());
             }
         }
-        let (stored_length, stored_hash) = self.get_stored_end(&run.log);
-        if run.start < stored_length {
-            let overlapping = load_run()?;
-            if overlapping.compute_hash_at(stored_length) != stored_hash {
-                insertion.forks.push(overlapping);
-                return Ok(());
-            }
-        }
+        let (stored_length, _) = self.get_stored_end(&run.log);
         let slot = self.state.allocate_slot(run.log, run.header);
         self.update_log(slot, |tail| {
             tail.staged_bytes += u64::from(stored.byte_count);
@@ -127,30 +137,55 @@ impl Graph {
         Ok(())
     }
 
-    fn compare_run(&self, run: &RunInfo) -> Result<RunStatus, LoadError> {
-        let (stored_length, stored_hash) = self.get_stored_end(&run.log);
-        if run.end <= stored_length {
-            let hash = match self.state.find_tail(&run.log) {
-                Some(tail) => tail.compute_hash_at(run.end)?,
-                None => stored_hash.filter(|_| run.end == stored_length),
-            };
-            return Ok(match hash {
-                Some(hash) if hash != run.end_hash => RunStatus::Fork,
-                _ => RunStatus::Duplicate,
-            });
-        }
+    /// Compares `run` with the stored entries of its log, extended by `new_runs`, at the last length that both have.
+    /// `compute_inner_hash` gives the chain hash at a length within `run`, if its entries are available.
+    fn compare_run(
+        &self,
+        run: &RunInfo,
+        new_runs: &[&Run],
+        compute_inner_hash: impl FnOnce(u64) -> Result<Option<Hash>, LoadError>,
+    ) -> Result<RunStatus, LoadError> {
+        let (end, end_hash) = match new_runs.last() {
+            Some(last) => (last.slice.end(), Some(last.end_hash)),
+            None => self.get_stored_end(&run.log),
+        };
         let state = self.chain().logs().get(&run.log);
-        Ok(if state.is_some_and(|state| state.is_closed) {
-            RunStatus::Closed
-        } else if run.start > stored_length {
-            RunStatus::Gap
-        } else if run.start == stored_length
-            && stored_hash.is_some_and(|hash| hash != run.previous_hash)
-        {
-            RunStatus::Fork
+        if run.end > end && state.is_some_and(|state| state.is_closed) {
+            return Ok(RunStatus::Closed);
+        }
+        if run.start > end {
+            return Ok(RunStatus::Gap);
+        }
+        let (stored_hash, run_hash) = if run.end < end {
+            (self.find_earlier_hash(run, new_runs)?, Some(run.end_hash))
+        } else if run.end == end {
+            (end_hash, Some(run.end_hash))
+        } else if run.start == end {
+            (end_hash, Some(run.previous_hash))
         } else {
-            RunStatus::New
+            (end_hash, compute_inner_hash(end)?)
+        };
+        Ok(match stored_hash.zip(run_hash) {
+            Some((stored_hash, run_hash)) if stored_hash != run_hash => RunStatus::Fork,
+            _ if run.end <= end => RunStatus::Duplicate,
+            _ => RunStatus::New,
         })
+    }
+
+    /// The chain hash of the stored entries or `new_runs` at the end of `run`, unless that precedes the confirmed end.
+    fn find_earlier_hash(
+        &self,
+        run: &RunInfo,
+        new_runs: &[&Run],
+    ) -> Result<Option<Hash>, LoadError> {
+        let index = new_runs.partition_point(|new_run| new_run.slice.end() < run.end);
+        let new_hash = new_runs
+            .get(index)
+            .and_then(|new_run| new_run.compute_hash_at(run.end));
+        match self.state.find_tail(&run.log) {
+            Some(tail) if new_hash.is_none() => tail.compute_hash_at(run.end),
+            _ => Ok(new_hash),
+        }
     }
 
     /// The stored length of `log`, and its chain hash there unless the log is unknown.

@@ -380,9 +380,10 @@ impl<'a> OrderPrefix<'a> {
 
     /// The end of the stored entries of `tail` from `start` on that are valid after `base`.
     fn find_valid_end(&self, tail: &LogTail, start: u64) -> Result<u64, LoadError> {
-        let is_valid = |entry: &Entry<'_>| {
+        let is_valid = |entry: &Entry<'_>, term| {
             let (count, membership) = (entry.checkpoint_count, self.base.membership());
             count <= self.base.checkpoint_count()
+                && self.base.compare_term(count, term) != Some(false)
                 && membership
                     .get_roles_at(&tail.header.writer, count)
                     .permits(&entry.payload)
@@ -394,8 +395,13 @@ impl<'a> OrderPrefix<'a> {
                 .stored
                 .min(start + self.limits.max_entries as u64)
         {
-            let slice = tail.load_run(end)?.slice.intersect(end..u64::MAX);
-            end += slice.entries.iter().take_while(is_valid).count() as u64;
+            let run = tail.load_run(end)?;
+            let (slice, term) = (run.slice.intersect(end..u64::MAX), run.signature.term);
+            end += slice
+                .entries
+                .iter()
+                .take_while(|entry| is_valid(entry, term))
+                .count() as u64;
             if end < slice.end() {
                 break;
             }

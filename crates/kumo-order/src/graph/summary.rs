@@ -1,6 +1,6 @@
 //! What a restart needs to hold the entries of a block without decoding it.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::HashMap;
 use kumo_log::{EntryId, Head, LogId, Run, batch::RunInfo};
@@ -179,7 +179,18 @@ impl Graph {
             let end = ends.get(&anchor.id.log).copied().unwrap_or(0);
             anchor.id.index < lengths.confirmed || (lengths.held..end).contains(&anchor.id.index)
         };
-        insertion.forks.is_empty()
+        // After damage, the node may have downloaded another chain than the one on which it held the block.
+        let terms = BTreeSet::from_iter(
+            summary
+                .runs
+                .iter()
+                .filter_map(|(run, _)| run.signature.term),
+        );
+        let last_term = self.chain().find_term(dependencies.checkpoint_count);
+        let is_same_chain = terms.iter().all(|term| self.chain().has_term(*term))
+            && (terms.is_empty() || last_term.is_some_and(|term| terms.contains(&term)));
+        is_same_chain
+            && insertion.forks.is_empty()
             && unconfirmed_runs.count() == insertion.stored.len()
             && dependencies.checkpoint_count <= self.chain().checkpoint_count()
             && dependencies.references.iter().all(is_met)

@@ -283,7 +283,8 @@ fn sort_by_time(
 /// Appends consecutive `runs` of one log to `output`, joined under as few signatures as limits allow.
 ///
 /// A run is relayed whole, so it must not span a membership change. Runs with different checkpoint counts
-/// are therefore joined only within `stable_counts`, over which the members are known to be the same.
+/// are therefore joined only within `stable_counts`, over which the members are known to be the same. A signature
+/// states one term, so they must also have the same term.
 pub(super) fn merge_runs(
     mut runs: &[Run],
     stable_counts: Range<u64>,
@@ -299,7 +300,10 @@ pub(super) fn merge_runs(
                 counts[0] == counts[1] || counts.iter().all(|count| stable_counts.contains(count));
             entry_count += run.slice.entries.len();
             byte_count += run.slice.entries.byte_count();
-            has_same_members && entry_count <= limits.entry_count && byte_count <= limits.byte_count
+            has_same_members
+                && run.signature.term == runs[0].signature.term
+                && entry_count <= limits.entry_count
+                && byte_count <= limits.byte_count
         };
         let run_count = runs.iter().take_while(fits).count().max(1);
         output.push(Run::concatenate(&runs[..run_count]));

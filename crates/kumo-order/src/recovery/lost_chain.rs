@@ -105,7 +105,7 @@ impl LostChainReader {
                 .is_none()
         {
             self.set_shared_count(count);
-        } else if !checkpoint.effects.is_empty() {
+        } else if checkpoint.has_effects() {
             self.unchanged_since = None;
         }
         Ok(())

@@ -386,7 +386,9 @@ pub fn build_membership_checkpoint(
         changes,
         closed_log: None,
     };
-    let proposal = assemble_checkpoint(base, logs, Vec::new(), vec![effect]);
+    let mut effects = vec![effect];
+    base.append_epoch_start(&mut effects);
+    let proposal = assemble_checkpoint(base, logs, Vec::new(), effects);
     Ok(proposal.expect("a marker with valid changes extends its chain"))
 }
 

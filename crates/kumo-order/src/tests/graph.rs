@@ -37,6 +37,13 @@ fn runs_are_classified_against_the_stored_branch() {
     assert_eq!(classify(&fleet, &second), RunStatus::Gap);
     assert_eq!(classify(&fleet, &first), RunStatus::New);
 
+    let runs = [&first, &fork, &fork_next, &second, &fork, &first].map(Run::clone);
+    let (new, forked) = (RunStatus::New, RunStatus::Fork);
+    assert_eq!(
+        fleet.nodes[0].graph.classify_runs(&runs),
+        Ok(vec![new, forked, forked, new, forked, RunStatus::Duplicate])
+    );
+
     fleet.nodes[0].insert(Batch::encode(vec![first.clone()]));
     assert_eq!(classify(&fleet, &first), RunStatus::Duplicate);
     assert_eq!(classify(&fleet, &second), RunStatus::New);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, EntryId, Head, LogId, Run, RunError,
+    DatabaseId, DecodeError, EntryId, Head, LogId, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::{Graph, RunStatus};
@@ -47,7 +47,18 @@ impl EntryReceiver {
     }
 
     pub fn describe_problems(&self, graph: &Graph) -> Vec<String> {
-        self.quotas.describe_problems(graph)
+        let mut problems = self.quotas.describe_problems(graph);
+        let writers = graph.collect_other_chain_writers();
+        let members = (writers.iter()).filter_map(|key| graph.chain().membership().get_member(key));
+        let names = Vec::from_iter(members.map(|member| format!("{:?}", member.name)));
+        if !names.is_empty() {
+            problems.push(format!(
+                "writes of {} follow checkpoints that this chain lacks, and cannot be confirmed on it; run `kumo recover \
+                 choose-chain` on a hub with a bundle of their writer, then `kumo recover follow` on that writer",
+                names.join(", ")
+            ));
+        }
+        problems
     }
 
     pub fn coded_streams(&self) -> &CodedIntake {
@@ -277,11 +288,15 @@ impl EntryReceiver {
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
         let graph = context.storage.graph();
-        let batch = remove_runs_after_forks(graph, batch);
-        // A restart would read a run of another branch from the WAL as one that this node had stored.
-        let selection = Vec::from_iter(batch.runs().iter().map(|run| !is_fork(graph, run)));
-        for (run, is_selected) in batch.runs().iter().zip(&selection) {
-            if !is_selected {
+        // A restart would read a run of another branch from the WAL as one that this node had stored, and a run after
+        // a gap as one that follows lost data.
+        let statuses = graph
+            .classify_runs(batch.runs())
+            .map_err(StoreError::from)?;
+        let is_storable = |status: &RunStatus| !matches!(status, RunStatus::Fork | RunStatus::Gap);
+        let selection = Vec::from_iter(statuses.iter().map(is_storable));
+        for (run, status) in batch.runs().iter().zip(statuses) {
+            if status == RunStatus::Fork {
                 context
                     .env
                     .emit_event(Event::ForkDetected(vec![run.clone()]));
@@ -425,48 +440,6 @@ pub(crate) fn refuse_batch(
         }
         Err(error) => env.close_link(link, &error),
     }
-}
-
-/// Whether `run` contradicts the stored entries of its log in `graph`.
-fn is_fork(graph: &Graph, run: &Run) -> bool {
-    let mut info = RunInfo::from(run);
-    let stored_length = graph.get_stored_length(&info.log);
-    if (info.start + 1..info.end).contains(&stored_length)
-        && let Some(hash) = run.compute_hash_at(stored_length)
-    {
-        (info.start, info.previous_hash) = (stored_length, hash);
-    }
-    graph.classify(&info) == RunStatus::Fork
-}
-
-/// Removes the runs that start after the stored end of a log, if `batch` reaches that end only on another branch.
-///
-/// `graph` would ignore them, but a restart would read them from the WAL as entries that follow lost data.
-fn remove_runs_after_forks(graph: &Graph, batch: Batch) -> Batch {
-    let is_after_end = |log: &LogId, start: u64| start > graph.get_stored_length(log);
-    let slices = || batch.runs().iter().map(|run| &run.slice);
-    if !slices().any(|slice| is_after_end(&slice.log, slice.start)) {
-        return batch;
-    }
-    let (mut forked_logs, mut extended_logs) = (BTreeSet::new(), BTreeSet::new());
-    for run in batch.runs() {
-        let mut info = RunInfo::from(run);
-        let stored_length = graph.get_stored_length(&info.log);
-        if (info.start..info.end).contains(&stored_length)
-            && let Some(hash) = run.compute_hash_at(stored_length)
-        {
-            (info.start, info.previous_hash) = (stored_length, hash);
-            match graph.classify(&info) {
-                RunStatus::Fork => forked_logs.insert(info.log),
-                _ => extended_logs.insert(info.log),
-            };
-        }
-    }
-    forked_logs.retain(|log| !extended_logs.contains(log));
-    let selection: Vec<_> = slices()
-        .map(|slice| !(forked_logs.contains(&slice.log) && is_after_end(&slice.log, slice.start)))
-        .collect();
-    retain_runs(batch, &selection)
 }
 
 /// The runs of `batch` whose flag in `selection` is set.

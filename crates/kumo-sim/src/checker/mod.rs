@@ -56,11 +56,14 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(genesis_state: ChainState) -> Self {
+    pub fn new(
+        genesis_state: ChainState,
+        application: &'static dyn kumo_view::Application,
+    ) -> Self {
         Self {
             ledger: WriteLedger::default(),
             access: AccessChecker::default(),
-            models: vec![Model::new(genesis_state)],
+            models: vec![Model::new(genesis_state, application)],
             confirmed: Vec::new(),
             heads_hashes: BTreeMap::new(),
         }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use kumo_chain::{ChainState, Cut};
-use kumo_ledger::Ledger;
 use kumo_log::{Anchor, Entry, EntryId, Head, LogId, Payload, PublicKey, codec};
 use kumo_order::reference::{self, Lengths};
 use kumo_view::{Outcome, Writer, reference::Replay};
@@ -37,8 +36,8 @@ pub(crate) struct Model {
 }
 
 impl Model {
-    pub fn new(chain: ChainState) -> Self {
-        let replay = Replay::new(&Ledger);
+    pub fn new(chain: ChainState, application: &'static dyn kumo_view::Application) -> Self {
+        let replay = Replay::new(application);
         Self {
             chain,
             replay,

@@ -19,18 +19,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
-use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, Keypair};
 use kumo_replica::{Reply, RequestError, Status};
 use kumo_store::Storage;
 use kumo_sync::replication::Message;
 use kumo_sync::topology::MemberSet;
-use kumo_view::{Application, ViewHandle};
+use kumo_view::ViewHandle;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checker::Checker;
+use crate::custom_application::CustomApplication;
 use crate::divergent_ledger::DivergentLedger;
 use crate::{ClusterConfig, Defect, Violation};
 use events::Event;
@@ -118,6 +118,12 @@ impl Cluster {
         for node in &mut nodes[..founder_count] {
             node.genesis = Some(genesis.clone());
         }
+        if config.has_custom_application {
+            nodes
+                .iter_mut()
+                .for_each(|node| node.application = Arc::new(CustomApplication));
+        }
+        let chain = ChainState::new(genesis).expect("the members are valid");
         match config.defect {
             Some(Defect::IgnoredFsync) => nodes[config.hub_count..]
                 .iter()
@@ -126,10 +132,10 @@ impl Cluster {
             _ => {}
         }
         let mut cluster = Self {
+            database: *chain.database(),
+            checker: Checker::new(chain, config.application()),
             config,
             nodes,
-            database: genesis.compute_id(),
-            checker: Checker::new(ChainState::new(genesis).expect("the members are valid")),
             statistics: Statistics::default(),
             ends_with_waivers: false,
             network: Network::default(),
@@ -228,10 +234,10 @@ fn build_genesis(config: &ClusterConfig, nodes: &[Node]) -> Genesis {
     let members = nodes.iter().enumerate().take(member_count);
     Genesis {
         nonce: [0; 16],
-        application: Ledger.name().into(),
+        application: config.application().name().into(),
         rules_version: config
             .rules_version
-            .unwrap_or(Ledger.default_rules_version()),
+            .unwrap_or(config.application().default_rules_version()),
         parameters: config.parameters,
         members: members.map(build_member).collect(),
     }

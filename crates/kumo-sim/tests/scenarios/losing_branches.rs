@@ -484,3 +484,28 @@ fn known_issue_a_copy_that_was_removed_while_offline_marks_no_losing_write() {
     };
     run_scenario().unwrap();
 }
+
+#[test]
+fn a_restart_finds_no_lost_data_after_a_batch_with_two_branches() -> TestResult {
+    let mut cluster = start_cluster(3, 2)?;
+    let (receiver, keypair) = (DEVICE + 1, cluster.get_keypair(DEVICE).clone());
+    let mut first = kumo_log::LogWriter::new(keypair, *cluster.chain().database(), [0; 16]);
+    let mut second = first.clone();
+    let mut runs = sign_operation(&mut first, &[], b"first").into_parts().1;
+    for _ in 0..3 {
+        runs.extend(sign_operation(&mut second, &[], b"second").into_parts().1);
+    }
+    cluster.isolate_nodes(&[receiver]);
+    let batch = kumo_log::batch::Batch::encode(runs);
+    assert!(cluster.import_batch(receiver, &batch)?.is_err());
+    restart_node(&mut cluster, receiver, false)?;
+    assert_eq!(
+        cluster
+            .get_storage(receiver)
+            .unwrap()
+            .get_detached_entry_count(),
+        0
+    );
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))
+}
