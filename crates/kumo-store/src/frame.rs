@@ -19,7 +19,7 @@ const MAGIC: [u8; 2] = [0xb7, 0x6b];
 const FORMAT_VERSION: u8 = 1;
 const READ_BUFFER_LENGTH: usize = 64 << 10;
 /// The unit in which reads fail.
-const SECTOR_LENGTH: u64 = 4096;
+pub(crate) const SECTOR_LENGTH: u64 = 4096;
 
 /// A decoded frame header whose own checksum is valid.
 #[derive(Clone, Copy, Debug)]
@@ -221,6 +221,11 @@ impl FrameBuffer {
         self.offset + self.bytes.len() as u64
     }
 
+    /// Adds zeros up to the file offset `end`.
+    pub fn pad_to(&mut self, end: u64) {
+        self.bytes.resize((end - self.offset) as usize, 0);
+    }
+
     /// Adds a frame whose payload is the concatenation of `parts`, and returns its file offset.
     pub fn push_frame(&mut self, kind: u8, parts: &[&[u8]]) -> Result<u64, StoreError> {
         let length: usize = parts.iter().map(|part| part.len()).sum();
@@ -273,6 +278,11 @@ impl<'a> FrameScanner<'a> {
             buffer_offset: 0,
             unreadable_sectors: BTreeSet::new(),
         })
+    }
+
+    /// Starts the scan at `offset`.
+    pub fn with_offset(self, offset: u64) -> Self {
+        Self { offset, ..self }
     }
 
     /// The offset after the last unreadable byte that the scan has met.

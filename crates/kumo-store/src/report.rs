@@ -21,6 +21,8 @@ pub struct RecoveryReport {
     pub lost_checkpoint_count: u64,
     /// Whether the record of the last sync is damaged, so that a truncation cannot be ruled out.
     pub is_synced_end_lost: bool,
+    /// Whether the mirror had every saved, unconfirmed run of this node, so that `wal_damage` took none of them.
+    pub is_mirror_intact: bool,
     /// Bytes discarded from the WAL's unsynced end. This is normal after a crash.
     pub torn_wal_bytes: u64,
 }
@@ -33,12 +35,16 @@ impl RecoveryReport {
 
     /// Describes each item of `wal_damage` for an operator.
     pub fn describe_wal_damage(&self) -> impl Iterator<Item = String> {
-        self.wal_damage.iter().map(|DamagedRange { path, range }| {
-            format!(
-                "{path} is damaged at offset {}: saved entries that were stored there are refetched if a \
-                 peer has them, and are otherwise lost",
-                range.start
-            )
+        let effect = match self.is_mirror_intact {
+            true => {
+                "this node's own writes are complete, since they have a second copy, and other entries are refetched"
+            }
+            false => {
+                "saved entries that were stored there are refetched if a peer has them, and are otherwise lost"
+            }
+        };
+        (self.wal_damage.iter()).map(move |DamagedRange { path, range }| {
+            format!("{path} is damaged at offset {}: {effect}", range.start)
         })
     }
 

@@ -1,6 +1,8 @@
 //! The facade that the replica uses for all of its durable state.
 
 mod health;
+mod mirroring;
+mod stamp;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +14,9 @@ use kumo_log::{LogId, codec};
 use kumo_order::{Graph, Insertion, LosingBranch};
 use parking_lot::Mutex;
 
+pub use self::mirroring::MirrorFilter;
+use self::mirroring::MirrorState;
+pub use self::stamp::StorageStamp;
 use crate::error::StoreError;
 use crate::fs::FileSystem;
 use crate::history::{
@@ -70,6 +75,7 @@ pub struct Storage {
     tail_memory_bytes: usize,
     report: RecoveryReport,
     synced_end: Arc<Mutex<SyncedEndFile>>,
+    mirror: MirrorState,
     previous_release: PreviousRelease,
     losses: health::Losses,
     /// While this is set, nothing else is appended to the WAL: its short length may be the only evidence.
@@ -89,7 +95,7 @@ impl Storage {
         config: StorageConfig,
     ) -> Result<Self, StoreError> {
         let mut scan = WalScan::read(Arc::clone(&file_system))?;
-        let mut synced_end = SyncedEndFile::read(&*file_system)?;
+        let (mut synced_end, mirror_scan) = SyncedEndFile::read(&*file_system)?;
         scan.extend_durable_end(&synced_end);
         let durable_count = scan.get_durable_checkpoint_count();
         let genesis = scan.find_value(GENESIS_KEY);
@@ -114,6 +120,7 @@ impl Storage {
         let mut report = RecoveryReport {
             lost_checkpoint_count: durable_count.saturating_sub(durable.checkpoint_count),
             is_synced_end_lost: synced_end.is_lost(),
+            is_mirror_intact: synced_end.is_mirror_intact(&mirror_scan),
             ..RecoveryReport::default()
         };
         let mut wal = scan.recover(
@@ -139,6 +146,11 @@ impl Storage {
             tail_memory_bytes: config.tail_memory_bytes,
             wal,
             history,
+            mirror: MirrorState::new(
+                mirror_scan,
+                report.is_mirror_intact,
+                config.wal_segment_bytes,
+            ),
             report,
             previous_release: synced_end.previous_release,
             synced_end: Arc::new(Mutex::new(synced_end)),
@@ -150,7 +162,12 @@ impl Storage {
             stop_cause: None,
             is_stopped_by_damage: false,
         };
+        storage.durable.wal_position = storage.wal.get_durable_position();
+        storage.durable.storage_nonce = storage.get_nonce();
         storage.record_losses();
+        if storage.has_unhandled_loss() {
+            storage.restore_from_mirror()?;
+        }
         // Recovered writes may be shown from now on, so the synced end must cover them. After a loss, the caller syncs.
         if !storage.report.has_lost_state() && storage.tail.is_some() {
             storage.begin_sync().run().result?;
@@ -222,7 +239,7 @@ impl Storage {
         batch: Batch,
         changes: Vec<RecordChange>,
     ) -> Result<Insertion, StoreError> {
-        self.change_tail(|tail, wal, _| tail.append_batch(wal, batch, changes))
+        self.store_batch(batch, changes, false)
     }
 
     /// Like [`append_batch`](Self::append_batch), for entries that must not reach a peer before
@@ -233,13 +250,26 @@ impl Storage {
         batch: Batch,
         changes: Vec<RecordChange>,
     ) -> Result<Insertion, StoreError> {
-        let sequence = self.sequence + 1;
-        self.change_tail(|tail, wal, _| {
+        self.store_batch(batch, changes, true)
+    }
+
+    fn store_batch(
+        &mut self,
+        batch: Batch,
+        changes: Vec<RecordChange>,
+        is_local: bool,
+    ) -> Result<Insertion, StoreError> {
+        let (sequence, own_runs) = (self.sequence + 1, self.select_own_runs(&batch, &changes));
+        let insertion = self.change_tail(|tail, wal, _| {
             let id = wal.get_next_batch_id();
             let insertion = tail.append_batch(wal, batch, changes)?;
-            tail.unsynced_local_ids.push_back((sequence, id));
+            (tail.unsynced_local_ids).extend(is_local.then_some((sequence, id)));
             Ok(insertion)
-        })
+        })?;
+        if let Some(runs) = own_runs {
+            self.queue_own_runs(runs);
+        }
+        Ok(insertion)
     }
 
     /// The branches that were in the WAL at the start, and that the chain contradicts.
@@ -255,7 +285,11 @@ impl Storage {
         max_bytes: usize,
     ) -> Result<Vec<kumo_log::Run>, StoreError> {
         let tail = self.tail.as_ref().ok_or(StoreError::NoGenesis)?;
-        tail.load_unconfirmed_runs(&self.wal, first_writer, max_bytes)
+        let mut runs = tail.load_runs(&self.wal, |writer| writer == first_writer, max_bytes)?;
+        let byte_count = runs.iter().map(|run| run.slice.entries.byte_count()).sum();
+        let max_bytes = max_bytes.saturating_sub(byte_count);
+        runs.extend(tail.load_runs(&self.wal, |writer| writer != first_writer, max_bytes)?);
+        Ok(runs)
     }
 
     /// Atomically appends consecutive checkpoints, whose certificate and packs the caller has
@@ -429,6 +463,7 @@ impl Storage {
         let mut targets = Vec::new();
         let mut point = SyncPoint {
             sequence: self.sequence,
+            storage_nonce: self.get_nonce(),
             ..SyncPoint::default()
         };
         self.history.begin_sync(&mut targets, &mut point);
@@ -440,7 +475,8 @@ impl Storage {
         SyncJob {
             file_system: Arc::clone(&self.file_system),
             targets,
-            synced_end: (!keeps_synced_end).then(|| Arc::clone(&self.synced_end)),
+            synced_end: (!keeps_synced_end)
+                .then(|| (Arc::clone(&self.synced_end), self.begin_mirror_update())),
             point,
         }
     }
@@ -450,6 +486,9 @@ impl Storage {
     pub fn finish_sync(&mut self, sync: SyncResult) -> Result<u64, StoreError> {
         self.run_write(|_| sync.result.map_err(StoreError::into_stopped))?;
         self.durable = sync.point;
+        if let Some(outcome) = sync.mirror {
+            self.mirror.finish_sync(outcome);
+        }
         self.history.finish_sync(&sync.point);
         if let Some(tail) = &mut self.tail {
             tail.unsynced_local_ids
@@ -548,15 +587,20 @@ impl Storage {
             change(tail, &mut storage.wal, &mut storage.history)
         })?;
         // The change has succeeded, and `maintain` retries this step.
-        let reattachment = self.run_write(|storage| {
-            let tail = storage.tail.as_mut().ok_or(StoreError::NoGenesis)?;
-            tail.release_unused_batches(&mut storage.wal);
-            tail.reattach_runs(&mut storage.wal)
-        });
-        if let Err(error) = reattachment {
+        if let Err(error) = self.reattach_runs() {
             tracing::warn!("cannot reattach salvaged entries: {error}");
         }
         Ok(value)
+    }
+
+    /// Appends each detached run whose gap has been filled.
+    fn reattach_runs(&mut self) -> Result<(), StoreError> {
+        self.run_write(|storage| {
+            storage.tail.as_mut().map_or(Ok(()), |tail| {
+                tail.release_unused_batches(&mut storage.wal);
+                tail.reattach_runs(&mut storage.wal).map(drop)
+            })
+        })
     }
 
     /// Runs a write that the next sync must cover.

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use crate::error::{IoContext, StoreError};
 use crate::frame::FrameFile;
 use crate::fs::FileSystem;
+use crate::mirror::{MirrorOutcome, MirrorUpdate};
 use crate::synced_end::SyncedEndFile;
 use crate::wal::WalPosition;
 
@@ -31,6 +32,7 @@ impl SyncTarget {
 pub(crate) struct SyncPoint {
     pub sequence: u64,
     pub wal_position: WalPosition,
+    pub storage_nonce: Option<u128>,
     /// WAL segments before this one hold no live data once the sync completes.
     pub first_wal_segment: u64,
     /// The checkpoint count of the newest chain state in the history.
@@ -45,7 +47,7 @@ pub struct SyncJob {
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) targets: Vec<SyncTarget>,
     /// Absent if the file must keep its value.
-    pub(crate) synced_end: Option<Arc<Mutex<SyncedEndFile>>>,
+    pub(crate) synced_end: Option<(Arc<Mutex<SyncedEndFile>>, MirrorUpdate)>,
     pub(crate) point: SyncPoint,
 }
 
@@ -55,28 +57,20 @@ impl SyncJob {
         self.point.sequence
     }
 
-    /// Blocks on the fsync calls: the history first, then the WAL, then the record of their ends.
+    /// Blocks on the fsync calls: the history first, then the WAL, then the mirror with the record of their ends.
     pub fn run(self) -> SyncResult {
-        let mut targets = self.targets.iter();
-        let result = targets.try_for_each(|target| target.sync(&*self.file_system));
-        SyncResult {
-            result: result.and_then(|()| self.write_synced_end()),
-            point: self.point,
+        let (file_system, point) = (&*self.file_system, self.point);
+        let mut result = (self.targets.iter()).try_for_each(|target| target.sync(file_system));
+        let mut mirror = None;
+        if let (Ok(()), Some((file, update))) = (&result, self.synced_end) {
+            let end = (point.wal_position, point.checkpoint_count);
+            result = (file.lock().write_update(file_system, end, update))
+                .map(|outcome| mirror = Some(outcome));
         }
-    }
-
-    fn write_synced_end(&self) -> Result<(), StoreError> {
-        let Some(file) = &self.synced_end else {
-            return Ok(());
-        };
-        let end = (self.point.wal_position, self.point.checkpoint_count);
-        match file.lock().write_end(&*self.file_system, end) {
-            // The data is durable, and a shortage of space or descriptors must not stop the storage.
-            Err(error @ StoreError::Io { .. }) => {
-                tracing::warn!("cannot record the synced end of the WAL: {error}");
-                Ok(())
-            }
-            result => result,
+        SyncResult {
+            result,
+            point,
+            mirror,
         }
     }
 }
@@ -86,5 +80,6 @@ impl SyncJob {
 #[must_use = "pass the result to Storage::finish_sync"]
 pub struct SyncResult {
     pub(crate) result: Result<(), StoreError>,
+    pub(crate) mirror: Option<MirrorOutcome>,
     pub(crate) point: SyncPoint,
 }

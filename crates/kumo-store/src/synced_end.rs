@@ -1,14 +1,17 @@
 //! A copy of how far the WAL and the history were synced, outside both.
 //!
 //! A log that loses its end also loses the watermark there, and looks as if a crash had torn it. Each sync job
-//! therefore ends by syncing this copy, and nothing after it was ever acknowledged.
+//! therefore ends by syncing this copy, and nothing after it was ever acknowledged. The [mirror](crate::mirror)
+//! shares the file, and with it that fsync.
 
+use bytes::Bytes;
 use kumo_log::codec;
 
-use crate::blob::create_flag_file;
+use crate::blob::{TEMPORARY_SUFFIX, create_flag_file};
 use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
+use crate::mirror::{self, MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate};
 use crate::wal::WalPosition;
 
 const DIRECTORY: &str = "integrity";
@@ -25,9 +28,13 @@ const PAYLOAD_LENGTH: usize = 30;
 /// The offsets of two pairs of slots. Updates alternate between the pairs, so a torn one leaves two valid slots.
 /// Each fills both slots of its pair, so damage to one does not bring back an older value.
 const SLOT_OFFSETS: [[u64; 2]; 2] = [[0, 1024], [512, 1536]];
+const SLOT_COUNT: usize = SLOT_OFFSETS.as_flattened().len();
 
 /// The WAL's durable position and the history's durable checkpoint count.
 pub(crate) type SyncedEnd = (WalPosition, u64);
+
+/// The payload of a slot: the synced end, and the offset after the mirror's frames, or 0 if the mirror lacks a write.
+type Slot = (SyncedEnd, u64);
 
 /// The release that wrote the data before this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,12 +47,14 @@ pub enum PreviousRelease {
     Later,
 }
 
-/// The file that holds the [`SyncedEnd`].
+/// The file that holds the [`SyncedEnd`] and the mirror.
 #[derive(Debug)]
 pub(crate) struct SyncedEndFile {
     file: Option<FrameFile>,
     /// The last value that was read or written.
-    end: SyncedEnd,
+    slot: Slot,
+    /// The offset of the mirror's next frame.
+    mirror_end: u64,
     /// The index in [`SLOT_OFFSETS`] of the next write.
     pair_index: usize,
     valid_slot_count: usize,
@@ -57,13 +66,13 @@ pub(crate) struct SyncedEndFile {
 
 impl SyncedEndFile {
     /// Reads the file, and syncs what a killed process left in it. A missing or invalid one has zero values.
-    pub fn read(file_system: &dyn FileSystem) -> Result<Self, StoreError> {
+    pub fn read(file_system: &dyn FileSystem) -> Result<(Self, MirrorScan), StoreError> {
         let open_file = |path| match FrameFile::open(file_system, path) {
             Err(error) if error.is_not_found() => Ok(None),
             result => result.map(Some),
         };
         let file = open_file(PATH)?;
-        let read_slot = |offset| -> Option<SyncedEnd> {
+        let read_slot = |offset| -> Option<Slot> {
             let (_, payload) = file.as_ref()?.read_frame(offset).ok()?;
             Some(codec::decode_prefix("synced end", &payload).ok()?.0)
         };
@@ -72,9 +81,12 @@ impl SyncedEndFile {
             (ends.clone().count(), ends.max())
         });
         let valid_slot_count = first.0 + second.0;
-        // A partial write to an unreadable sector fails, so such a file is created again.
-        let file = file.filter(|_| valid_slot_count > 0);
-        file.iter().try_for_each(|file| file.rewrite_and_sync(0))?;
+        let mut scan = MirrorScan::default();
+        if let Some(file) = &file {
+            file.rewrite_and_sync(0)?;
+            sync_directory(file_system)?;
+            scan = MirrorScan::read(file)?;
+        }
         let has_flag = open_file(FLAG_PATH)?.is_some();
         let previous_release = match (has_flag, valid_slot_count) {
             (false, 0) => PreviousRelease::First,
@@ -82,15 +94,17 @@ impl SyncedEndFile {
             (true, _) if open_file(PREVIEW_FLAG_PATH)?.is_none() => PreviousRelease::Later,
             _ => PreviousRelease::Preview,
         };
-        Ok(Self {
+        let synced_end = Self {
             file,
-            end: first.1.max(second.1).unwrap_or_default(),
+            slot: first.1.max(second.1).unwrap_or_default(),
+            mirror_end: scan.end.max(MIRROR_START),
             pair_index: usize::from(second < first),
             valid_slot_count,
             has_flag,
             needs_first_release_flag: false,
             previous_release,
-        })
+        };
+        Ok((synced_end, scan))
     }
 
     /// Records that an earlier process stored a chain, so that later ones find the same `previous_release`.
@@ -100,7 +114,20 @@ impl SyncedEndFile {
     }
 
     pub fn get_end(&self) -> SyncedEnd {
-        self.end
+        self.slot.0
+    }
+
+    /// Whether `scan` has every frame that the last sync left in a complete mirror.
+    pub fn is_mirror_intact(&self, scan: &MirrorScan) -> bool {
+        !self.is_lost() && !scan.is_damaged && (MIRROR_START..=scan.end).contains(&self.slot.1)
+    }
+
+    /// Reads the batch of a frame that [`Self::read`] has scanned.
+    pub fn read_mirrored_batch(&self, frame_offset: u64) -> Result<Bytes, StoreError> {
+        mirror::read_batch(
+            self.file.as_ref().expect("the file was scanned"),
+            frame_offset,
+        )
     }
 
     /// Whether damage may have destroyed the newest value.
@@ -108,47 +135,37 @@ impl SyncedEndFile {
         self.has_flag && self.valid_slot_count < 2
     }
 
-    /// Durably records `end`. The error of a failed fsync is [`StoreError::Stopped`].
-    pub fn write_end(
+    /// Durably applies `update` and records `end`. Only a failed fsync is an error: the WAL is already durable, so a
+    /// shortage of space or descriptors must not stop the storage.
+    pub fn write_update(
         &mut self,
         file_system: &dyn FileSystem,
         end: SyncedEnd,
-    ) -> Result<(), StoreError> {
+        mut update: MirrorUpdate,
+    ) -> Result<MirrorOutcome, StoreError> {
+        let mut outcome = MirrorOutcome {
+            end: None,
+            is_replacement_refused: update.replacement.is_some(),
+        };
         if self.needs_first_release_flag {
-            create_flag_file(file_system, FIRST_RELEASE_FLAG_PATH)?;
+            if !is_accepted(create_flag_file(file_system, FIRST_RELEASE_FLAG_PATH))? {
+                return Ok(outcome);
+            }
             self.needs_first_release_flag = false;
         }
-        let file = match &self.file {
-            Some(file) => file,
-            None => {
-                file_system
-                    .create_directory(DIRECTORY)
-                    .context("create", DIRECTORY)?;
-                let file = FrameFile::create(file_system, PATH)?;
-                file_system
-                    .sync_directory(DIRECTORY)
-                    .context("sync", DIRECTORY)?;
-                self.file.insert(file)
-            }
+        let is_replaced = match update.replacement.take() {
+            Some(content) => is_accepted(self.replace_file(file_system, end, content))?,
+            None => false,
         };
-        let mut payload = codec::encode(&end);
-        payload.resize(PAYLOAD_LENGTH, 0);
-        let slot_count = SLOT_OFFSETS.as_flattened().len();
-        let is_lower = end.0 < self.end.0 || end.1 < self.end.1;
-        let pair_count = match is_lower || self.valid_slot_count < slot_count {
-            true => SLOT_OFFSETS.len(),
-            false => usize::from(end != self.end),
-        };
-        for _ in 0..pair_count {
-            for offset in SLOT_OFFSETS[self.pair_index] {
-                let mut frames = FrameBuffer::new(offset);
-                frames.push_frame(SYNCED_END_FRAME, &[&payload])?;
-                file.overwrite_frames(&frames)?;
-            }
-            file.sync().map_err(StoreError::into_stopped)?;
-            self.pair_index ^= 1;
+        outcome.is_replacement_refused &= !is_replaced;
+        if is_replaced || is_accepted(self.update_file(file_system, end, &update))? {
+            outcome.end = Some(self.slot.1).filter(|end| *end > 0);
+            is_accepted(self.create_flags(file_system))?;
         }
-        (self.end, self.valid_slot_count) = (end, slot_count);
+        Ok(outcome)
+    }
+
+    fn create_flags(&mut self, file_system: &dyn FileSystem) -> Result<(), StoreError> {
         if !self.has_flag {
             if self.previous_release == PreviousRelease::Preview {
                 create_flag_file(file_system, PREVIEW_FLAG_PATH)?;
@@ -158,4 +175,104 @@ impl SyncedEndFile {
         }
         Ok(())
     }
+
+    /// Atomically replaces the file with one that has `end` and `content`.
+    fn replace_file(
+        &mut self,
+        file_system: &dyn FileSystem,
+        end: SyncedEnd,
+        content: MirrorContent,
+    ) -> Result<(), StoreError> {
+        let frames = mirror::encode_writes(MIRROR_START, &content.into_writes())?;
+        let (slot, temporary_path) = ((end, frames.get_end()), format!("{PATH}{TEMPORARY_SUFFIX}"));
+        let file = create_file(file_system, &temporary_path)?;
+        let file = (SLOT_OFFSETS.iter())
+            .try_for_each(|offsets| write_slots(&file, offsets, slot))
+            .and_then(|()| file.overwrite_frames(&frames))
+            .and_then(|()| file.sync().map_err(StoreError::into_stopped))
+            .and_then(|()| file.rename_to(file_system, PATH))
+            .inspect_err(|_| drop(file_system.remove_file(&temporary_path)))?;
+        (self.file, self.slot, self.mirror_end) = (Some(file), slot, frames.get_end());
+        self.valid_slot_count = SLOT_COUNT;
+        sync_directory(file_system).map_err(StoreError::into_stopped)
+    }
+
+    /// Appends the writes of `update`, and overwrites the slots. One fsync covers both.
+    fn update_file(
+        &mut self,
+        file_system: &dyn FileSystem,
+        end: SyncedEnd,
+        update: &MirrorUpdate,
+    ) -> Result<(), StoreError> {
+        // A partial write to an unreadable sector fails, so a file without a valid slot is created again.
+        let file = match self.file.clone().filter(|_| self.valid_slot_count > 0) {
+            Some(file) => file,
+            None => {
+                let file = create_file(file_system, PATH)?;
+                self.mirror_end = MIRROR_START;
+                sync_directory(file_system)?;
+                self.file.insert(file).clone()
+            }
+        };
+        let is_complete = is_accepted(self.append_writes(&file, update))? && update.is_complete;
+        let slot = (end, if is_complete { self.mirror_end } else { 0 });
+        let is_lower = slot < self.slot || end.1 < self.get_end().1;
+        let pair_count = match is_lower || self.valid_slot_count < SLOT_COUNT {
+            true => SLOT_OFFSETS.len(),
+            false => usize::from(slot != self.slot),
+        };
+        for _ in 0..pair_count {
+            write_slots(&file, &SLOT_OFFSETS[self.pair_index], slot)?;
+            file.sync().map_err(StoreError::into_stopped)?;
+            self.pair_index ^= 1;
+        }
+        (self.slot, self.valid_slot_count) = (slot, SLOT_COUNT);
+        Ok(())
+    }
+
+    fn append_writes(&mut self, file: &FrameFile, update: &MirrorUpdate) -> Result<(), StoreError> {
+        if update.writes.is_empty() {
+            return Ok(());
+        }
+        let frames = mirror::encode_writes(self.mirror_end, &update.writes)?;
+        let is_growing = frames.get_end() > file.get_length()?;
+        file.overwrite_frames(&frames)?;
+        self.mirror_end = frames.get_end();
+        if is_growing {
+            let mut padding = FrameBuffer::new(self.mirror_end);
+            padding.pad_to(self.mirror_end.next_multiple_of(update.allocation_bytes));
+            is_accepted(file.overwrite_frames(&padding))?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether the file system accepted a write. A refusal is logged, and any other error is returned.
+fn is_accepted(result: Result<(), StoreError>) -> Result<bool, StoreError> {
+    match result {
+        Err(error @ StoreError::Io { .. }) => {
+            tracing::warn!("cannot update the mirror and the synced end of the WAL: {error}");
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    }
+}
+
+fn create_file(file_system: &dyn FileSystem, path: &str) -> Result<FrameFile, StoreError> {
+    (file_system.create_directory(DIRECTORY)).context("create", DIRECTORY)?;
+    FrameFile::create(file_system, path)
+}
+
+fn sync_directory(file_system: &dyn FileSystem) -> Result<(), StoreError> {
+    (file_system.sync_directory(DIRECTORY)).context("sync", DIRECTORY)
+}
+
+fn write_slots(file: &FrameFile, offsets: &[u64], slot: Slot) -> Result<(), StoreError> {
+    let mut payload = codec::encode(&slot);
+    payload.resize(PAYLOAD_LENGTH.max(payload.len()), 0);
+    offsets.iter().try_for_each(|offset| {
+        let mut frames = FrameBuffer::new(*offset);
+        frames.push_frame(SYNCED_END_FRAME, &[&payload])?;
+        file.overwrite_frames(&frames)
+    })
 }

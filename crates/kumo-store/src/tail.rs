@@ -115,8 +115,34 @@ impl Tail {
         for stored in wal.iter_batches().cloned().collect::<Vec<_>>() {
             tail.restore_batch(wal, &stored)?;
         }
+        tail.drop_reattached_runs(wal);
         tail.release_unused_batches(wal);
         Ok(tail)
+    }
+
+    /// Forgets the detached runs that a later batch has stored again.
+    fn drop_reattached_runs(&mut self, wal: &mut Wal) {
+        let runs = self.detached_runs.iter().flat_map(|(log, runs)| {
+            let stored_length = self.graph.get_stored_length(log);
+            (runs.iter().filter(move |(_, end)| **end <= stored_length))
+                .map(|(key, _)| (*log, *key))
+        });
+        for (log, (start, id)) in Vec::from_iter(runs) {
+            self.remove_detached_run(wal, log, start, id);
+        }
+    }
+
+    fn remove_detached_run(&mut self, wal: &mut Wal, log: LogId, start: u64, id: u64) {
+        let runs = self.detached_runs.entry(log).or_default();
+        runs.remove(&(start, id));
+        if runs.is_empty() {
+            self.detached_runs.remove(&log);
+        }
+        let pin = self.pins.entry(id).or_default();
+        pin.detached_run_count -= 1;
+        if pin.detached_run_count == 0 && self.pins.remove(&id).is_some_and(|pin| pin.is_released) {
+            wal.release_batch(id);
+        }
     }
 
     /// Writes `batch` and `changes` to the WAL, then inserts the batch into the graph.
@@ -241,43 +267,59 @@ impl Tail {
         Ok(last_runs)
     }
 
-    /// Loads the stored and the detached runs, until their entries have `max_bytes`. Those of `first_writer`
-    /// come first.
-    pub fn load_unconfirmed_runs(
+    /// Loads the stored and the detached runs of the writers that `is_selected` accepts, until their entries have
+    /// `max_bytes`. They ascend by log and start.
+    pub fn load_runs(
         &self,
         wal: &Wal,
-        first_writer: PublicKey,
+        is_selected: impl Fn(PublicKey) -> bool,
         max_bytes: usize,
     ) -> Result<Vec<Run>, StoreError> {
         let (mut runs, mut byte_count) = (Vec::new(), 0);
-        for is_first in [true, false] {
-            let is_selected = |writer| (writer == first_writer) == is_first;
-            let start = runs.len();
-            let logs = self.graph.iter_logs();
-            for (log, _, lengths) in logs.filter(|(_, header, _)| is_selected(header.writer)) {
-                let mut index = lengths.confirmed;
-                while byte_count < max_bytes
-                    && let Some(run) = self.graph.load_run(EntryId { log, index })?
-                {
-                    index = run.slice.end();
+        let logs = self.graph.iter_logs();
+        for (log, _, lengths) in logs.filter(|(_, header, _)| is_selected(header.writer)) {
+            let mut index = lengths.confirmed;
+            while byte_count < max_bytes
+                && let Some(run) = self.graph.load_run(EntryId { log, index })?
+            {
+                index = run.slice.end();
+                byte_count += run.slice.entries.byte_count();
+                runs.push(run);
+            }
+        }
+        for stored in self.pins.keys().filter_map(|id| wal.get_batch(*id)) {
+            if byte_count >= max_bytes {
+                break;
+            }
+            for run in self.read_detached_runs(stored)? {
+                if is_selected(run.header.writer) {
                     byte_count += run.slice.entries.byte_count();
                     runs.push(run);
                 }
             }
-            for stored in self.pins.keys().filter_map(|id| wal.get_batch(*id)) {
-                if byte_count >= max_bytes {
-                    break;
-                }
-                for run in self.read_detached_runs(stored)? {
-                    if is_selected(run.header.writer) {
-                        byte_count += run.slice.entries.byte_count();
-                        runs.push(run);
-                    }
-                }
-            }
-            runs[start..].sort_by_key(|run| (run.slice.log, run.slice.start));
         }
+        runs.sort_by_key(|run| (run.slice.log, run.slice.start));
         Ok(runs)
+    }
+
+    /// Whether the entries of `log` at `indexes` are confirmed, stored, or in one detached run.
+    pub fn has_entries(&self, log: &LogId, indexes: Range<u64>) -> bool {
+        let detached = (self.detached_runs.get(log))
+            .and_then(|runs| runs.range(..=(indexes.start, u64::MAX)).next_back());
+        indexes.end <= self.graph.get_stored_length(log)
+            || detached.is_some_and(|(_, end)| indexes.end <= *end)
+    }
+
+    /// Appends a batch that the WAL had lost. Unlike [`Self::append_batch`], it keeps a run that follows a gap.
+    pub fn append_recovered_batch(
+        &mut self,
+        wal: &mut Wal,
+        bytes: &[u8],
+    ) -> Result<(), StoreError> {
+        let id = wal.append_batch(bytes, Vec::new())?;
+        let stored = Arc::clone(wal.get_batch(id).expect("the batch was just appended"));
+        self.restore_batch(wal, &stored)?;
+        self.reattach_runs(wal).map(drop)
     }
 
     pub fn load_detached_runs(&self, wal: &Wal, writer: PublicKey) -> Result<Vec<Run>, StoreError> {
@@ -415,17 +457,8 @@ impl Tail {
             let insertion = self.append_batch(wal, Batch::encode(runs), Vec::new())?;
             self.reattached_ranges.extend(insertion.stored);
         }
-        for (log, start) in starts {
-            let runs = self.detached_runs.entry(*log).or_default();
-            runs.remove(&(*start, id));
-            if runs.is_empty() {
-                self.detached_runs.remove(log);
-            }
-        }
-        let pin = self.pins.entry(id).or_default();
-        pin.detached_run_count -= starts.len();
-        if pin.detached_run_count == 0 && self.pins.remove(&id).is_some_and(|pin| pin.is_released) {
-            wal.release_batch(id);
+        for &(log, start) in starts {
+            self.remove_detached_run(wal, log, start, id);
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ use crate::{BackfillJob, HistoryRecord};
 
 /// The record that holds the [`Losses`].
 const LOSSES_KEY: &[u8] = b"\0losses";
+/// The record that holds [`Losses::repairs`].
+const REPAIRS_KEY: &[u8] = b"\0repairs";
 /// Present from the first write after a loss until the caller has acted on that loss.
 const UNHANDLED_LOSS_KEY: &[u8] = b"\0unhandled-loss";
 /// Further losses are not listed.
@@ -24,6 +26,9 @@ const PROBE_PATH: &str = "wal/space-probe.tmp";
 pub(super) struct Losses {
     /// Describes the WAL damage that nobody has acknowledged.
     descriptions: Vec<String>,
+    /// The same for damage that took no own write, because the mirror was intact.
+    #[serde(skip)]
+    repairs: Vec<String>,
     /// Whether the WAL lost data after the newest own log began.
     has_lost_wal_data: bool,
     /// The greatest checkpoint count that the history had before a loss.
@@ -33,11 +38,9 @@ pub(super) struct Losses {
     is_unhandled: bool,
 }
 
-impl Losses {
-    fn add_description(&mut self, description: String) {
-        if !self.descriptions.contains(&description) && self.descriptions.len() < MAX_LOSS_COUNT {
-            self.descriptions.push(description);
-        }
+fn add_description(descriptions: &mut Vec<String>, description: String) {
+    if !descriptions.contains(&description) && descriptions.len() < MAX_LOSS_COUNT {
+        descriptions.push(description);
     }
 }
 
@@ -45,9 +48,15 @@ impl Storage {
     /// Tells the just opened storage that the machine may have lost power, and with it the record of the last
     /// syncs. If the history is damaged, a truncated WAL then cannot be ruled out, and is listed as a loss.
     pub fn record_power_loss(&mut self) {
-        if self.report.lost_checkpoint_count > 0 && self.report.wal_damage.is_empty() {
-            self.losses
-                .add_description(UNVERIFIED_END_DESCRIPTION.to_owned());
+        let report = &self.report;
+        if report.lost_checkpoint_count > 0
+            && report.wal_damage.is_empty()
+            && !report.is_mirror_intact
+        {
+            add_description(
+                &mut self.losses.descriptions,
+                UNVERIFIED_END_DESCRIPTION.to_owned(),
+            );
             self.has_unsaved_losses = true;
             if let Err(error) = self.save_losses() {
                 tracing::warn!("cannot record the possible loss yet: {error}");
@@ -61,10 +70,9 @@ impl Storage {
         &self.losses.descriptions
     }
 
-    /// Whether a loss is unacknowledged, or lost checkpoints have yet to be fetched again.
-    pub fn may_lack_saved_entries(&self) -> bool {
-        let checkpoint_count = self.durable.checkpoint_count;
-        !self.losses.descriptions.is_empty() || checkpoint_count < self.losses.checkpoint_count
+    /// Describes each unacknowledged damage to the WAL that took none of this node's own writes.
+    pub fn list_repairs(&self) -> &[String] {
+        &self.losses.repairs
     }
 
     /// Whether the chain is shorter than it was before damage to the history.
@@ -87,19 +95,23 @@ impl Storage {
     /// Adds the unacknowledged losses of `source`, which this storage replaces.
     pub fn copy_losses(&mut self, source: &Self) -> Result<(), StoreError> {
         for description in source.list_losses() {
-            self.losses.add_description(description.clone());
+            add_description(&mut self.losses.descriptions, description.clone());
             self.has_unsaved_losses = true;
         }
         self.save_losses()
     }
 
-    /// Empties [`list_losses`](Self::list_losses).
+    /// Empties [`list_losses`](Self::list_losses) and [`list_repairs`](Self::list_repairs).
     pub fn acknowledge_losses(&mut self) -> Result<(), StoreError> {
         let losses = Losses {
             descriptions: Vec::new(),
+            repairs: Vec::new(),
             ..self.losses
         };
-        self.put_record(LOSSES_KEY, codec::encode(&losses))?;
+        self.change_records(vec![
+            RecordChange::put(LOSSES_KEY, codec::encode(&losses)),
+            RecordChange::delete(REPAIRS_KEY),
+        ])?;
         (self.losses, self.has_unsaved_losses) = (losses, false);
         Ok(())
     }
@@ -178,16 +190,26 @@ impl Storage {
             .get_record(LOSSES_KEY)
             .and_then(|bytes| codec::decode("losses", bytes).ok());
         self.losses = stored.unwrap_or_default();
+        let repairs = self
+            .get_record(REPAIRS_KEY)
+            .and_then(|bytes| codec::decode("repairs", bytes).ok());
         let losses = &mut self.losses;
-        for loss in self.report.describe_wal_damage() {
-            losses.has_lost_wal_data = true;
-            losses.add_description(loss);
+        losses.repairs = repairs.unwrap_or_default();
+        for damage in self.report.describe_wal_damage() {
+            losses.has_lost_wal_data |= !self.report.is_mirror_intact;
+            match self.report.is_mirror_intact {
+                true => add_description(&mut losses.repairs, damage),
+                false => add_description(&mut losses.descriptions, damage),
+            }
         }
         if self.report.is_synced_end_lost {
-            losses.add_description(format!(
-                "{SYNCED_END_PATH} is damaged or missing, so a loss of the last writes that this node \
+            add_description(
+                &mut losses.descriptions,
+                format!(
+                    "{SYNCED_END_PATH} is damaged or missing, so a loss of the last writes that this node \
                  saved before it stopped cannot be ruled out"
-            ));
+                ),
+            );
         }
         let previous_count = self.durable.checkpoint_count + self.report.lost_checkpoint_count;
         losses.checkpoint_count = losses.checkpoint_count.max(previous_count);
@@ -205,7 +227,10 @@ impl Storage {
 
     pub(super) fn save_losses(&mut self) -> Result<(), StoreError> {
         if self.has_unsaved_losses {
-            let mut changes = vec![RecordChange::put(LOSSES_KEY, codec::encode(&self.losses))];
+            let mut changes = vec![
+                RecordChange::put(LOSSES_KEY, codec::encode(&self.losses)),
+                RecordChange::put(REPAIRS_KEY, codec::encode(&self.losses.repairs)),
+            ];
             if self.losses.is_unhandled {
                 changes.push(RecordChange::put(UNHANDLED_LOSS_KEY, Vec::new()));
             }

@@ -86,7 +86,7 @@ impl Wal {
         let batches = self.batches.values().rev();
         let batches = batches.filter(|batch| batch.location.lock().1.segment <= segment);
         let records = self.records.iter();
-        let records = records.filter(|(_, record)| record.segment <= segment);
+        let records = records.filter(|(_, record)| record.position.segment <= segment);
         Compaction {
             segment,
             batch_ids: batches.map(|batch| batch.id).collect(),
@@ -100,7 +100,9 @@ impl Wal {
             && let Some(key) = compaction.keys.pop()
         {
             let record = self.records.get(&key);
-            if let Some(record) = record.filter(|record| record.segment <= compaction.segment) {
+            if let Some(record) =
+                record.filter(|record| record.position.segment <= compaction.segment)
+            {
                 byte_count += key.len() + record.value.len();
                 let value = Some(record.value.clone());
                 changes.push(RecordChange { key, value });

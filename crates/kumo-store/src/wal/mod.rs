@@ -61,7 +61,7 @@ struct Segment {
 
 struct Record {
     value: Bytes,
-    segment: u64,
+    position: WalPosition,
 }
 
 /// A batch in the WAL. It stays readable after compaction moves it or removes its segment.
@@ -146,6 +146,11 @@ impl Wal {
 
     pub fn get_record(&self, key: &[u8]) -> Option<&Bytes> {
         self.records.get(key).map(|record| &record.value)
+    }
+
+    /// The start of the last write that set the record `key`.
+    pub fn get_record_position(&self, key: &[u8]) -> Option<WalPosition> {
+        self.records.get(key).map(|record| record.position)
     }
 
     pub fn iter_records(&self, prefix: &[u8]) -> impl Iterator<Item = (&Bytes, &Bytes)> {
@@ -267,7 +272,8 @@ impl Wal {
         Ok(())
     }
 
-    fn get_end(&self) -> WalPosition {
+    /// The position after the last append.
+    pub fn get_end(&self) -> WalPosition {
         let (segment, offset) = match self.segments.last_key_value() {
             Some((&number, segment)) => (number, segment.length),
             None => (0, 0),
@@ -280,7 +286,7 @@ impl Wal {
     }
 
     fn index_write(&mut self, write: Write, position: WalPosition, byte_count: u64) {
-        self.index_changes(write.changes, position.segment);
+        self.index_changes(write.changes, position);
         let Some(id) = write.batch_id else {
             return;
         };
@@ -312,13 +318,13 @@ impl Wal {
         self.next_batch_id = self.next_batch_id.max((id | 1) + 1);
     }
 
-    fn index_changes(&mut self, changes: Vec<RecordChange>, segment: u64) {
+    fn index_changes(&mut self, changes: Vec<RecordChange>, position: WalPosition) {
         for RecordChange { key, value } in changes {
             let key_bytes = key.len() as u64 + RECORD_OVERHEAD_BYTES;
             let previous = match value {
                 Some(value) => {
                     self.live_bytes += key_bytes + value.len() as u64;
-                    self.records.insert(key, Record { value, segment })
+                    self.records.insert(key, Record { value, position })
                 }
                 None => self.records.remove(&key),
             };

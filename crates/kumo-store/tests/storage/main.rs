@@ -7,6 +7,7 @@ mod failed_sync;
 mod files;
 mod fixture;
 mod history;
+mod mirror;
 mod snapshot;
 mod synced_end;
 mod unreadable;

@@ -1,0 +1,160 @@
+//! The mirror: a second copy of this node's unconfirmed runs, and of the records that describe them.
+//!
+//! Its frames follow the slots of the synced end in one file, so one fsync covers both. They are written only after
+//! the WAL's fsync, so the mirror never has a write whose dependencies were not durable. See `journal/mirror.md`.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kumo_log::batch::{self, Batch, split_runs};
+use kumo_log::{LogId, Run, codec};
+
+use crate::error::StoreError;
+use crate::frame::{FrameBuffer, FrameFile, FrameScanner, SECTOR_LENGTH, Scanned};
+use crate::wal::{RecordChange, WalPosition};
+
+/// The frame kind whose payload is a WAL position and record changes, followed by a batch's bytes or by nothing.
+const MIRROR_FRAME: u8 = 7;
+/// The offset of the first frame. The slots have a sector to themselves.
+pub(crate) const MIRROR_START: u64 = SECTOR_LENGTH;
+
+/// The content of one frame.
+#[derive(Debug)]
+pub(crate) struct MirrorWrite {
+    /// The end of the WAL after `changes`. A record that the WAL has from this position on is newer.
+    pub wal_end: WalPosition,
+    pub changes: Vec<RecordChange>,
+    pub batch: Bytes,
+}
+
+/// All that the mirror must hold at one sync.
+#[derive(Debug)]
+pub(crate) struct MirrorContent {
+    pub wal_end: WalPosition,
+    pub records: Vec<RecordChange>,
+    pub runs: Vec<Run>,
+}
+
+/// What a sync job does to the mirror.
+#[derive(Debug, Default)]
+pub(crate) struct MirrorUpdate {
+    /// Replaces the file. It includes `writes`.
+    pub replacement: Option<MirrorContent>,
+    /// Appended, unless the replacement succeeds.
+    pub writes: Vec<MirrorWrite>,
+    /// Whether the file lacks nothing but `writes`.
+    pub is_complete: bool,
+    /// The file grows in multiples of this, so that most fsyncs write no metadata.
+    pub allocation_bytes: u64,
+}
+
+/// The result of a [`MirrorUpdate`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MirrorOutcome {
+    /// The file offset after the last frame, unless the mirror lacks a write.
+    pub end: Option<u64>,
+    pub is_replacement_refused: bool,
+}
+
+impl MirrorContent {
+    pub fn into_writes(self) -> Vec<MirrorWrite> {
+        let batches =
+            split_runs(&self.runs).map(|runs| (Vec::new(), Batch::encode(runs).into_parts().0));
+        std::iter::once((self.records, Bytes::new()))
+            .chain(batches)
+            .map(|(changes, batch)| MirrorWrite {
+                wal_end: self.wal_end,
+                changes,
+                batch,
+            })
+            .collect()
+    }
+}
+
+/// Encodes `writes` as frames from the file offset `offset` on.
+pub(crate) fn encode_writes(
+    offset: u64,
+    writes: &[MirrorWrite],
+) -> Result<FrameBuffer, StoreError> {
+    let mut frames = FrameBuffer::new(offset);
+    for write in writes {
+        let header = codec::encode(&(write.wal_end, &write.changes));
+        frames.push_frame(MIRROR_FRAME, &[&header, &write.batch])?;
+    }
+    Ok(frames)
+}
+
+/// Reads the batch of the frame at `offset`.
+pub(crate) fn read_batch(file: &FrameFile, offset: u64) -> Result<Bytes, StoreError> {
+    let (_, payload) = file.read_frame(offset)?;
+    let (_, batch) = decode_payload(&payload).ok_or_else(|| file.create_damage_error(offset))?;
+    Ok(payload.slice_ref(batch))
+}
+
+type FrameHeader = (WalPosition, Vec<RecordChange>);
+
+fn decode_payload(payload: &[u8]) -> Option<(FrameHeader, &[u8])> {
+    codec::decode_prefix_within("mirror write", payload, codec::MemoryLimit::Unlimited).ok()
+}
+
+/// One run in the mirror.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MirroredRun {
+    pub log: LogId,
+    pub start: u64,
+    pub end: u64,
+    pub frame_offset: u64,
+}
+
+/// The intact frames of the mirror, without their entries.
+#[derive(Debug, Default)]
+pub(crate) struct MirrorScan {
+    /// In the order of their frames.
+    pub runs: Vec<MirroredRun>,
+    /// The last change of each record, with its [`MirrorWrite::wal_end`].
+    pub records: BTreeMap<Bytes, (WalPosition, Option<Bytes>)>,
+    /// The offset after the last intact frame.
+    pub end: u64,
+    /// Whether bytes before `end` are invalid, or any sector is unreadable.
+    pub is_damaged: bool,
+}
+
+impl MirrorScan {
+    pub fn read(file: &FrameFile) -> Result<Self, StoreError> {
+        let mut scan = Self {
+            end: MIRROR_START,
+            ..Self::default()
+        };
+        let mut scanner = FrameScanner::new(file)?.with_offset(MIRROR_START);
+        while let Some(scanned) = scanner.scan_next()? {
+            if let Scanned::Frame(header) = scanned
+                && header.kind == MIRROR_FRAME
+                && let Some(payload) = scanner.read_payload(&header)?
+                && scan.add_frame(header.offset, payload).is_some()
+            {
+                scan.is_damaged |= header.offset != scan.end;
+                scan.end = header.get_end();
+            }
+        }
+        scan.is_damaged |= scanner.get_unreadable_end().is_some();
+        Ok(scan)
+    }
+
+    /// Returns `None`, and changes nothing, if `payload` is invalid.
+    fn add_frame(&mut self, frame_offset: u64, payload: &[u8]) -> Option<()> {
+        let ((wal_end, changes), batch) = decode_payload(payload)?;
+        if !batch.is_empty() {
+            let directory = batch::read_directory(batch).ok()?;
+            self.runs.extend(directory.iter().map(|run| MirroredRun {
+                log: run.log,
+                start: run.start,
+                end: run.end,
+                frame_offset,
+            }));
+        }
+        for RecordChange { key, value } in changes {
+            self.records.insert(key, (wal_end, value));
+        }
+        Some(())
+    }
+}

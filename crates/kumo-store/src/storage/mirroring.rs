@@ -1,0 +1,254 @@
+//! Decides what the mirror holds, and restores from it what the WAL has lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use kumo_chain::ChainState;
+use kumo_log::batch::Batch;
+use kumo_log::{LogId, PublicKey};
+use kumo_order::Graph;
+
+use super::Storage;
+use crate::error::StoreError;
+use crate::mirror::{
+    MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate, MirrorWrite,
+};
+use crate::wal::RecordChange;
+
+/// The mirror grows in steps of this fraction of a WAL segment.
+const ALLOCATIONS_PER_SEGMENT: u64 = 16;
+/// The most syncs between two attempts to replace the mirror.
+const MAX_RETRY_INTERVAL: u32 = 256;
+
+/// Selects the data of which the storage keeps a second copy.
+#[derive(Clone, Copy, Debug)]
+pub struct MirrorFilter {
+    /// The unconfirmed runs of this key are mirrored.
+    pub writer: PublicKey,
+    /// Whether the record with this key and value is mirrored. Such a record must be set together with a run.
+    pub is_mirrored_record: fn(&ChainState, &[u8], &[u8]) -> bool,
+}
+
+/// The core thread's knowledge of the mirror. Only sync jobs write the file.
+#[derive(Default)]
+pub(super) struct MirrorState {
+    filter: Option<MirrorFilter>,
+    /// What the file had at the start, until there is a filter to check it with.
+    scan: MirrorScan,
+    /// Whether the file lacks nothing but `pending_writes` and those of the running job.
+    is_complete: bool,
+    pending_writes: Vec<MirrorWrite>,
+    /// The logs in the file, and the number of their entries there.
+    logs: BTreeSet<LogId>,
+    entry_count: u64,
+    byte_count: u64,
+    /// A smaller file is not replaced to drop confirmed entries.
+    min_replaced_bytes: u64,
+    /// After a failed replacement, the syncs between attempts and those left until the next.
+    retry_interval: u32,
+    syncs_until_retry: u32,
+}
+
+/// The own runs of a batch that is about to be stored.
+pub(super) struct OwnRuns {
+    batch: Batch,
+    changes: Vec<RecordChange>,
+}
+
+impl MirrorState {
+    pub fn new(scan: MirrorScan, is_complete: bool, wal_segment_bytes: u64) -> Self {
+        Self {
+            logs: scan.runs.iter().map(|run| run.log).collect(),
+            entry_count: (scan.runs.iter().map(|run| run.end - run.start))
+                .fold(0, u64::saturating_add),
+            byte_count: scan.end.saturating_sub(MIRROR_START),
+            scan,
+            is_complete,
+            min_replaced_bytes: wal_segment_bytes,
+            ..Self::default()
+        }
+    }
+
+    pub fn finish_sync(&mut self, outcome: MirrorOutcome) {
+        self.is_complete = outcome.end.is_some();
+        self.byte_count = (outcome.end).map_or(self.byte_count, |end| end - MIRROR_START);
+        if outcome.is_replacement_refused {
+            // The counts already describe the replacement, and would not ask for another.
+            self.entry_count = u64::MAX;
+            self.retry_interval = (2 * self.retry_interval).clamp(1, MAX_RETRY_INTERVAL);
+            self.syncs_until_retry = self.retry_interval;
+        } else if self.syncs_until_retry == 0 {
+            self.retry_interval = 0;
+        }
+    }
+
+    fn count_unconfirmed_entries(&self, graph: &Graph) -> u64 {
+        let lengths = self.logs.iter().map(|log| graph.get_lengths(log));
+        lengths
+            .map(|lengths| lengths.stored - lengths.confirmed)
+            .sum()
+    }
+
+    fn needs_replacement(&self, graph: &Graph) -> bool {
+        !self.is_complete
+            || (self.byte_count > self.min_replaced_bytes
+                && self.entry_count > 2 * self.count_unconfirmed_entries(graph))
+    }
+}
+
+impl Storage {
+    /// Mirrors what `filter` selects, from the next sync on. Call it before any run is stored.
+    pub fn start_mirror(&mut self, filter: MirrorFilter) {
+        let scan = std::mem::take(&mut self.mirror.scan);
+        self.mirror.is_complete &= self.is_covered_by(&scan, filter);
+        self.mirror.filter = Some(filter);
+        // A crash between the two fsyncs leaves a write in the WAL only. No retry may acknowledge it before a sync.
+        self.sequence += u64::from(!self.mirror.is_complete && self.tail.is_some());
+    }
+
+    /// Whether every synced own run has a second copy. Only a disk that refuses writes keeps this false.
+    pub fn is_mirror_complete(&self) -> bool {
+        self.mirror.is_complete
+    }
+
+    /// Whether `scan` has all that `filter` selects.
+    fn is_covered_by(&self, scan: &MirrorScan, filter: MirrorFilter) -> bool {
+        let Some(graph) = self.graph() else {
+            return false;
+        };
+        let mut missing_ranges: BTreeMap<_, _> = (graph.iter_logs())
+            .filter(|(_, header, _)| header.writer == filter.writer)
+            .map(|(log, _, lengths)| (log, lengths.confirmed..lengths.stored))
+            .collect();
+        for run in &scan.runs {
+            if let Some(range) = missing_ranges.get_mut(&run.log)
+                && (run.start..run.end).contains(&range.start)
+            {
+                range.start = run.end;
+            }
+        }
+        let has_record = |(key, value): (&Bytes, &Bytes)| {
+            (scan.records.get(key)).is_some_and(|(_, mirrored)| mirrored.as_ref() == Some(value))
+        };
+        missing_ranges.values().all(|range| range.is_empty())
+            && (self.iter_mirrored_records(graph.chain(), filter)).all(has_record)
+    }
+
+    fn iter_mirrored_records<'a>(
+        &'a self,
+        chain: &'a ChainState,
+        filter: MirrorFilter,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
+        (self.iter_records(&[]))
+            .filter(move |(key, value)| (filter.is_mirrored_record)(chain, key, value))
+    }
+
+    /// The part of `batch` and `changes` that must be mirrored, if `batch` has an own run.
+    pub(super) fn select_own_runs(
+        &self,
+        batch: &Batch,
+        changes: &[RecordChange],
+    ) -> Option<OwnRuns> {
+        let (filter, chain) = (self.mirror.filter?, self.chain()?);
+        let runs = (batch.runs().iter()).filter(|run| run.header.writer == filter.writer);
+        let batch = match runs.clone().count() {
+            0 => return None,
+            count if count == batch.runs().len() => batch.clone(),
+            _ => Batch::encode(runs.cloned().collect()),
+        };
+        let is_mirrored = |RecordChange { key, value }: &&RecordChange| {
+            (value.as_ref()).is_none_or(|value| (filter.is_mirrored_record)(chain, key, value))
+        };
+        let changes = changes.iter().filter(is_mirrored).cloned().collect();
+        Some(OwnRuns { batch, changes })
+    }
+
+    /// Has the next sync job mirror runs that the WAL has just taken.
+    pub(super) fn queue_own_runs(&mut self, OwnRuns { batch, changes }: OwnRuns) {
+        let (mirror, (batch, runs)) = (&mut self.mirror, batch.into_parts());
+        for run in runs {
+            mirror.logs.insert(run.slice.log);
+            mirror.entry_count =
+                (mirror.entry_count).saturating_add(run.slice.entries.len() as u64);
+        }
+        mirror.pending_writes.push(MirrorWrite {
+            wal_end: self.wal.get_end(),
+            changes,
+            batch,
+        });
+    }
+
+    pub(super) fn begin_mirror_update(&mut self) -> MirrorUpdate {
+        self.mirror.syncs_until_retry = self.mirror.syncs_until_retry.saturating_sub(1);
+        MirrorUpdate {
+            replacement: self.collect_replacement(),
+            writes: std::mem::take(&mut self.mirror.pending_writes),
+            is_complete: self.mirror.is_complete,
+            allocation_bytes: self
+                .mirror
+                .min_replaced_bytes
+                .div_ceil(ALLOCATIONS_PER_SEGMENT),
+        }
+    }
+
+    /// The content of a new mirror, if the present one is incomplete or mostly confirmed.
+    fn collect_replacement(&mut self) -> Option<MirrorContent> {
+        let (filter, tail) = (self.mirror.filter?, self.tail.as_ref()?);
+        if self.mirror.syncs_until_retry > 0 || !self.mirror.needs_replacement(&tail.graph) {
+            return None;
+        }
+        // If the WAL is damaged, the present mirror has the only copy.
+        let runs = (tail.load_runs(&self.wal, |writer| writer == filter.writer, usize::MAX))
+            .inspect_err(|error| tracing::warn!("cannot read the runs to mirror: {error}"))
+            .ok()?;
+        let records = (self.iter_mirrored_records(tail.graph.chain(), filter))
+            .map(|(key, value)| RecordChange::put(key, value.clone()))
+            .collect();
+        self.mirror.logs = runs.iter().map(|run| run.slice.log).collect();
+        self.mirror.entry_count = self.mirror.count_unconfirmed_entries(&tail.graph);
+        Some(MirrorContent {
+            wal_end: self.wal.get_end(),
+            records,
+            runs,
+        })
+    }
+
+    /// Appends to the WAL each record and run of the mirror that it lacks.
+    pub(super) fn restore_from_mirror(&mut self) -> Result<(), StoreError> {
+        let scan = std::mem::take(&mut self.mirror.scan);
+        let changes: Vec<_> = (scan.records.iter())
+            .filter(|(key, (wal_end, value))| {
+                self.get_record(key) != value.as_ref()
+                    && self.wal.get_record_position(key) < Some(*wal_end)
+            })
+            .map(|(key, (_, value))| RecordChange {
+                key: key.clone(),
+                value: value.clone(),
+            })
+            .collect();
+        if !changes.is_empty() {
+            self.change_records(changes)?;
+        }
+        for runs in (scan.runs).chunk_by(|first, second| first.frame_offset == second.frame_offset)
+        {
+            let is_stored = (self.tail.as_ref()).is_some_and(|tail| {
+                (runs.iter()).all(|run| tail.has_entries(&run.log, run.start..run.end))
+            });
+            if !is_stored {
+                let batch = (self.synced_end.lock()).read_mirrored_batch(runs[0].frame_offset)?;
+                self.apply_change(|storage| match &mut storage.tail {
+                    Some(tail) => tail.append_recovered_batch(&mut storage.wal, &batch),
+                    None => storage.wal.append_batch(&batch, Vec::new()).map(drop),
+                })?;
+            }
+        }
+        // An earlier process may have crashed right after it filled a gap.
+        if self.has_detached_entries() && !self.has_unsaved_losses {
+            self.apply_change(Self::reattach_runs)?;
+        }
+        self.mirror.scan = scan;
+        // The WAL may have become shorter, and the positions in the mirror must not be ahead of it.
+        self.mirror.is_complete = false;
+        Ok(())
+    }
+}

@@ -1,0 +1,230 @@
+//! Damage to any one file takes no synced own run, and none of its records.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kumo_store::{MemoryFileSystem, MirrorFilter, RecordChange, Storage};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::*;
+
+const MIRROR_PATH: &str = "integrity/synced-end";
+
+/// Mirrors the fixture's runs, and the record of each unconfirmed one.
+fn start_mirror(mut storage: Storage) -> Storage {
+    storage.start_mirror(MirrorFilter {
+        writer: FIXTURE.runs[0].header.writer,
+        is_mirrored_record: |chain, key, _| match key {
+            [b'k', index] => u64::from(*index) >= chain.get_log_length(&FIXTURE.log),
+            key => key == b"last",
+        },
+    });
+    storage
+}
+
+fn create_mirrored_storage() -> (MemoryFileSystem, Storage) {
+    let (disk, storage) = create_storage();
+    (disk, start_mirror(storage))
+}
+
+fn restart_storage(disk: &MemoryFileSystem) -> Storage {
+    let mut storage = start_mirror(open_storage(disk));
+    storage.sync_now().unwrap();
+    storage.mark_loss_handled().unwrap();
+    storage
+}
+
+/// Flips a bit in, makes unreadable, shortens or deletes one file whose path starts with `prefix`.
+fn damage_file(disk: &MemoryFileSystem, prefix: &str, random: &mut ChaCha8Rng) {
+    let mut files = list_paths(disk, prefix);
+    files.retain(|(_, length)| *length > 0);
+    let (path, length) = files.choose(random).unwrap();
+    let offset = random.random_range(0..*length);
+    match random.random_range(0..4) {
+        0 => drop(disk.flip_bit(path, offset * 8)),
+        1 => disk.set_unreadable_range(path, offset..offset + 1),
+        2 => disk.truncate_file(path, Some(offset)),
+        _ => disk.truncate_file(path, None),
+    }
+}
+
+fn delete_wal(disk: &MemoryFileSystem) {
+    for (path, _) in list_paths(disk, "wal/") {
+        disk.truncate_file(&path, None);
+    }
+}
+
+#[track_caller]
+fn assert_stored(storage: &Storage, indexes: Range<u64>, seed: u64) {
+    assert!(get_stored_length(storage) >= indexes.end, "seed {seed}");
+    for index in indexes {
+        let value = storage.get_record(&[b'k', index as u8]);
+        assert_eq!(
+            value.map(|value| value[0]),
+            Some(index as u8),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn repeated_damage_to_one_file_at_a_time_takes_no_own_write() {
+    for seed in 0..300 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut storage) = create_mirrored_storage();
+        for start in (0..60).step_by(10) {
+            save_entries(&mut storage, start..start + 10);
+            if random.random() {
+                finish_maintenance(&mut storage);
+            }
+            disk.lose_power(random);
+            damage_file(&disk, ["wal/", MIRROR_PATH].choose(random).unwrap(), random);
+            storage = restart_storage(&disk);
+            assert_stored(&storage, 0..start + 10, seed);
+            assert!(!storage.has_detached_entries(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_write_that_a_crashed_process_left_in_the_wal_is_mirrored_by_the_next_one() {
+    for seed in 0..400 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut storage) = create_mirrored_storage();
+        save_entries(&mut storage, 0..13);
+        // Confirming most entries makes the next sync replace the mirror.
+        let checkpoint_count = seed % 2 * 6;
+        for records in get_records(0..checkpoint_count).chunks(2) {
+            storage.commit_checkpoints(records).unwrap();
+        }
+        let change = RecordChange::put(&[b'k', 13], vec![13]);
+        storage
+            .append_batch(encode_batch(13), vec![change])
+            .unwrap();
+        disk.crash_after_calls(seed / 2 % 20);
+        drop(storage.sync_now());
+        match random.random() {
+            true => disk.lose_power(random),
+            false => disk.restart_process(),
+        }
+        let storage = restart_storage(&disk);
+        let start = get_checkpoint_count(&storage) * CHECKPOINT_LENGTH;
+        disk.lose_power(random);
+        delete_wal(&disk);
+        assert_stored(
+            &open_storage(&disk),
+            start..get_stored_length(&storage).max(13),
+            seed,
+        );
+    }
+}
+
+#[test]
+fn a_crash_during_the_restoration_takes_no_own_write() {
+    for seed in 0..400 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut storage) = create_mirrored_storage();
+        save_entries(&mut storage, 0..8);
+        damage_file(&disk, "wal/", random);
+        disk.crash_after_calls(seed % 80);
+        let start = Storage::open(Arc::new(disk.clone()), SMALL_CONFIG);
+        drop(start.and_then(|storage| start_mirror(storage).sync_now()));
+        disk.lose_power(random);
+        assert_stored(&restart_storage(&disk), 0..8, seed);
+    }
+}
+
+#[test]
+fn damage_is_a_loss_only_if_the_mirror_is_damaged_too() {
+    let (original, mut storage) = create_mirrored_storage();
+    save_entries(&mut storage, 0..4);
+    let (_, full_length) = list_paths(&original, MIRROR_PATH).remove(0);
+    for length in (0..full_length).step_by(61).chain([full_length]) {
+        let disk = original.copy_disk();
+        delete_wal(&disk);
+        disk.truncate_file(MIRROR_PATH, Some(length));
+        restart_storage(&disk);
+        let mut storage = restart_storage(&disk);
+        let is_complete = get_stored_length(&storage) == 4;
+        assert!(is_complete || length < full_length);
+        assert_eq!(
+            storage.list_losses().is_empty(),
+            is_complete,
+            "length {length}"
+        );
+        assert_eq!(storage.list_repairs().len(), usize::from(is_complete));
+        storage.acknowledge_losses().unwrap();
+        storage.close().unwrap();
+        assert_eq!(open_storage(&disk).list_repairs(), [""; 0]);
+    }
+}
+
+#[test]
+fn the_newer_value_of_a_record_is_kept() {
+    for is_mirrored in [true, false] {
+        let (disk, mut storage) = create_mirrored_storage();
+        let mut append_entry = |index: u8| {
+            let change = RecordChange::put(b"last", vec![index]);
+            storage
+                .append_batch(encode_batch(index.into()), vec![change])
+                .unwrap();
+            if index == 0 || is_mirrored {
+                storage.sync_now().unwrap();
+            }
+            list_paths(&disk, "wal/").remove(0)
+        };
+        let (path, length) = append_entry(0);
+        append_entry(1);
+        match is_mirrored {
+            true => disk.truncate_file(&path, Some(length)),
+            false => assert!(disk.flip_bit(&path, (length - 60) * 8)),
+        }
+        let storage = restart_storage(&disk);
+        assert_eq!(storage.list_repairs().len(), 1);
+        assert_eq!(get_stored_length(&storage), 2);
+        assert_eq!(storage.get_record(b"last").unwrap()[..], [1]);
+    }
+}
+
+#[test]
+fn the_mirror_is_bounded_by_the_unconfirmed_entries() {
+    let (disk, mut storage) = create_mirrored_storage();
+    save_entries(&mut storage, 0..3);
+    for count in (0..58).step_by(2) {
+        let start = count * CHECKPOINT_LENGTH + 3;
+        save_entries(&mut storage, start..start + 2 * CHECKPOINT_LENGTH);
+        save_checkpoints(&mut storage, count..count + 2);
+        let byte_count: u64 = list_paths(&disk, "integrity/")
+            .iter()
+            .map(|file| file.1)
+            .sum();
+        assert!(
+            byte_count < 4096 + 2 * SMALL_CONFIG.wal_segment_bytes,
+            "{byte_count}"
+        );
+    }
+    delete_wal(&disk);
+    assert_stored(&open_storage(&disk), 116..119, 0);
+}
+
+#[test]
+fn a_write_that_a_full_disk_kept_out_of_the_mirror_is_mirrored_once_there_is_space() {
+    let (disk, mut storage) = create_mirrored_storage();
+    save_entries(&mut storage, 0..1);
+    storage.append_batch(encode_batch(1), Vec::new()).unwrap();
+    disk.set_free_bytes(Some(0));
+    for _ in 0..3 {
+        storage.sync_now().unwrap();
+        assert!(!storage.is_mirror_complete());
+    }
+    let copy = disk.copy_disk();
+    delete_wal(&copy);
+    assert!(!open_storage(&copy).list_losses().is_empty());
+
+    disk.set_free_bytes(None);
+    save_entries(&mut storage, 2..6);
+    assert!(storage.is_mirror_complete());
+    delete_wal(&disk);
+    assert_stored(&open_storage(&disk), 2..6, 0);
+}
