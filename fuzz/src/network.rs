@@ -328,7 +328,7 @@ impl Network {
         for node in 0..self.confirmer_count {
             let wait = self.nodes[&node].replica.get_status().confirmation_wait;
             if wait.is_some_and(|text| text.contains("trust-disk")) {
-                self.send_request(node, Request::TrustDisk);
+                self.send_request(node, Request::TrustDisk { accepts_data_loss: true });
             }
         }
     }

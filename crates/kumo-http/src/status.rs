@@ -100,6 +100,8 @@ pub struct Status {
     pub confirmer_state: Option<String>,
     /// Why confirmation is waiting and what to do, in plain terms.
     pub confirmation_wait: Option<String>,
+    /// The rebooted hubs, if confirmation resumes once an admin passes them to `/v1/confirmer/trust-hubs`. Otherwise empty.
+    pub resumable_hubs: Vec<String>,
     /// What else needs an operator's attention.
     pub problems: Vec<String>,
     /// What the ledger asks a person to do, though the node works.
@@ -193,6 +195,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         leader: replica.leader,
         confirmer_state: replica.confirmer_state.map(describe_confirmer),
         confirmation_wait: replica.confirmation_wait,
+        resumable_hubs: replica.resumable_hubs,
         problems: replica.problems,
         checkpoint_count: replica.checkpoint_count,
         known_checkpoint_count: replica.known_checkpoint_count,
@@ -323,13 +326,25 @@ pub async fn trust_hubs(State(state): State<ApiState>, body: Body) -> ApiResult<
     Ok(Json(json!({"trusted": true})))
 }
 
+/// Parameters of `POST /v1/confirmer/trust-disk`.
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TrustQuery {
+    /// Gives up the confirmed entries that the disk lacks. Without it, a hub that knows of a loss answers 409 `hub_lost_data`.
+    #[serde(default)]
+    accept_data_loss: bool,
+}
+
 /// Declares that this confirmer's disk is not an old copy.
 ///
 /// It then votes again after a reboot, without waiting for the other confirmers. If the disk was
 /// restored from a backup, confirmed entries can be lost.
-#[utoipa::path(post, path = "/v1/confirmer/trust-disk",
+#[utoipa::path(post, path = "/v1/confirmer/trust-disk", params(TrustQuery),
     responses((status = 200, description = "The confirmer is current", body = Object)))]
-pub async fn trust_disk(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+pub async fn trust_disk(
+    State(state): State<ApiState>,
+    parameters: Parameters<TrustQuery>,
+) -> ApiResult<Json<Value>> {
     let status = state.node.get_status().await?;
     if status.confirmer_state.is_none() && !status.is_candidate {
         return Err(ApiError::new(
@@ -338,6 +353,9 @@ pub async fn trust_disk(State(state): State<ApiState>) -> ApiResult<Json<Value>>
             "this node is not a confirmer",
         ));
     }
-    state.node.trust_disk().await?;
+    match parameters.route.accept_data_loss {
+        true => state.node.accept_data_loss().await?,
+        false => state.node.trust_disk().await?,
+    }
     Ok(Json(json!({"trusted": true})))
 }

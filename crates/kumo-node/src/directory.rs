@@ -103,6 +103,13 @@ impl DataDirectory {
             return Err(SetupError::AlreadyInitialized(self.path.clone()));
         }
         let _lock = lock?;
+        if let Some(directory) = &settings.durable_marker_directory {
+            marker::get_durable_path(
+                &self.path.join(directory),
+                &self.prepare_data_path()?,
+                identity,
+            )?;
+        }
         crate::recovery::UnmergedWrites::remove_record(&self.path)?;
         marker::create_marker(&self.runtime_directory, identity)?;
         if !self.path.join(SETTINGS_FILE).exists() || *settings != Settings::default() {

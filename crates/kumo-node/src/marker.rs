@@ -13,7 +13,6 @@ use kumo_platform::{get_user_runtime_directory, read_path_identity};
 use kumo_store::{BootMarker, FileBootMarker, MemoryBootMarker};
 
 use crate::directory::{create_private_directory, sync_directory, write_private_file};
-use crate::origin::get_directory_record_path;
 use crate::{Identity, SetupError, generate_random_bytes};
 
 /// A file in `data/` that names the runtime directory of a key's first marker, until the key's first use.
@@ -249,7 +248,7 @@ fn supersede_other_markers(
 }
 
 /// A marker on the data's file system would be restored together with the data.
-fn get_durable_path(
+pub(crate) fn get_durable_path(
     directory: &Path,
     data_path: &Path,
     identity: &Identity,
@@ -307,8 +306,7 @@ pub(crate) fn remove_markers(
         sync_directory(path.parent().expect("the flag is in a directory"))?;
     }
     let growth_path = find_growth_path(identity);
-    for path in [path, &get_directory_record_path(path)]
-        .into_iter()
+    for path in std::iter::once(path)
         .chain(growth_path.as_deref())
         .chain(find_choice_path(identity).as_deref())
         .chain(durable_path.as_deref())

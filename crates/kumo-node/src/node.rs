@@ -275,8 +275,21 @@ impl Node {
 
     /// Declares that this confirmer's disk is not an old copy, so that it votes again after a reboot
     /// without waiting for other confirmers. If that is wrong, confirmed entries can be lost.
+    ///
+    /// It fails with [`RequestError::HubLostData`] if the node knows that its disk is empty, damaged or old.
     pub async fn trust_disk(&self) -> Result<(), NodeError> {
-        self.send_request(Request::TrustDisk).await.map(drop)
+        let accepts_data_loss = false;
+        self.send_request(Request::TrustDisk { accepts_data_loss })
+            .await
+            .map(drop)
+    }
+
+    /// Like [`trust_disk`](Self::trust_disk), but also after a detected loss. It gives up the confirmed entries that the disk lacks.
+    pub async fn accept_data_loss(&self) -> Result<(), NodeError> {
+        let accepts_data_loss = true;
+        self.send_request(Request::TrustDisk { accepts_data_loss })
+            .await
+            .map(drop)
     }
 
     /// Removes the reports of lost data from the status, durably. It restores nothing.

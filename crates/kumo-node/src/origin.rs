@@ -1,4 +1,4 @@
-//! Recognizes a data directory that was put back from a copy of its files.
+//! Recognizes a data directory that was put back from a copy of its files, if a reboot has cleared the boot marker.
 //!
 //! No copy has the inode number and change time of its original. An incremental restore skips the files
 //! that have not changed since the backup, so the file whose inode is recorded is replaced regularly.
@@ -11,7 +11,6 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use kumo_platform::read_path_identity;
 
 use crate::SetupError;
-use crate::directory::write_private_file;
 use crate::marker::{create_recorded_file, describe_inode};
 
 /// Empty files in `data/`. They alternate, so that the record describes one of them after any crash.
@@ -37,28 +36,6 @@ pub(crate) fn is_data_copied(data_path: &Path) -> bool {
         }),
         None => data_path.join(RECORD_FILE).exists(),
     }
-}
-
-/// Whether the last process with the marker at `marker_path` ran on another directory than `data_path`. A directory
-/// that was renamed back has its original files, and still is older than that marker.
-pub(crate) fn is_directory_replaced(data_path: &Path, marker_path: &Path) -> bool {
-    let expected = fs::read_to_string(get_directory_record_path(marker_path));
-    matches!((expected, read_path_identity(data_path)), (Ok(expected), Ok(actual)) if expected != actual.file_id.to_string())
-}
-
-/// Records that the marker at `marker_path` describes `data_path`. Call it once the replica has recorded any data loss.
-pub(crate) fn record_directory(data_path: &Path, marker_path: &Path) {
-    let identity = read_path_identity(data_path).map_err(SetupError::for_file(data_path));
-    let path = get_directory_record_path(marker_path);
-    if let Err(error) =
-        identity.and_then(|data| write_private_file(&path, &data.file_id.to_string()))
-    {
-        tracing::warn!("cannot record which data directory the boot marker describes: {error}");
-    }
-}
-
-pub(crate) fn get_directory_record_path(marker_path: &Path) -> PathBuf {
-    marker_path.with_added_extension("directory")
 }
 
 /// Makes the files in `data_path` the originals. Call it once the replica has recorded any data loss.

@@ -96,6 +96,14 @@ impl StagedWrites {
         self.logs.insert(end.log, WrittenPart { rank, length });
     }
 
+    /// Adds the operations up to `end`. An unknown log gets the lowest rank, so that its heads decide its position.
+    pub fn extend_log(&mut self, end: Head) {
+        match self.logs.get_mut(&end.log) {
+            Some(part) => part.length = part.length.max(end.length),
+            None => self.add_previous_log(end, 0),
+        }
+    }
+
     /// Forgets the operations of `log`, whose indexes now name the entries of another branch.
     pub fn remove_log(&mut self, log: &LogId) {
         self.logs.remove(log);

@@ -207,7 +207,10 @@ pub enum Request {
     /// Answered with [`Reply::Fleet`].
     ListFleet,
     /// Makes a `recovering` confirmer `current` on the operator's word.
-    TrustDisk,
+    TrustDisk {
+        /// Whether to do so even if the node knows that its disk lost data.
+        accepts_data_loss: bool,
+    },
     /// Sends an admin's word to the rebooted confirmers with these names. Repeat it while it is
     /// answered with [`RequestError::HubNotCurrent`].
     TrustHubs(Vec<String>),
@@ -494,7 +497,9 @@ pub enum RequestError {
     #[error("member {0:?} is not a confirmer")]
     NotConfirmer(String),
     /// A hub of [`Request::TrustHubs`] knows that its disk is not intact.
-    #[error("hub {0:?} has lost data; only `kumo confirmer trust-disk` on that hub overrides this")]
+    #[error(
+        "hub {0:?} has lost data, and could confirm over entries that it lacks; connect the node with the most checkpoints, and only then run `kumo confirmer trust-disk --accept-data-loss` on that hub"
+    )]
     HubLostData(String),
     /// The disk cannot be trusted, because it has only part of a bundle.
     #[error(

@@ -287,6 +287,7 @@ fn a_lost_write_that_the_status_omits_is_caught() {
         .unwrap();
     cluster.run_for(Duration::from_secs(1)).unwrap();
     cluster.delete_file(device, "wal/");
+    cluster.delete_file(device, "integrity/");
     let violation = cluster.start_node(device).unwrap_err();
     assert_eq!(violation.property, Property::ExactlyOnce);
 }

@@ -38,6 +38,11 @@ pub trait BootMarker: Debug + Send {
     /// Replaces the content. After an error, the caller must not send the vote that it covers.
     fn write_marker(&mut self, content: &[u8]) -> io::Result<()>;
 
+    /// Like [`write_marker`](Self::write_marker), but a durable copy keeps its content, so nothing is synced.
+    fn write_volatile_marker(&mut self, content: &[u8]) -> io::Result<()> {
+        self.write_marker(content)
+    }
+
     /// Returns the confirmed length in the growth record, which survives a reboot, or 0 without one.
     fn read_growth_record(&self) -> u64 {
         0
@@ -128,13 +133,14 @@ impl BootMarker for FileBootMarker {
     }
 
     fn write_marker(&mut self, content: &[u8]) -> io::Result<()> {
-        let add_path = |path: &Path, error: io::Error| {
-            io::Error::new(error.kind(), format!("{}: {error}", path.display()))
-        };
         if let Some(path) = &self.durable_path {
             write_durable_copy(path, &mut self.durable_file_id, content)
                 .map_err(|error| add_path(path, error))?;
         }
+        self.write_volatile_marker(content)
+    }
+
+    fn write_volatile_marker(&mut self, content: &[u8]) -> io::Result<()> {
         let result = record_marker_content(&self.path, content)
             .and_then(|()| self.open_file())
             .and_then(|file| write_file(file, content));
@@ -159,6 +165,10 @@ impl BootMarker for FileBootMarker {
     fn write_choice_record(&mut self, content: &[u8]) -> io::Result<()> {
         write_durable_record(self.choice_path.as_deref(), content)
     }
+}
+
+fn add_path(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 fn write_durable_record(path: Option<&Path>, content: &[u8]) -> io::Result<()> {

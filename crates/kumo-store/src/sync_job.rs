@@ -32,7 +32,7 @@ impl SyncTarget {
 pub(crate) struct SyncPoint {
     pub sequence: u64,
     pub wal_position: WalPosition,
-    pub storage_nonce: Option<u128>,
+    pub storage_nonce: Option<u64>,
     /// WAL segments before this one hold no live data once the sync completes.
     pub first_wal_segment: u64,
     /// The checkpoint count of the newest chain state in the history.

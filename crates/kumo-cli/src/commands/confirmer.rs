@@ -23,17 +23,27 @@ pub enum ConfirmerCommand {
         /// On an admin: do it for the rebooted hubs with these names instead.
         #[arg(value_name = "HUB")]
         hubs: Vec<String>,
+        /// Do it although this hub knows that its disk is empty, damaged or old. The confirmed
+        /// entries that it lacks are given up, so first connect the node with the most checkpoints.
+        #[arg(long, conflicts_with = "hubs")]
+        accept_data_loss: bool,
     },
 }
 
 pub async fn run_confirmer_command(
     client: &Client,
-    ConfirmerCommand::TrustDisk { hubs }: ConfirmerCommand,
+    ConfirmerCommand::TrustDisk {
+        hubs,
+        accept_data_loss,
+    }: ConfirmerCommand,
     is_json: bool,
 ) -> Result<()> {
     let (request, text) = match hubs.is_empty() {
         true => (
-            client.build_request(Method::POST, "/v1/confirmer/trust-disk"),
+            client.build_request(
+                Method::POST,
+                &format!("/v1/confirmer/trust-disk?accept_data_loss={accept_data_loss}"),
+            ),
             "This confirmer now trusts its disk.",
         ),
         false => (

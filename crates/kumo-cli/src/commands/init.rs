@@ -7,12 +7,15 @@ use anyhow::Result;
 use kumo_chain::{DEFAULT_PERIOD_LENGTH, MAX_CONFIRMERS};
 use kumo_ledger::Ledger;
 use kumo_log::DatabaseId;
-use kumo_node::{DataDirectory, Identity};
+use kumo_node::{DataDirectory, Identity, Settings};
 use kumo_view::Application;
 use serde_json::json;
 
 use super::serve::NetworkArguments;
 use crate::output::print_result;
+
+const DURABLE_MARKER_NOTE: &str = "note: after a power cut of most hubs, confirmation waits for `kumo confirmer trust-disk`. \
+    To resume without that, set `durable_marker_directory` in each hub's kumo.toml to a directory on another medium.";
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").args(["name", "database"]).required(true))]
@@ -26,9 +29,14 @@ pub struct InitArguments {
     /// Create an identity for the existing database with this id.
     #[arg(long, value_name = "ID")]
     database: Option<DatabaseId>,
+    /// Recommended for hubs: a directory on another medium, such as an SD card, that is never backed
+    /// up or restored. The hub can then tell a reboot from a restore, and resumes by itself after a
+    /// power cut. Otherwise a majority of rebooted hubs waits for `kumo confirmer trust-disk`.
+    #[arg(long, value_name = "DIRECTORY")]
+    durable_marker_directory: Option<PathBuf>,
     /// The most hubs that the new database can ever have. With nearly that many, hubs that have all
-    /// rebooted resume by themselves, and so would restored disk images. Without this option, they
-    /// wait for `kumo confirmer trust-disk`.
+    /// rebooted resume by themselves, and so would restored disk images. Prefer
+    /// `--durable-marker-directory`, which has no such risk.
     #[arg(long, value_name = "COUNT", conflicts_with = "database",
         value_parser = clap::value_parser!(u8).range(1..=MAX_CONFIRMERS as i64))]
     planned_hubs: Option<u8>,
@@ -60,8 +68,17 @@ pub fn initialize_node(arguments: InitArguments, is_json: bool) -> Result<()> {
             }
         }
     };
-    DataDirectory::new(arguments.data_dir)
-        .initialize(&identity, &arguments.network.into_settings()?)?;
+    let marker_directory = arguments.durable_marker_directory.map(std::path::absolute);
+    let settings = Settings {
+        durable_marker_directory: marker_directory.transpose()?,
+        ..arguments.network.into_settings()?
+    };
+    let directory = DataDirectory::new(arguments.data_dir);
+    directory.initialize(&identity, &settings)?;
+    let is_hub = arguments.database.is_none();
+    if is_hub && !is_json && (directory.read_settings()?.durable_marker_directory).is_none() {
+        eprintln!("{DURABLE_MARKER_NOTE}");
+    }
     let text = match arguments.database {
         Some(_) => identity.public_key().to_string(),
         None => identity.database.to_string(),

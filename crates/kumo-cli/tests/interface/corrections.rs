@@ -595,7 +595,7 @@ fn the_precheck_refuses_a_delivery_that_the_second_rules_have_forgotten() {
     hub.start(&[]);
     hub.wait_until_ready();
     hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
     hub.write_confirmed(&[build_receive("port", "insulin", 1000)]);
     let build_trip = |index| {
@@ -675,7 +675,7 @@ fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rul
     hub.start(&[]);
     hub.wait_until_ready();
     hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
     hub.write_confirmed(&[
         build_receive("port", "insulin", 100),

@@ -92,7 +92,7 @@ fn back_up_hub(hub: &mut TestNode) {
 
 fn start_trusted_hub(hub: &mut TestNode) {
     start_node(hub, "hub", &[]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
 }
 
@@ -167,7 +167,8 @@ fn hubs_that_confirmed_over_a_backup_merge_the_lost_chain_once() {
     hubs.iter().for_each(|hub| restore_backup(hub, "node"));
     start_hubs(&mut hubs);
     for hub in &hubs {
-        hub.post("/v1/confirmer/trust-disk", &json!({})).expect_ok();
+        hub.post("/v1/confirmer/trust-disk?accept_data_loss=true", &json!({}))
+            .expect_ok();
         hub.wait_until_ready();
     }
     writes.push((
@@ -178,7 +179,7 @@ fn hubs_that_confirmed_over_a_backup_merge_the_lost_chain_once() {
         restart_node(&mut tablet, "tablet", &[address]);
         wait_for_problem(hub, "two certificates conflict");
         hub.assert_command_fails(
-            &["confirmer", "trust-disk"],
+            &["confirmer", "trust-disk", "--accept-data-loss"],
             b"",
             "kumo recover choose-chain",
         );
@@ -275,7 +276,11 @@ fn a_takeover_replaces_lost_hubs_and_devices_follow_with_their_work() {
     restart_node(&mut leading, "leading", &[address]);
     wait_for_explanation(&leading, "kumo recover follow");
     wait_for_problem(&survivor, "another confirmed chain than \\\"leading");
-    survivor.assert_command_fails(&["confirmer", "trust-disk"], b"", "does not help");
+    survivor.assert_command_fails(
+        &["confirmer", "trust-disk", "--accept-data-loss"],
+        b"",
+        "does not help",
+    );
     run_recovery(&survivor, &["choose-chain", &export_bundle(&leading)]);
     leading.kill();
     run_recovery(&leading, &["accept", code]);
@@ -364,7 +369,7 @@ fn a_restored_hub_follows_the_chain_of_a_tablet_and_merges_its_own() {
     restore_backup(&hub, "node");
     let start_hub = |hub: &mut TestNode| {
         start_node(hub, "hub", &[]);
-        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
         hub.wait_until_ready();
     };
     start_hub(&mut hub);

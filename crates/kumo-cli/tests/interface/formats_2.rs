@@ -82,7 +82,7 @@ fn a_hub_opens_with_its_view_delta_its_card_index_and_its_fleet_records() {
 #[test]
 fn a_device_follows_the_stored_takeover_with_the_writes_of_two_logs() {
     let (hub, mut tablet) = (start_fixture("hub"), start_fixture("tablet"));
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     tablet.kill();
     let settings = DataDirectory::new(hub.data_directory())
         .read_settings()

@@ -430,7 +430,7 @@ fn a_founder_that_reboots_before_its_first_start_saves_writes_and_does_not_vote(
     assert_eq!(status["confirmer_state"], "recovering");
     assert_eq!(status["confirmed_length"], 0);
 
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     receive_rice(&hub);
     assert_eq!(hub.get_items("/v1/stock?view=confirmed")[0]["quantity"], 2);
 }
@@ -453,7 +453,7 @@ fn a_first_disk_without_its_marker_does_not_resume_under_a_plan_of_one_hub() {
         power_off(&mut hub);
     }
     hub.start(&[]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
     receive_rice(&hub);
     wait_until("all three writes are confirmed", || {
@@ -469,7 +469,7 @@ fn an_image_from_before_the_first_start_does_not_vote() {
         let (data_path, image_path) = (hub.data_directory().join("data"), hub.get_path("image"));
         fs::rename(&data_path, &image_path).unwrap();
         hub.start(&[]);
-        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
         hub.wait_until_ready();
         receive_rice(&hub);
         power_off(&mut hub);
@@ -621,7 +621,7 @@ fn a_wiped_single_hub_is_restored_by_a_whole_bundle_after_a_truncated_one() {
         expected_hash
     );
     wait_for_explanation(&hub, "lost data: hub");
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     receive_rice(&hub);
     assert_eq!(get_status(&hub)["problems"], json!([]));
 
@@ -705,7 +705,7 @@ fn a_durable_marker_tells_a_reboot_from_a_restore() {
     assert_eq!(get_status(&hub)["state"], "catching_up");
 
     medium.close().unwrap();
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     assert!(
         get_status(&hub)["problems"]
             .to_string()
@@ -778,7 +778,7 @@ fn a_restored_or_wiped_only_hub_dials_the_device_in_its_peer_option() {
             get_status(&hub)["checkpoint_count"] == get_status(&device)["checkpoint_count"]
         });
         hub.wait_until_ready();
-        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
         hub.wait_for_same_view(&device);
         assert_eq!(hub.get_items("/v1/stock?item=rice")[0]["quantity"], 1);
         assert!(hub.terminate());

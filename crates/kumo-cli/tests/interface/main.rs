@@ -27,6 +27,7 @@ mod preview_tombstones;
 mod reads;
 mod recipes;
 mod replication;
+mod restores;
 mod retries;
 mod rules_upgrade;
 mod search;

@@ -41,7 +41,7 @@ fn start_without_view(node: &mut TestNode) {
 /// A copy has no boot marker, and no peer to recover from.
 fn trust_disk(hub: &mut TestNode) {
     hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
 }
 
 fn get_history(node: &TestNode) -> Value {
@@ -307,7 +307,7 @@ fn the_choice_is_made_and_reaches_a_device_under_steady_writes() {
     });
     let operation = json!({"type": "kv.put", "key": "key", "value": 1});
     std::thread::scope(|scope| {
-        scope.spawn(|| hub.run_json(&["confirmer", "trust-disk"]));
+        scope.spawn(|| hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]));
         wait_until("the tablet has the chosen outcomes", || {
             hub.post("/v1/operations", &operation).expect_ok();
             !has_unverified_view(&tablet) && get_history(&tablet) == expected

@@ -67,7 +67,7 @@ impl Fleet {
             wait_reason.contains("lost data: hub, hub-1, hub-2")
         });
         for hub in &self.hubs {
-            hub.run_json(&["confirmer", "trust-disk"]);
+            hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
         }
     }
 

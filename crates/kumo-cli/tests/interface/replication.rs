@@ -218,7 +218,7 @@ fn the_only_hub_fetches_what_it_lost_before_it_confirms_again() {
         }
         hub.start(&["--site", "hub"]);
         hub.wait_until_ready();
-        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
 
         device.write_confirmed(&[build_receive("north", "rice", 2)]);
         hub.wait_for_same_view(&device);
@@ -236,7 +236,7 @@ fn a_wiped_hub_with_no_peer_starts_again_on_the_operators_word() {
     hub.start(&["--site", "hub"]);
     assert_eq!(hub.get("/v1/status").expect_ok()["state"], "catching_up");
 
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
     hub.write_confirmed(&[build_receive("north", "rice", 2)]);
     assert_eq!(hub.get_items("/v1/stock")[0]["quantity"], 2);

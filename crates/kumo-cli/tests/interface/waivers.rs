@@ -15,7 +15,17 @@ pub fn damage_entries(node: &TestNode, writer: &TestNode) {
 
 /// Inverts the first byte of each copy of `key` in the write-ahead log of `node`.
 pub fn damage_wal(node: &TestNode, key: &[u8]) {
-    for file in std::fs::read_dir(node.data_directory().join("data/wal")).unwrap() {
+    damage_files(node, "data/wal", key);
+}
+
+/// Like [`damage_wal`], and in the mirror too.
+pub fn damage_both_copies(node: &TestNode, key: &[u8]) {
+    damage_wal(node, key);
+    damage_files(node, "data/integrity", key);
+}
+
+fn damage_files(node: &TestNode, directory: &str, key: &[u8]) {
+    for file in std::fs::read_dir(node.data_directory().join(directory)).unwrap() {
         let path = file.unwrap().path();
         let mut bytes = std::fs::read(&path).unwrap();
         while let Some(offset) = bytes.windows(key.len()).position(|window| window == key) {
@@ -56,7 +66,7 @@ fn a_write_behind_a_damaged_one_is_detached_until_a_neighbour_supplies_that() {
     assert!(neighbour.terminate());
     let id = put_value(&device, "intact-key").expect_ok()["id"].take();
     assert!(device.terminate());
-    damage_wal(&device, b"damaged-key");
+    damage_both_copies(&device, b"damaged-key");
 
     hub.start(&["--site", "hub"]);
     device.start(&["--site", "device", "--peer", &hub.listen_address]);
@@ -97,12 +107,12 @@ fn known_issue_a_write_that_is_entered_again_counts_twice_if_a_copy_turns_up() {
         neighbour.get_quantities("")["north/rice/"] == 10
     });
     assert!(neighbour.terminate() && device.terminate());
-    damage_wal(&device, b"damaged-key");
+    damage_both_copies(&device, b"damaged-key");
 
     hub.start(&["--site", "hub"]);
     device.start(&["--site", "device", "--peer", &hub.listen_address]);
     device.wait_until_ready();
-    device.write_confirmed(&[build_receive("north", "rice", 10)]);
+    device.write(build_receive("north", "rice", 10));
     device.run_json(&["storage", "acknowledge-loss"]);
     neighbour.start(&["--site", "neighbour", "--peer", &hub.listen_address]);
     wait_for_key(&hub, "damaged-key");

@@ -127,7 +127,6 @@ impl Node {
         let path = DataDirectory::new(&self.data_directory)
             .get_marker_path(&self.create_identity(genesis));
         // A marker that is already missing is the intended result.
-        let _ = fs::remove_file(path.with_added_extension("directory"));
         let _ = fs::remove_file(path);
     }
 

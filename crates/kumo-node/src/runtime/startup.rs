@@ -23,9 +23,7 @@ use super::{
 };
 use crate::directory::{RunMode, sync_directory};
 use crate::marker::{has_unused_key_record, open_marker, record_key_use};
-use crate::origin::{
-    is_data_copied, is_directory_replaced, record_data_origin, record_directory, renew_data_origin,
-};
+use crate::origin::{is_data_copied, record_data_origin, renew_data_origin};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
 };
@@ -57,11 +55,6 @@ pub(crate) fn start_runtime(
         )?,
     };
     let duplicate_key = (marker_lock.is_none() && !is_download).then(|| identity.public_key());
-    let marker_path = marker_lock
-        .is_some()
-        .then(|| directory.get_marker_path(identity));
-    let is_replaced = marker.read_marker().is_some()
-        && (marker_path.as_ref()).is_some_and(|path| is_directory_replaced(&data_path, path));
     locks.extend(marker_lock);
 
     let file_system = DiskFileSystem::open(&data_path).map_err(SetupError::for_file(&data_path))?;
@@ -93,7 +86,7 @@ pub(crate) fn start_runtime(
         genesis: identity.genesis.clone(),
         planned_confirmer_count: settings.planned_hubs.map(u8::from),
         accepted_takeovers: settings.accepted_takeovers.clone(),
-        is_data_copied: is_replaced || is_data_copied(&data_path),
+        is_data_copied: is_data_copied(&data_path),
         seed: generate_random_bytes(),
     };
     let mut replica = Replica::open(
@@ -114,9 +107,6 @@ pub(crate) fn start_runtime(
     ));
     record_key_use(&data_path)?;
     record_data_origin(&data_path);
-    if let Some(marker_path) = marker_path {
-        record_directory(&data_path, &marker_path);
-    }
     start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;
     Ok(runtime)
 }

@@ -46,7 +46,7 @@ use crate::{
     local_log::{
         marker::MarkerState,
         readiness::{Origin, Readiness},
-        startup::{get_chain_size, read_stored_votes, sync_record},
+        startup::{get_chain_size, sync_record},
         writer::LocalWriter,
     },
     replication::history_repair::HistoryRepair,
@@ -188,8 +188,8 @@ impl ConfirmationDriver {
     }
 
     /// Call it before the view shows what a sync has made durable.
-    pub fn handle_sync(&mut self, storage: &kumo_store::Storage) {
-        self.marker.raise_confirmed_length(storage);
+    pub fn handle_sync(&mut self, storage: &mut kumo_store::Storage) {
+        self.marker.handle_sync(storage);
     }
 
     /// Whether this new confirmer withholds its votes, because it has lost history since it was a candidate.
@@ -291,7 +291,7 @@ impl ConfirmationDriver {
         }
         self.save_vote(context);
         self.update_loss_record(&mut context.storage);
-        self.handle_sync(&context.storage);
+        self.handle_sync(&mut context.storage);
         if self.needs_fresh_entry || self.unsaved_vote.is_some() {
             context.env.wake_at(now + STORAGE_RETRY_DELAY);
         }
@@ -567,6 +567,7 @@ impl ConfirmationDriver {
         &mut self,
         context: &mut Context,
         readiness: &mut Readiness,
+        accepts_data_loss: bool,
     ) -> Result<(), RequestError> {
         let is_current = self.machine().is_some_and(|machine| machine.is_current());
         if is_current && readiness.is_readable() {
@@ -582,6 +583,14 @@ impl ConfirmationDriver {
                 readiness,
                 context.env.now(),
             )?;
+        }
+        if self.machine().map(Confirmer::disk_state) == Some(DiskState::Lost) && !accepts_data_loss
+        {
+            let key = context.env.key();
+            let name = context.storage.find_name(&key);
+            return Err(RequestError::HubLostData(
+                name.unwrap_or_else(|| key.to_string()),
+            ));
         }
         if context.storage.is_confirmer(&context.env.key()) && !readiness.is_readable() {
             let size = get_chain_size(context.storage.chain());
@@ -645,14 +654,6 @@ impl ConfirmationDriver {
         self.with_confirmer(context, Confirmer::on_persisted);
     }
 
-    /// Syncs `storage`, and puts its outstanding vote in the marker. Otherwise a copy of it would count as restored.
-    pub fn close_storage(&mut self, storage: ChainStorage) -> Result<(), StoreError> {
-        let stored_votes = read_stored_votes(&storage);
-        storage.close()?;
-        self.marker.raise_votes(stored_votes);
-        Ok(())
-    }
-
     /// Emits [`Event::ProbeSucceeded`] after a round trip through a majority or, if this node is the
     /// probe's candidate, if it is ready to confirm.
     pub fn run_probe(&mut self, context: &mut Context, is_caught_up: bool, probe: Probe) {
@@ -693,7 +694,7 @@ impl ConfirmationDriver {
             && process.disk_state == DiskState::Unverified
             && process_nonces.contains(&process.nonce)
         {
-            let result = self.trust_own_disk(context, readiness);
+            let result = self.trust_own_disk(context, readiness, false);
             tracing::warn!(%admin, ?result, "an admin vouches for this disk");
         }
     }

@@ -23,14 +23,48 @@ impl QuorumReport {
         let hubs = self.hubs.iter();
         let hubs =
             hubs.map(|(name, process)| (name.as_str(), process.map(|process| process.disk_state)));
-        describe_reason(self.reason, &Vec::from_iter(hubs))
+        describe_reason(self.reason, &Vec::from_iter(hubs), &self.describe_trust())
+    }
+
+    /// The names of the rebooted hubs, if vouching for their disks would give a `current` majority.
+    pub fn list_resumable_hubs(&self) -> Vec<String> {
+        let iter_names = |state| {
+            (self.hubs.iter())
+                .filter(move |(_, process)| {
+                    process.is_some_and(|process| process.disk_state == state)
+                })
+                .map(|(name, _)| name.clone())
+        };
+        let mut names = Vec::from_iter(iter_names(DiskState::Unverified));
+        names.sort_unstable();
+        let (current_count, majority) = (
+            iter_names(DiskState::Current).count(),
+            self.hubs.len() / 2 + 1,
+        );
+        let is_resumable = matches!(self.reason, WaitReason::NoQuorum(_))
+            && (current_count + 1..=current_count + names.len()).contains(&majority);
+        if is_resumable { names } else { Vec::new() }
+    }
+
+    /// How to vouch for the rebooted hubs: with one command, if that resumes confirmation.
+    fn describe_trust(&self) -> String {
+        let names = self.list_resumable_hubs();
+        let separator = names
+            .iter()
+            .any(|name| name.starts_with('-'))
+            .then_some("--");
+        match shlex::try_join(separator.into_iter().chain(names.iter().map(String::as_str))) {
+            Ok(arguments) if !names.is_empty() => format!(
+                "if no rebooted hub's disk was restored or replaced, run `kumo confirmer trust-disk {arguments}` on an admin's node"
+            ),
+            _ => "run `kumo confirmer trust-disk` on each rebooted hub whose disk was not restored or replaced".to_owned(),
+        }
     }
 }
 
 /// `hubs` has each confirmer's name, and its state if it is reachable.
-fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> String {
+fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)], remedy: &str) -> String {
     let (hub_count, majority) = (hubs.len(), hubs.len() / 2 + 1);
-    let remedy = "run `kumo confirmer trust-disk` on each rebooted hub whose disk was not restored or replaced, or on an admin with their names";
     let (cause, remedy) = match reason {
         WaitReason::Electing => {
             let cause = "the confirmers are electing a leader".to_owned();
@@ -71,11 +105,11 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
         ),
         WaitReason::NoQuorum(QuorumError::LostMajority) if hub_count == 1 => (
             "the only known hub has not kept its data, or has rebooted between `kumo init` and its first start".to_owned(),
-            "if the database has never run, run `kumo confirmer trust-disk` on it; otherwise connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run that command".to_owned(),
+            "if the database has never run, run `kumo confirmer trust-disk --accept-data-loss` on it; otherwise connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run that command".to_owned(),
         ),
         WaitReason::NoQuorum(QuorumError::LostMajority) => (
             format!("fewer than {majority} of the {hub_count} known hubs have kept their data"),
-            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, wait until every hub has as many, then run `kumo confirmer trust-disk` on each hub".to_owned(),
+            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, wait until every hub has as many, then run `kumo confirmer trust-disk --accept-data-loss` on each hub".to_owned(),
         ),
     };
     let groups = [

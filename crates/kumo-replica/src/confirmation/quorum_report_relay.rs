@@ -300,7 +300,7 @@ impl RecoveryRelay {
         });
     }
 
-    fn find_report(
+    pub fn find_report(
         &self,
         storage: &ChainStorage,
         confirmation: &ConfirmationDriver,

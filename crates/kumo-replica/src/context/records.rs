@@ -67,6 +67,8 @@ pub(crate) enum RecordKind {
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.
     DataLoss = b'w',
+    /// The kind of a loss that a start has found, until the node has caught up after it.
+    PendingLoss = b'W',
 }
 
 /// Adds the idempotency keys of `source` to `target`, which replaces it as a node's storage.

@@ -3,7 +3,7 @@
 //! Each such entry follows the node's previous one. Damage or a fork can take that, or an entry that
 //! the node has shown, out of the view. See `journal/causal-order.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kumo_log::{Head, LogId, Payload, PublicKey, codec};
 use kumo_order::{Graph, LoadError, StagedWrites, TailSnapshot};
@@ -17,7 +17,6 @@ use crate::{
         records::RecordKind,
         storage::{ChainStorage, report_losing_branches},
     },
-    local_log::log_record_copy::{restore_from_copy, write_copy},
     replication::forks::compare_recovered_runs,
 };
 
@@ -89,13 +88,9 @@ impl LocalHeads {
         storage: &mut ChainStorage,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
-        let has_losses = !storage.list_losses().is_empty();
-        if has_losses && let Err(error) = restore_from_copy(storage) {
-            tracing::warn!("cannot restore the records of this node's logs: {error}");
-        }
         let graph = storage.graph();
-        let limit_to_recoverable = |Head { log, length }| {
-            let end = storage.find_recoverable_end(&log);
+        let limit_to_stored = |Head { log, length }| {
+            let end = storage.find_detached_end(&log);
             let length = length.min(end.unwrap_or(graph.get_stored_length(&log)));
             Head { log, length }
         };
@@ -103,42 +98,22 @@ impl LocalHeads {
         self.last_log_end = RecordKind::LastLog.read(storage, &[]).map(|log| {
             let record = logs.iter().find(|previous| previous.end.log == log);
             let length = record.map_or(u64::MAX, |previous| previous.end.length);
-            limit_to_recoverable(Head { log, length })
+            limit_to_stored(Head { log, length })
         });
         let rank = compute_next_rank(&logs);
         logs.extend(self.last_log_end.map(|end| PreviousLog { end, rank }));
-        let unrecorded_logs = find_unrecorded_logs(graph, env.key(), &logs)?;
-        logs.extend(&unrecorded_logs);
-        // A peer may return writes that damage has taken from the end of a log.
-        let get_max_length = |end: Head| if has_losses { u64::MAX } else { end.length };
-        logs.retain(|log| get_max_length(log.end) > graph.chain().get_log_length(&log.end.log));
+        logs.retain(|log| log.end.length > graph.chain().get_log_length(&log.end.log));
 
         let last_change = RecordKind::LastChange.read(storage, &[]);
-        let mut ends = Vec::from_iter(last_change.map(limit_to_recoverable));
+        let mut ends = Vec::from_iter(last_change.map(limit_to_stored));
         ends.extend(self.last_log_end);
         for PreviousLog { end, rank } in logs {
-            let length = get_max_length(end);
-            self.staged_writes
-                .add_previous_log(Head { length, ..end }, rank);
+            self.staged_writes.add_previous_log(end, rank);
             let length = end.length.min(graph.get_stored_length(&end.log));
             ends.push(Head { length, ..end });
         }
-        // Damage to the WAL may have taken a record, and left the entries that it describes.
-        if has_losses {
-            for (log, ..) in (graph.iter_logs()).filter(|(_, header, _)| header.writer == env.key())
-            {
-                ends.extend(find_last_staged_write(graph, log)?);
-            }
-        }
         for end in ends.into_iter().filter(|end| !graph.tail().is_held(*end)) {
             self.staged_writes.require_end(end);
-        }
-        // Further damage may take the entry that names such a log.
-        for log in unrecorded_logs {
-            let key = RecordKind::PreviousLog.build_key(&log.end.log.0);
-            if let Err(error) = storage.put_record(&key, codec::encode(&log)) {
-                tracing::warn!("cannot restore the record of log {}: {error}", log.end.log);
-            }
         }
 
         let discarded_lengths = RecordKind::DiscardedLengths.read(storage, &[]);
@@ -148,7 +123,42 @@ impl LocalHeads {
         let branches = storage.take_recovered_branches();
         let ends = report_losing_branches(env, branches);
         // An earlier process may have shown the withdrawn entries, whatever the view now has.
-        self.record_losing_branches(storage, &ends, 0)
+        self.record_losing_branches(storage, &ends, 0)?;
+        // The damage that detached a write may have taken the record of its log too.
+        if !storage.list_losses().is_empty() {
+            for run in storage.load_detached_runs(env.key())? {
+                let has_operation = (run.slice.entries.iter())
+                    .any(|entry| matches!(entry.payload, Payload::Operation { .. }));
+                if has_operation && !self.discarded_lengths.contains_key(&run.slice.log) {
+                    self.staged_writes.require_end(run.signed_head().head);
+                }
+            }
+        }
+        Ok(self.adopt_staged_writes(storage, env.key())?)
+    }
+
+    /// Shows the staged writes of every log of `writer`, and makes new entries follow them, while damage to both the WAL
+    /// and the mirror is unacknowledged. The records may then omit a log, or writes that a peer has returned.
+    pub fn adopt_staged_writes(
+        &mut self,
+        storage: &ChainStorage,
+        writer: PublicKey,
+    ) -> Result<(), LoadError> {
+        let graph = storage.graph();
+        if storage.list_losses().is_empty() || graph.get_writer_usage(&writer).staged_bytes == 0 {
+            return Ok(());
+        }
+        for (log, ..) in (graph.iter_logs()).filter(|(_, header, _)| header.writer == writer) {
+            if !self.discarded_lengths.contains_key(&log)
+                && let Some((end, is_operation)) = find_last_staged_write(graph, log)?
+            {
+                self.staged_writes.require_end(end);
+                if is_operation {
+                    self.staged_writes.extend_log(end);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Keeps the entries that depend on the losing `branches` in the view, and makes new entries with at least
@@ -188,20 +198,11 @@ impl LocalHeads {
         Ok(())
     }
 
-    /// Returns the record changes that are stored with the first operations of `log`, and writes their second copy.
+    /// Returns the record changes that are stored with the first operations of `log`.
     pub fn prepare_log_start(&self, storage: &ChainStorage, log: LogId) -> Vec<RecordChange> {
         let mut changes = self.build_previous_log_records(storage);
         let key = RecordKind::LastLog.build_key(&[]);
         changes.push(RecordChange::put(&key, codec::encode(&log)));
-        if let Err(error) = write_copy(storage, &changes) {
-            tracing::warn!("cannot copy the records of this node's logs: {error}");
-        }
-        // After `Storage::record_log_start`, a part of a log that the WAL lost would seem recoverable.
-        if let Some(end) = RecordKind::LastChange.read::<Head>(storage, &[])
-            && storage.graph().get_stored_length(&end.log) < end.length
-        {
-            changes.push(RecordChange::delete(&RecordKind::LastChange.build_key(&[])));
-        }
         changes
     }
 
@@ -264,63 +265,19 @@ fn compute_next_rank(logs: &[PreviousLog]) -> u32 {
     logs.last().map_or(0, |log| log.rank + 1)
 }
 
-/// The end of the last staged operation or membership change of `log`.
-fn find_last_staged_write(graph: &Graph, log: LogId) -> Result<Option<Head>, LoadError> {
+/// The end of the last staged operation or membership change of `log`, and whether it is an operation.
+fn find_last_staged_write(graph: &Graph, log: LogId) -> Result<Option<(Head, bool)>, LoadError> {
     let lengths = graph.get_lengths(&log);
     for length in (lengths.held + 1..=lengths.stored).rev() {
         if let Some(slice) = graph.load_slice(&log, length - 1..length)?
-            && let Payload::Operation { .. } | Payload::Membership(_) = slice.entries.get(0).payload
+            && let payload @ (Payload::Operation { .. } | Payload::Membership(_)) =
+                slice.entries.get(0).payload
         {
-            return Ok(Some(Head { log, length }));
+            return Ok(Some((
+                Head { log, length },
+                matches!(payload, Payload::Operation { .. }),
+            )));
         }
     }
     Ok(None)
-}
-
-/// The staged logs of operations of `writer` that precede one of the `recorded` logs, and have lost their own record.
-///
-/// A log's first entry has the previous log as a head. If that is not the preceding one in `recorded`, a record is
-/// missing. Such a log shares the rank below its successor, and its heads order it within that rank.
-fn find_unrecorded_logs(
-    graph: &Graph,
-    writer: PublicKey,
-    recorded: &[PreviousLog],
-) -> Result<Vec<PreviousLog>, LoadError> {
-    let mut known_logs = BTreeSet::from_iter(recorded.iter().map(|log| log.end.log));
-    let mut unrecorded = Vec::new();
-    for (index, successor) in recorded.iter().enumerate() {
-        let preceding_log =
-            (recorded[..index].iter().rfind(|log| log.end.length > 0)).map(|log| log.end.log);
-        let mut pending_logs = vec![successor.end.log];
-        while let Some(log) = pending_logs.pop() {
-            let heads = read_staged_first_heads(graph, log)?;
-            if heads.iter().any(|head| Some(head.log) == preceding_log) {
-                continue;
-            }
-            for end in heads {
-                let header = graph.tail().find_header(&end.log);
-                if header.is_some_and(|header| header.writer == writer)
-                    && known_logs.insert(end.log)
-                    && let Some(Head { log, length }) = find_last_staged_write(graph, end.log)?
-                    && let Some(slice) = graph.load_slice(&log, length - 1..length)?
-                    && let Payload::Operation { .. } = slice.entries.get(0).payload
-                {
-                    let rank = successor.rank.saturating_sub(1);
-                    unrecorded.push(PreviousLog { end, rank });
-                    pending_logs.push(log);
-                }
-            }
-        }
-    }
-    Ok(unrecorded)
-}
-
-/// The heads of the first entry of `log`, if that entry is staged.
-fn read_staged_first_heads(graph: &Graph, log: LogId) -> Result<Vec<Head>, LoadError> {
-    let lengths = graph.get_lengths(&log);
-    if lengths.held > 0 || lengths.stored == 0 {
-        return Ok(Vec::new());
-    }
-    let slice = graph.load_slice(&log, 0..1)?;
-    Ok(slice.map_or(Vec::new(), |slice| slice.entries.get(0).heads.collect()))
 }

@@ -4,9 +4,28 @@ use std::io;
 
 use kumo_confirm::{ChainSize, Marker};
 use kumo_log::codec;
-use kumo_store::{BootMarker, Storage};
+use kumo_store::{BootMarker, RecordChange, Storage, StorageStamp};
+use serde::{Deserialize, Serialize};
 
 use crate::{context::chosen_checkpoint::ChosenCheckpoint, local_log::startup::get_chain_size};
+
+/// The storage on which the last process ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ExpectedStorage {
+    stamp: StorageStamp,
+    /// The nonce that a starting process is about to store. It answers and votes only once that is in `stamp`.
+    next_nonce: Option<u64>,
+}
+
+impl ExpectedStorage {
+    fn matches(&self, actual: StorageStamp) -> bool {
+        actual.includes(&self.stamp) || self.is_next(actual)
+    }
+
+    fn is_next(&self, actual: StorageStamp) -> bool {
+        self.next_nonce.is_some() && actual.storage_nonce == self.next_nonce
+    }
+}
 
 /// The boot marker and a copy of its content.
 #[derive(Debug)]
@@ -16,6 +35,10 @@ pub(crate) struct MarkerState {
     votes: Option<Marker>,
     /// The greatest confirmed length since boot, or in the growth record.
     confirmed_length: u64,
+    /// Absent after a reboot, and in a marker of release 0.2.0 or earlier.
+    expected_storage: Option<ExpectedStorage>,
+    /// The new nonce and the records to store with it, while the disk refuses them.
+    unsaved_nonce: Option<(u64, Vec<RecordChange>)>,
     /// The sizes that the chain has had since its last durable one.
     unsynced_sizes: Vec<ChainSize>,
     /// The epoch for which this process last began to write the growth record.
@@ -29,14 +52,17 @@ pub(crate) struct MarkerState {
 impl MarkerState {
     /// Reads `marker`. Generating a key writes it with empty content, which stands for zero values.
     pub fn read(marker: Box<dyn BootMarker>) -> Self {
-        let (votes, confirmed_length) = match marker.read_marker().as_deref() {
-            Some([]) => (Some(Marker::default()), 0),
-            Some(content) => codec::decode("boot marker", content).unwrap_or_default(),
-            None => (None, 0),
+        let content = marker.read_marker();
+        let ((votes, confirmed_length), rest) = match content.as_deref() {
+            Some([]) => ((Some(Marker::default()), 0), &[][..]),
+            Some(content) => codec::decode_prefix("boot marker", content).unwrap_or_default(),
+            None => Default::default(),
         };
         Self {
             confirmed_length: marker.read_growth_record().max(confirmed_length),
             is_first_since_boot: confirmed_length == 0,
+            expected_storage: codec::decode("boot marker", rest).unwrap_or_default(),
+            unsaved_nonce: None,
             unsynced_sizes: Vec::new(),
             growth_epoch: None,
             marker,
@@ -70,44 +96,99 @@ impl MarkerState {
         ))
     }
 
+    /// Whether `storage` has all that the last process had synced, or `None` if the marker cannot tell.
+    pub fn matches_storage(&self, storage: &Storage) -> Option<bool> {
+        Some(self.expected_storage?.matches(storage.durable_stamp()))
+    }
+
+    /// Writes `votes`, and then gives `storage` the `storage_nonce` of this process, atomically with `changes`.
+    ///
+    /// The marker accepts the nonce before the storage has it, so a crash in between looks like no restore. Storage that
+    /// did not match does so only together with `changes`, which record that.
+    pub fn start_process(
+        &mut self,
+        storage: &mut Storage,
+        votes: Option<Marker>,
+        storage_nonce: u64,
+        changes: Vec<RecordChange>,
+    ) -> io::Result<()> {
+        let actual = storage.durable_stamp();
+        let unmatched = self
+            .expected_storage
+            .filter(|expected| !expected.matches(actual));
+        self.expected_storage = Some(ExpectedStorage {
+            stamp: unmatched.map_or(actual, |expected| expected.stamp),
+            next_nonce: Some(storage_nonce),
+        });
+        self.write_votes(votes)?;
+        self.unsaved_nonce = Some((storage_nonce, changes));
+        self.save_nonce(storage);
+        Ok(())
+    }
+
+    /// A node starts even on a full disk, and tries again later.
+    fn save_nonce(&mut self, storage: &mut Storage) {
+        if let Some((storage_nonce, changes)) = self.unsaved_nonce.clone() {
+            match storage.set_nonce(storage_nonce, changes) {
+                Ok(()) => self.unsaved_nonce = None,
+                Err(error) => tracing::debug!("cannot store the storage nonce yet: {error}"),
+            }
+        }
+    }
+
     pub fn write_votes(&mut self, votes: Option<Marker>) -> io::Result<()> {
-        let content = codec::encode(&(votes, self.confirmed_length));
-        let result = self.marker.write_marker(&content);
+        let result = self.marker.write_marker(&self.encode_content(votes));
         self.write_error = result.as_ref().err().map(io::Error::to_string);
         result?;
         self.votes = votes;
         Ok(())
     }
 
-    /// Raises the marker's votes, if it has any, to the durable `stored_votes`.
-    pub fn raise_votes(&mut self, stored_votes: Marker) {
-        if (self.votes)
-            .is_some_and(|votes| votes != stored_votes && !stored_votes.is_behind(&votes))
-            && let Err(error) = self.write_votes(Some(stored_votes))
-        {
-            tracing::warn!("cannot write the boot marker: {error}");
-        }
+    fn encode_content(&self, votes: Option<Marker>) -> Vec<u8> {
+        codec::encode(&(votes, self.confirmed_length, self.expected_storage))
     }
 
     /// Notes the chain of `storage`, whose length the marker gets once it is durable.
     pub fn record_chain(&mut self, storage: &Storage) {
         self.unsynced_sizes
             .extend(storage.chain().map(get_chain_size));
-        self.raise_confirmed_length(storage);
+        self.write_durable_state(storage);
     }
 
-    /// Writes the durable confirmed length. With a greater one, a durable marker would take a power loss
+    /// Call it after each sync, before anything that the sync covers is shown or sent.
+    pub fn handle_sync(&mut self, storage: &mut Storage) {
+        self.write_durable_state(storage);
+        self.save_nonce(storage);
+    }
+
+    /// Writes the durable stamp and confirmed length. With later ones, a durable marker would take a power loss
     /// for a restore.
-    pub fn raise_confirmed_length(&mut self, storage: &Storage) {
+    fn write_durable_state(&mut self, storage: &Storage) {
         let durable_count = storage.history().durable_checkpoint_count();
         let sizes =
             (self.unsynced_sizes).extract_if(.., |size| size.checkpoint_count <= durable_count);
-        let length = sizes.map(|size| size.confirmed_length).max();
-        if let Some(length) = length.filter(|length| *length > self.confirmed_length) {
-            self.confirmed_length = length;
-            if let Err(error) = self.write_votes(self.votes) {
-                tracing::warn!("cannot write the boot marker: {error}");
+        let length = sizes.map(|size| size.confirmed_length).max().unwrap_or(0);
+        let mut needs_durable_write = length > self.confirmed_length;
+        self.require_confirmed_length(length);
+        let (previous, actual) = (self.expected_storage, storage.durable_stamp());
+        if let Some(expected) =
+            (self.expected_storage.as_mut()).filter(|expected| expected.matches(actual))
+        {
+            if expected.is_next(actual) {
+                (expected.next_nonce, needs_durable_write) = (None, true);
             }
+            expected.stamp = actual;
+        }
+        // A position is a lower bound, so a durable marker gets it only with the next vote or checkpoint.
+        let result = if needs_durable_write {
+            self.write_votes(self.votes)
+        } else if self.expected_storage != previous {
+            (self.marker).write_volatile_marker(&self.encode_content(self.votes))
+        } else {
+            Ok(())
+        };
+        if let Err(error) = result {
+            tracing::warn!("cannot write the boot marker: {error}");
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kumo_confirm::ChainSize;
 
-use crate::local_log::entry_restoration::EntryRestoration;
+use crate::local_log::{entry_restoration::EntryRestoration, pending_loss::LossKind};
 
 /// How long a node looks for a peer that is ahead before it uses its own data.
 const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -90,6 +90,8 @@ pub(crate) enum Transition {
 pub(crate) struct Readiness {
     /// What a ready hub has reported through a relay that is not ready.
     pub hub_checkpoint_count: Option<u64>,
+    /// The loss after which the node has yet to catch up.
+    pub pending_loss: Option<LossKind>,
     state: State,
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
@@ -112,6 +114,7 @@ impl Readiness {
             previous_confirmed_length,
             unfinished_import_count: 0,
             hub_checkpoint_count: None,
+            pending_loss: None,
             entries: EntryRestoration::Complete,
             started_at: now,
             chain_changed_at: now,
@@ -119,12 +122,13 @@ impl Readiness {
         }
     }
 
-    /// Makes a node that `has_lost_data` look for a peer, and catch up with it, before it serves clients.
-    pub fn with_data_loss(mut self, has_lost_data: bool) -> Self {
-        if has_lost_data {
+    /// Makes a node with a `pending_loss` look for a peer, and catch up with it, before it serves clients.
+    pub fn with_pending_loss(mut self, pending_loss: Option<LossKind>) -> Self {
+        self.pending_loss = pending_loss;
+        if pending_loss.is_some() {
             self.entries = EntryRestoration::Required;
         }
-        if has_lost_data && self.state == State::Writable {
+        if pending_loss.is_some() && self.state == State::Writable {
             self.state = State::Restoring(Target::Unknown);
         }
         self

@@ -4,7 +4,7 @@ use std::io;
 
 use kumo_chain::{ChainState, Genesis, Role};
 use kumo_confirm::ChainSize;
-use kumo_store::{Storage, blob::create_flag_file};
+use kumo_store::{MirrorFilter, Storage, blob::create_flag_file};
 use kumo_sync::replication::{Access, EntryExchange};
 use kumo_view::{LegacyState, ViewHandle, ViewKind};
 
@@ -14,6 +14,7 @@ use crate::{
     context::{Context, event::Event, group_commit::Waiter, records::RecordKind},
     local_log::{
         marker::MarkerState,
+        pending_loss::LossKind,
         readiness::{Observation, Origin, PeerReports, Readiness, Transition},
     },
     replication::removed_upload::read_written_checkpoint_count,
@@ -28,8 +29,8 @@ pub(crate) struct DiskReport {
     /// The confirmed length that the node had reached since boot.
     pub previous_confirmed_length: u64,
     pub has_lost_data: bool,
-    /// Whether this start found a loss or a copy. Only a confirmer deletes the record of an earlier one.
-    pub is_loss_new: bool,
+    /// The loss that this or an earlier start found, if the node has yet to catch up after it.
+    pub pending_loss: Option<LossKind>,
 }
 
 impl Replica {
@@ -40,6 +41,20 @@ impl Replica {
             sync_record(storage, RecordKind::FirstDisk);
         }
     }
+}
+
+/// Mirrors this node's unconfirmed runs, the records that name its logs, and those that their retries need.
+pub(crate) fn start_mirror(config: &ReplicaConfig, storage: &mut Storage) {
+    storage.start_mirror(MirrorFilter {
+        writer: config.keypair.public_key(),
+        is_mirrored_record: |chain, key, value| {
+            use RecordKind::{Idempotency, LastChange, LastLog, PreviousLog};
+            let has_kind = |kind: RecordKind| key.first() == Some(&(kind as u8));
+            [LastLog, PreviousLog, LastChange].into_iter().any(has_kind)
+                || (has_kind(Idempotency)
+                    && super::idempotency::records::is_unconfirmed_write(chain, value))
+        },
+    });
 }
 
 /// Compares the disk with the marker, and durably records a loss before anything can hide it.
@@ -62,19 +77,27 @@ pub(crate) fn inspect_disk(
         marker.require_confirmed_length(stored_length.unwrap_or(0) + 1);
     }
     let is_shorter = stored_length.unwrap_or(0) < marker.confirmed_length();
-    let is_behind = is_shorter || (is_empty && !marker.is_unused_key());
-    // Only a marker shows that a copy is up to date. One with higher votes can precede `trust-disk` on an older disk.
-    let is_copy = config.is_data_copied && stored_length.is_some();
-    let is_restored = is_copy
-        && (marker.votes()).is_none_or(|votes| votes.is_behind(&read_stored_votes(storage)));
-    let has_lost_data = is_damaged || is_behind || is_restored;
+    let is_replaced = match marker.matches_storage(storage) {
+        Some(is_match) => !is_match,
+        None => config.is_data_copied && stored_length.is_some(),
+    };
+    let is_restored =
+        is_replaced || (is_shorter && !is_damaged) || (is_empty && !marker.is_unused_key());
+    let has_lost_data = is_damaged || is_restored;
+    let new_loss = has_lost_data.then_some(match is_restored {
+        true => LossKind::Restore,
+        false => LossKind::Damage,
+    });
+    let pending_loss = new_loss.max(LossKind::read_record(storage));
+    let changes =
+        (pending_loss.filter(|_| has_lost_data)).map_or(Vec::new(), LossKind::build_records);
+    let votes = (marker.votes()).filter(|_| !(is_damaged || is_shorter || is_replaced));
+    let nonce_hash = kumo_log::Hash::compute("kumo storage nonce", &[&config.seed]);
+    let storage_nonce = u64::from_le_bytes(std::array::from_fn(|index| nonce_hash.0[index]));
+    marker.start_process(storage, votes, storage_nonce, changes)?;
     if has_lost_data {
-        // If this fails, a later conflict is reported and does not halt this node.
-        let _ = RecordKind::ChosenChain.set_present(storage, false);
         sync_record(storage, RecordKind::DataLoss);
     }
-    let is_marker_void = is_damaged || is_shorter || is_restored;
-    marker.write_votes(marker.votes().filter(|_| !is_marker_void))?;
     if is_damaged && RecordKind::DataLoss.is_present(storage) {
         // If this fails, the next process recovers once more.
         let _ = storage.mark_loss_handled();
@@ -100,13 +123,12 @@ pub(crate) fn inspect_disk(
     Ok(DiskReport {
         origin,
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
-        // The marker does not cover unconfirmed entries, which any copy may lack.
-        is_loss_new: has_lost_data || is_copy,
+        pending_loss,
         has_lost_data: has_lost_data || may_be_image || RecordKind::DataLoss.is_present(storage),
     })
 }
 
-pub(crate) fn read_stored_votes(storage: &Storage) -> kumo_confirm::Marker {
+fn read_stored_votes(storage: &Storage) -> kumo_confirm::Marker {
     (storage.get_record(&RecordKind::Vote.build_key(&[])))
         .and_then(|bytes| kumo_confirm::VoteRecord::decode(bytes).ok())
         .map_or_else(Default::default, |record| record.values())

@@ -182,9 +182,6 @@ impl LocalWriter {
         }));
         changes.extend(requests.build_count_record(&guard)?);
         self.append_own_entries(storage, env, OwnLog::Operations, &entries, changes)?;
-        if head.length == 0 {
-            storage.record_log_start();
-        }
         let length = head.length + entry_count;
         self.local_heads
             .record_operations(Head { length, ..head }, guard.checkpoint_count());
@@ -263,7 +260,6 @@ impl LocalWriter {
         });
         self.append_own_entries(storage, env, OwnLog::Control, &builder.finish(), changes)?;
         if let Some(end) = change_end {
-            storage.record_log_start();
             // The reply to a held change waits for the view, through which later writes follow it.
             if !storage.graph().tail().is_held(end) {
                 self.local_heads.record_staged_change(end, checkpoint_count);
@@ -373,6 +369,10 @@ impl LocalWriter {
     pub fn update_view_target(&mut self, storage: &ChainStorage, group_commit: &GroupCommit) {
         if std::mem::take(&mut self.is_target_stale) {
             self.require_sync_for_view(storage, group_commit);
+            let writer = self.writers[0].header().writer;
+            if let Err(error) = self.local_heads.adopt_staged_writes(storage, writer) {
+                tracing::error!("cannot read this node's staged writes: {error}");
+            }
             let target = self
                 .local_heads
                 .build_view_target(storage.graph().snapshot());

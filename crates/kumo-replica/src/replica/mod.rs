@@ -35,7 +35,7 @@ use crate::{
         maintenance::StorageMaintenance,
         marker::MarkerState,
         readiness::{Origin, Readiness},
-        startup::{check_database, inspect_disk},
+        startup::{check_database, inspect_disk, start_mirror},
         writer::LocalWriter,
     },
     membership::{MembershipChanges, member_updates::MemberUpdates, revocations::Revocations},
@@ -90,6 +90,7 @@ impl Replica {
         time: Time,
     ) -> Result<Self, OpenError> {
         check_database(&config, &storage)?;
+        start_mirror(&config, &mut storage);
         let mut marker = MarkerState::read(marker);
         let disk = inspect_disk(&config, &mut storage, &mut marker)?;
         let mut env = Environment::new(&config, time);
@@ -114,7 +115,7 @@ impl Replica {
             membership: MembershipChanges::default(),
             missing_logs: MissingLogs::default(),
             readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length)
-                .with_data_loss(disk.is_loss_new),
+                .with_pending_loss(disk.pending_loss),
             recovery: RecoveryRelay::default(),
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),
@@ -327,8 +328,8 @@ impl Replica {
     }
 
     /// Makes everything durable. No [`Output::Sync`] may be running.
-    pub fn close(mut self) {
-        if let Err(error) = self.confirmation.close_storage(self.context.storage) {
+    pub fn close(self) {
+        if let Err(error) = self.context.storage.close() {
             tracing::error!("cannot sync at shutdown: {error}");
         }
     }

@@ -63,10 +63,10 @@ impl Replica {
                 self.readiness.finish_entry_import();
                 Reply::Done
             }
-            Request::TrustDisk if !has_chain && self.readiness.is_import_unfinished() => {
+            Request::TrustDisk { .. } if !has_chain && self.readiness.is_import_unfinished() => {
                 return Err(RequestError::ImportUnfinished);
             }
-            Request::TrustDisk | Request::FinishImport { .. } if !has_chain => Reply::Done,
+            Request::TrustDisk { .. } | Request::FinishImport { .. } if !has_chain => Reply::Done,
             Request::WaiveLogs(_) | Request::TrustHubs(_) if !has_chain => {
                 return Err(RequestError::NotAdmin);
             }
@@ -191,7 +191,7 @@ impl Replica {
                     .submit_operator_request(context, request)
                     .map(Some);
             }
-            Request::TrustDisk => {
+            Request::TrustDisk { accepts_data_loss } => {
                 let cause = match self.confirmation.machine() {
                     Some(machine) if machine.is_halted() => self.recovery.describe_quorum(
                         &context.storage,
@@ -206,8 +206,11 @@ impl Replica {
                     _ => None,
                 };
                 cause.map_or(Ok(()), |cause| Err(RequestError::TrustIneffective(cause)))?;
-                self.confirmation
-                    .trust_own_disk(context, &mut self.readiness)?;
+                self.confirmation.trust_own_disk(
+                    context,
+                    &mut self.readiness,
+                    accepts_data_loss,
+                )?;
                 // After a reboot, the operator's word is about the votes only.
                 if self.confirmation.machine().map(Confirmer::disk_state)
                     != Some(DiskState::Unverified)

@@ -45,6 +45,8 @@ pub struct Status {
     pub is_candidate: bool,
     /// Why confirmation waits, and what to do about it.
     pub confirmation_wait: Option<String>,
+    /// The rebooted hubs, if vouching for their disks would resume confirmation.
+    pub resumable_hubs: Vec<String>,
     /// Faults that need an operator's attention.
     pub problems: Vec<String>,
     /// Why this node cannot follow the chain of a peer. `problems` describes it.
@@ -196,6 +198,13 @@ impl StatusSources<'_> {
                 self.stalls
                     .describe_write_stall(storage, self.context.env.now())
             });
+        if !status.has_quorum
+            && let Some((_, report)) =
+                self.recovery
+                    .find_report(storage, self.confirmation, &self.context.env)
+        {
+            status.resumable_hubs = report.list_resumable_hubs();
+        }
         let (chain_fault, problem) = self.divergence.describe_fault(storage).unzip();
         status.chain_fault = chain_fault;
         status.problems.extend(problem);
@@ -358,6 +367,9 @@ impl StatusSources<'_> {
             )
         };
         let mut problems: Vec<_> = storage.list_losses().iter().map(describe_loss).collect();
+        problems.extend(storage.list_repairs().iter().map(|repair| {
+            format!("{repair}; check the disk, then run `kumo storage acknowledge-loss`")
+        }));
         if storage.lacks_lost_checkpoints() {
             problems.extend(storage.recovery_report().describe_lost_checkpoints());
         }

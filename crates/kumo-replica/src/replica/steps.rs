@@ -5,8 +5,8 @@ use kumo_confirm::Confirmer;
 use super::Replica;
 use crate::{
     confirmation::protocol_raise::request_protocol_raise, fleet::links::request_genesis,
-    local_log::startup::advance_readiness, replica::step_order::Step,
-    replication::missing_logs::EntrySources,
+    local_log::pending_loss::update_pending_loss, local_log::startup::advance_readiness,
+    replica::step_order::Step, replication::missing_logs::EntrySources,
 };
 
 impl Replica {
@@ -110,7 +110,13 @@ impl Replica {
             Step::UpdateViewTarget => self
                 .writer
                 .update_view_target(&context.storage, &self.group_commit),
-            Step::UpdateGuarantees => self.writer.update_guarantees(&context.storage),
+            Step::UpdateGuarantees => {
+                update_pending_loss(context, &self.view, &mut self.readiness);
+                match self.readiness.pending_loss {
+                    Some(_) => self.view.set_guarantees_suspended(true),
+                    None => self.writer.update_guarantees(&context.storage),
+                }
+            }
             Step::UpdateReadiness => {
                 if !self.readiness.has_view() {
                     self.readiness.hub_checkpoint_count = self

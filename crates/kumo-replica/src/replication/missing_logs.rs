@@ -399,6 +399,13 @@ impl MissingLogs {
         let holders = std::cell::LazyCell::new(|| HolderSearch::new(context, sources.fleet));
         let has_quorum = context.peers.local_status().quorum_distance.is_some();
         let mut writers = Vec::new();
+        // No peer offers a confirmed entry, so the missing ones may be in the checkpoints that this device lacks.
+        let lacks_checkpoints = (context.peers.iter()).any(|(_, peer)| {
+            peer.get_known_checkpoint_count() > context.storage.checkpoint_count()
+        });
+        if lacks_checkpoints && !context.storage.is_confirmer(&context.env.key()) {
+            return writers;
+        }
         for (writer, mut ids) in find_missing_entries(&context.storage, sources) {
             let Some(name) = context.storage.find_name(&writer) else {
                 continue;

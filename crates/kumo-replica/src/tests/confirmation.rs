@@ -62,21 +62,6 @@ fn the_marker_has_only_a_durable_confirmed_length() {
     driver.handle_chain_change(&context.storage, &context.env);
     assert_eq!(read_marker().confirmed_length(), 0);
     context.storage.sync_now().unwrap();
-    driver.handle_sync(&context.storage);
+    driver.handle_sync(&mut context.storage);
     assert_eq!(read_marker().confirmed_length(), 1);
-}
-
-#[test]
-fn a_shutdown_puts_the_outstanding_vote_only_in_a_marker_with_votes() {
-    for initial_votes in [Some(Default::default()), None] {
-        let (mut node, marker) = (Fixture::new(HUB), MemoryBootMarker::default());
-        let read_marker = || MarkerState::read(Box::new(marker.clone()));
-        read_marker().write_votes(initial_votes).unwrap();
-        let mut driver = ConfirmationDriver::new(read_marker(), false, None);
-        run_confirmer(&mut node, false);
-        let stored_votes = crate::local_log::startup::read_stored_votes(&node.context.storage);
-        assert_ne!(stored_votes, Default::default());
-        driver.close_storage(node.context.storage).unwrap();
-        assert_eq!(read_marker().votes(), initial_votes.and(Some(stored_votes)));
-    }
 }

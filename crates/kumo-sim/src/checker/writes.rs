@@ -49,7 +49,7 @@ pub(crate) struct Write {
     pub may_be_lost: bool,
     /// Whether the attempt that made its entries followed lost ones. It may stay unconfirmed only until the waivers.
     pub may_need_waiver: bool,
-    /// Whether a retry acknowledged it behind entries that a disk fault had taken. It must be confirmed after the waivers.
+    /// Whether a disk fault may have taken entries that it depends on. It must be confirmed after the waivers.
     pub has_torn_dependency: bool,
     /// Whether its log may have forked.
     pub is_forked: bool,

@@ -286,7 +286,9 @@ impl Cluster {
     /// Whether a new write of `node` may need a waiver. Only the WAL can have had the only copy of a dependency.
     fn follows_lost_entries(&mut self, node: NodeId) -> bool {
         let replica = &self.get_process(node).replica;
-        replica.has_staged_writes() && !replica.storage().list_losses().is_empty()
+        let storage = replica.storage();
+        replica.has_staged_writes()
+            && !(storage.list_losses().is_empty() && storage.list_repairs().is_empty())
     }
 
     /// Whether `node` stores the entry `id` without all its dependencies.

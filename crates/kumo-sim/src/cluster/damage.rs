@@ -10,6 +10,7 @@ use crate::violation::ensure;
 use crate::{Defect, Violation, WriteId};
 
 const WAL_PREFIX: &str = "wal/";
+const MIRROR_PATH: &str = "integrity/synced-end";
 /// Part of the problem that reports lost writes, and of no other.
 const LOSS_TEXT: &str = "enter this node's missing writes again";
 /// The same for writes that are intact, and follow lost confirmed entries of their log.
@@ -22,6 +23,8 @@ const TAIL_BYTE_COUNTS: [u64; 3] = [30, 300, 4096];
 pub(crate) enum LatentDamage {
     /// Only confirmed data is affected, so unconfirmed writes must survive.
     OutsideWal,
+    /// The node's own unconfirmed writes must survive unless its mirror is damaged too, but they may lose a dependency.
+    Wal,
     Anywhere,
 }
 
@@ -58,6 +61,27 @@ impl Cluster {
         if let Some((path, _)) = self.choose_damage(node, prefix) {
             self.nodes[node].disk.truncate_file(&path, None);
         }
+    }
+
+    /// Kills the process of `node`, and flips a bit of each copy of `pattern` in the files whose path starts with `prefix`.
+    pub fn damage_bytes(&mut self, node: NodeId, prefix: &str, pattern: &[u8]) {
+        self.stop_node(node, false);
+        let (disk, mut is_found) = (self.nodes[node].disk.clone(), false);
+        for (path, length) in
+            (disk.list_files().into_iter()).filter(|file| file.0.starts_with(prefix))
+        {
+            let mut bytes = vec![0; length as usize];
+            let file = disk.open_file(&path).expect("the file was listed");
+            file.read_at(0, &mut bytes).expect("the range exists");
+            for (offset, _) in (0..)
+                .zip(bytes.windows(pattern.len()))
+                .filter(|item| item.1 == pattern)
+            {
+                self.record_damage(node, &path);
+                is_found |= disk.flip_bit(&path, offset * 8);
+            }
+        }
+        assert!(is_found, "no file under {prefix:?} has the pattern");
     }
 
     /// Kills the process of `node`, and deletes its stored record with `key`.
@@ -126,25 +150,42 @@ impl Cluster {
 
     fn record_damage(&mut self, node: NodeId, path: &str) {
         let damage = match path.starts_with(WAL_PREFIX) {
-            true => LatentDamage::Anywhere,
+            true => LatentDamage::Wal,
             false => LatentDamage::OutsideWal,
         };
+        self.record_mirror_repair(node);
         let state = &mut self.nodes[node];
+        state.is_mirror_damaged |= path == MIRROR_PATH;
         (state.is_damaged, state.needs_repair) = (true, true);
         state.latent_damage = state.latent_damage.max(Some(damage));
         self.record_latent_damage(node);
     }
 
+    /// Notes if the process of `node` has replaced a damaged mirror, or completed one that its full disk had refused.
+    pub(super) fn record_mirror_repair(&mut self, node: NodeId) {
+        let is_complete =
+            (self.get_storage(node)).is_some_and(|storage| storage.is_mirror_complete());
+        let state = &mut self.nodes[node];
+        if is_complete && state.latent_damage.is_none() && !state.is_disk_failing {
+            state.is_mirror_damaged = false;
+        }
+    }
+
     /// Records what `node` may lose if its storage is opened now.
     pub(super) fn record_latent_damage(&mut self, node: NodeId) {
-        let retained_writes = match self.nodes[node].latent_damage {
+        let damage = match self.nodes[node].latent_damage {
             None => return,
-            Some(LatentDamage::Anywhere) => BTreeSet::new(),
-            Some(LatentDamage::OutsideWal) => (0..self.checker.ledger.writes.len())
-                .map(WriteId)
-                .filter(|write| !self.is_confirmed(*write))
-                .collect(),
+            Some(LatentDamage::Wal) if self.nodes[node].is_mirror_damaged => LatentDamage::Anywhere,
+            Some(damage) => damage,
         };
+        let retained_writes: BTreeSet<_> = (0..self.checker.ledger.writes.len())
+            .map(WriteId)
+            .filter(|write| damage != LatentDamage::Anywhere && !self.is_confirmed(*write))
+            .collect();
+        for write in &retained_writes {
+            let write = &mut self.checker.ledger.writes[write.0];
+            write.has_torn_dependency |= write.node == node && damage == LatentDamage::Wal;
+        }
         for write in std::mem::take(&mut self.nodes[node].reported_losses) {
             self.checker.ledger.writes[write.0].is_expected_on_disk = false;
         }
@@ -170,15 +211,19 @@ impl Cluster {
     /// P1: the just started `node` stores each saved, unconfirmed write, or reports that it lost writes.
     pub(super) fn check_losses_are_reported(&mut self, node: NodeId) -> Result<(), Violation> {
         let ledger = &self.checker.ledger;
+        let has_graph = (self.get_storage(node)).is_some_and(|storage| storage.graph().is_some());
         let is_lost = |(write, end): &(WriteId, _)| {
-            ledger.get(*write).is_expected_on_disk
+            // Without a genesis record, no entry is readable yet. Convergence requires the writes that cannot be lost.
+            (has_graph || ledger.get(*write).may_be_lost)
+                && ledger.get(*write).is_expected_on_disk
                 && !ledger.is_confirmed(*write)
                 && !self.nodes[node].is_stored(*end)
         };
         let lost_writes: Vec<_> = ledger.iter_saved(node).filter(is_lost).collect();
         for (write, end) in lost_writes {
             let replica = &self.get_process(node).replica;
-            let is_detached = replica.storage().find_recoverable_end(&end.log) >= Some(end.length);
+            let is_detached = (replica.storage().list_detached_ranges().iter())
+                .any(|(log, indexes)| *log == end.log && indexes.contains(&(end.length - 1)));
             let expected = if is_detached {
                 DETACHED_TEXT
             } else {

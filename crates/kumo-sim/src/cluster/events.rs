@@ -228,7 +228,10 @@ impl Cluster {
             return Ok(Default::default());
         };
         self.statistics.checked_view_count += 1;
-        let has_staged_writes = self.get_process(node).staged_writer.is_some();
+        // A peer may later return staged writes that the node has reported as lost.
+        let process = self.get_process(node);
+        let has_staged_writes =
+            process.staged_writer.is_some() || !process.replica.storage().list_losses().is_empty();
         let state = &self.nodes[node];
         let allowance = crate::checker::StagedAllowance {
             key: state.key,

@@ -25,6 +25,7 @@ pub struct Backup {
     /// The writes that are certain to be in it.
     saved_writes: BTreeSet<WriteId>,
     is_damaged: bool,
+    is_mirror_damaged: bool,
 }
 
 impl Cluster {
@@ -37,6 +38,7 @@ impl Cluster {
     /// Kills the process of `node`. A power loss also drops unsynced data and the boot marker.
     pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
         tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
+        self.record_mirror_repair(node);
         let own_logs = self.collect_own_logs(node);
         let state = &mut self.nodes[node];
         for (_, request) in state
@@ -144,6 +146,7 @@ impl Cluster {
             view_disk: state.view_disk.copy_disk(),
             saved_writes: saved.map(|(index, _)| WriteId(index)).collect(),
             is_damaged: state.is_damaged,
+            is_mirror_damaged: state.is_mirror_damaged,
         }
     }
 
@@ -156,6 +159,7 @@ impl Cluster {
         (state.disk, state.view_disk) = (backup.disk.copy_disk(), backup.view_disk.copy_disk());
         (state.is_damaged, state.is_copy) = (backup.is_damaged, true);
         state.needs_repair = backup.is_damaged;
+        state.is_mirror_damaged = backup.is_mirror_damaged;
         state.latent_damage = backup.is_damaged.then_some(LatentDamage::Anywhere);
         (state.is_disk_failing, state.is_disk_full) = (false, false);
         for write in self
@@ -190,6 +194,7 @@ impl Cluster {
         tracing::info!(now = ?self.now, "node {node} has {free_bytes:?} free bytes");
         self.nodes[node].disk.set_free_bytes(free_bytes);
         self.nodes[node].is_disk_failing |= free_bytes.is_some();
+        self.nodes[node].is_mirror_damaged |= free_bytes.is_some();
         self.nodes[node].is_disk_full = free_bytes.is_some();
     }
 
@@ -218,6 +223,7 @@ impl Cluster {
             is_damaged: original.is_damaged,
             needs_repair: original.needs_repair,
             latent_damage: original.latent_damage,
+            is_mirror_damaged: original.is_mirror_damaged,
             branches: original.branches.clone(),
             ..Node::new(original.name.clone(), original.keypair.clone())
         };

@@ -47,6 +47,8 @@ pub(crate) struct Node {
     pub needs_repair: bool,
     /// The damage since the storage was last opened.
     pub latent_damage: Option<LatentDamage>,
+    /// Whether damage or a full disk may have left the mirror without a saved write.
+    pub is_mirror_damaged: bool,
     /// The writes whose loss the node has reported. It must keep doing so, unless it is damaged again.
     pub reported_losses: BTreeSet<WriteId>,
     /// Whether the disk was restored or cloned, so that peers may have later entries of its own logs.
@@ -114,6 +116,7 @@ impl Node {
             is_damaged: false,
             needs_repair: false,
             latent_damage: None,
+            is_mirror_damaged: false,
             reported_losses: BTreeSet::new(),
             is_copy: false,
             is_data_copied: false,

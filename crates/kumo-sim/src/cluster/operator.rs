@@ -20,7 +20,13 @@ impl Cluster {
     /// Vouches for the disk of the running `node`, as its operator would.
     pub fn trust_disk(&mut self, node: NodeId) -> Result<(), Violation> {
         tracing::info!(now = ?self.now, "trust the disk of node {node}");
-        self.run_command(node, Request::TrustDisk).map(drop)
+        self.run_command(
+            node,
+            Request::TrustDisk {
+                accepts_data_loss: true,
+            },
+        )
+        .map(drop)
     }
 
     /// Has the running `node` save a waiver of `logs`, and returns the reply.

@@ -152,6 +152,7 @@ fn a_write_follows_a_change_behind_a_lost_part_of_the_control_log() -> TestResul
     cluster.stall_bulk_lane(admin);
     let change = save_change(&mut cluster, admin)?;
     cluster.isolate_nodes(&[admin]);
+    delete_mirror(&mut cluster, admin);
     restart_without_history(&mut cluster, admin)?;
     assert_eq!(
         cluster
@@ -223,6 +224,9 @@ fn a_removed_device_uploads_writes_that_follow_its_lost_checkpoints() -> TestRes
         cluster.isolate_nodes(&[device]);
         let write = save_operations(&mut cluster, device, &[PUT])?;
         confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+        if is_log_start_lost {
+            delete_mirror(&mut cluster, device);
+        }
         restart_without_history(&mut cluster, device)?;
         let detached_count = cluster
             .get_storage(device)
@@ -329,8 +333,16 @@ fn lose_log_records(
 }
 
 #[test]
-fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> TestResult {
-    for lost_indexes in [&[0][..], &[1], &[2], &[3], &[1, 2], &[0, 1, 2]] {
+fn a_node_restores_the_records_of_its_logs_from_the_mirror() -> TestResult {
+    for lost_indexes in [
+        &[0][..],
+        &[1],
+        &[2],
+        &[3],
+        &[1, 2],
+        &[0, 1, 2],
+        &[0, 1, 2, 3],
+    ] {
         let (mut cluster, writes) = lose_log_records(lost_indexes, &[])?;
         for write in &writes {
             assert!(
@@ -356,7 +368,7 @@ fn a_node_shows_the_staged_writes_of_earlier_logs_whose_records_are_lost() -> Te
 const SYNCED_END_PATH: &str = "integrity/synced-end";
 
 #[test]
-fn a_damaged_node_restores_the_records_of_its_logs_from_their_copy() -> TestResult {
+fn a_node_shows_its_staged_writes_although_their_records_and_the_mirror_are_lost() -> TestResult {
     for lost_indexes in [&[3][..], &[2, 3], &[0, 3], &[0, 1, 2, 3]] {
         let (mut cluster, mut writes) = lose_log_records(lost_indexes, &[SYNCED_END_PATH])?;
         writes.push(save_operations(&mut cluster, 2, &[PUT])?);
@@ -371,16 +383,4 @@ fn a_damaged_node_restores_the_records_of_its_logs_from_their_copy() -> TestResu
         assert_order(&cluster, 0, &writes);
     }
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "the view lacks the newest staged write")]
-fn known_issue_a_node_hides_the_staged_writes_of_its_newest_log_if_its_record_and_the_copy_are_lost()
- {
-    let (cluster, writes) = lose_log_records(&[3], &[SYNCED_END_PATH, "own-logs-1"]).unwrap();
-    assert!(is_staged_in_view(&cluster, 2, writes[2]));
-    assert!(
-        is_staged_in_view(&cluster, 2, writes[3]),
-        "the view lacks the newest staged write"
-    );
 }

@@ -146,50 +146,28 @@ fn known_issue_an_intact_write_behind_a_damaged_one_is_never_ordered() {
 }
 
 #[test]
-#[should_panic(expected = "a write precedes an intact entry that its node had shown")]
-fn known_issue_a_late_copy_orders_the_writes_behind_a_damaged_one_after_later_ones() {
-    let run_scenario = || -> Result<[u64; 2], Violation> {
-        let (mut cluster, neighbour) = (start_cluster(3, 2)?, 4);
-        cluster.isolate_nodes(&[DEVICE, neighbour]);
-        run_seconds(&mut cluster, 30)?;
-        save_operations(
-            &mut cluster,
-            DEVICE,
-            &[r#"{"type":"kv.put","key":"Zq7#xW","value":1}"#],
-        )?;
-        run_seconds(&mut cluster, 5)?;
-        cluster.stop_node(neighbour, false);
-        let intact_write = save_operations(&mut cluster, DEVICE, &[PUT])?;
-        run_seconds(&mut cluster, 5)?;
-        damage_wal(&mut cluster, DEVICE, [&b"Zq7#xW"[..]])?;
-        // The checker would already reject a tracked write in the view that lacks the detached one.
-        let request = kumo_replica::Request::Write {
-            operations: vec![kumo_ledger::parse_operation(PUT.as_bytes()).unwrap()],
-            precheck: true,
-            idempotency: None,
-        };
-        let Ok(kumo_replica::Reply::Written { first, .. }) =
-            cluster.run_command(DEVICE, request)?
-        else {
-            panic!("the later write is not saved");
-        };
-        cluster.run_until(TIMEOUT, |cluster| {
-            cluster.chain().get_log_length(&first.log) > first.index
-        })?;
-        assert!(!cluster.is_confirmed(intact_write));
-        cluster.start_node(neighbour)?;
-        wait_until_confirmed(&mut cluster, intact_write)?;
-        run_seconds(&mut cluster, 5)?;
-        let receipts = [
-            find_receipt(&cluster, 0, intact_write),
-            read_view(&cluster, 0).get_receipt(first).unwrap(),
-        ];
-        Ok(receipts.map(|receipt| receipt.unwrap().position))
-    };
-    assert!(
-        run_scenario().unwrap().is_sorted(),
-        "a write precedes an intact entry that its node had shown"
-    );
+fn a_later_write_follows_the_writes_behind_a_damaged_one() -> TestResult {
+    let (mut cluster, neighbour) = (start_cluster(3, 2)?, 4);
+    cluster.isolate_nodes(&[DEVICE, neighbour]);
+    run_seconds(&mut cluster, 30)?;
+    save_operations(
+        &mut cluster,
+        DEVICE,
+        &[r#"{"type":"kv.put","key":"Zq7#xW","value":1}"#],
+    )?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.stop_node(neighbour, false);
+    let intact_write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+    run_seconds(&mut cluster, 5)?;
+    damage_wal(&mut cluster, DEVICE, [&b"Zq7#xW"[..]])?;
+    let later_write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+    run_seconds(&mut cluster, 10)?;
+    cluster.start_node(neighbour)?;
+    wait_until_confirmed(&mut cluster, intact_write)?;
+    finish_scenario(&mut cluster)?;
+    let get_position = |write| find_receipt(&cluster, 0, write).unwrap().position;
+    assert!(get_position(intact_write) < get_position(later_write));
+    Ok(())
 }
 
 #[test]
@@ -232,8 +210,7 @@ fn a_hub_shows_its_staged_write_that_damage_took_and_a_peer_returned() -> TestRe
 }
 
 #[test]
-#[should_panic(expected = "the view lacks the returned write")]
-fn known_issue_a_hub_hides_returned_writes_if_damage_took_all_of_its_staged_ones() {
+fn a_hub_shows_returned_writes_although_damage_took_all_of_its_staged_ones() {
     let (mut cluster, hub) = (start_cluster(3, 1).unwrap(), 1);
     cluster.isolate_nodes(&[hub]);
     run_seconds(&mut cluster, 30).unwrap();

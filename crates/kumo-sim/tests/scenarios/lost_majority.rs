@@ -104,7 +104,12 @@ fn a_disk_is_not_trusted_while_a_linked_device_has_more_checkpoints() -> TestRes
             let status = get_status(&loss.cluster, *hub);
             status.known_checkpoint_count > status.checkpoint_count
         });
-        let reply = loss.cluster.run_command(hub.unwrap(), Request::TrustDisk)?;
+        let reply = loss.cluster.run_command(
+            hub.unwrap(),
+            Request::TrustDisk {
+                accepts_data_loss: true,
+            },
+        )?;
         assert!(matches!(reply, Err(RequestError::TrustIneffective(_))));
         loss.trust_restored_hubs()?;
         loss.check_recovery()?;

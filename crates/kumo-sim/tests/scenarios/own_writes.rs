@@ -63,6 +63,7 @@ fn a_write_follows_the_detached_writes_of_a_log_that_began_after_a_wal_loss() ->
     let (mut cluster, device) = (start_cluster_with(config)?, 1);
     confirm_write(&mut cluster, device)?;
     cluster.delete_file(device, "wal/");
+    delete_mirror(&mut cluster, device);
     restart_node(&mut cluster, device, false)?;
     for _ in 0..20 {
         confirm_write(&mut cluster, 0)?;
@@ -80,6 +81,7 @@ fn a_write_follows_the_detached_writes_of_a_log_that_began_after_a_wal_loss() ->
         cluster.delete_file(device, &format!("history/{index:016x}-"));
     }
     cluster.corrupt_view(device);
+    delete_mirror(&mut cluster, device);
     restart_node(&mut cluster, device, true)?;
     let storage = cluster.get_storage(device).unwrap();
     assert_eq!(storage.get_detached_entry_count(), 1);
@@ -107,7 +109,7 @@ fn a_truncation_after_a_power_loss_is_reported_once_the_write_is_a_second_old() 
         cluster.stop_node(device, true);
         cluster.truncate_file(device, "wal/");
         cluster.start_node(device)?;
-        loss_count += cluster.get_storage(device).unwrap().list_losses().len();
+        loss_count += cluster.get_storage(device).unwrap().list_repairs().len();
     }
     assert!(loss_count > 0);
     Ok(())

@@ -104,8 +104,7 @@ fn a_device_whose_files_are_restored_without_a_reboot_regains_unconfirmed_entrie
 }
 
 #[test]
-#[should_panic(expected = "the device wrote without an entry that it had shown")]
-fn known_issue_a_restored_device_writes_before_it_regains_unconfirmed_entries() {
+fn a_device_whose_file_system_is_rolled_back_without_a_reboot_regains_unconfirmed_entries_first() {
     check_restore_without_reboot(Cluster::restore_disk);
 }
 

@@ -182,3 +182,8 @@ pub fn sign_operation(writer: &mut LogWriter, heads: &[Head], bytes: &[u8]) -> B
     });
     Batch::encode(writer.append(&builder.finish()))
 }
+
+/// Kills the process of `node`, and deletes the second copy of its own entries.
+pub fn delete_mirror(cluster: &mut Cluster, node: NodeId) {
+    cluster.delete_file(node, "integrity/synced-end");
+}

@@ -408,3 +408,31 @@ fn known_issue_a_waiver_is_confirmed_although_the_lost_entries_arrived_after_its
         "a waiver without effect is confirmed"
     );
 }
+
+#[test]
+fn a_device_that_lacks_checkpoints_does_not_report_confirmed_entries_as_blocked() -> TestResult {
+    let mut cluster = start_cluster(1, DEVICE)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    (1..DEVICE).for_each(|node| cluster.stop_node(node, false));
+    let (mut dependent, mut dependency) = (open_log(&cluster, 0), open_log(&cluster, 1));
+    let dependency_batch = sign_operation(&mut dependency, &[], b"dependency");
+    let batch = sign_operation(&mut dependent, &[dependency.head()], b"dependent");
+    for (node, batch) in [(0, &dependency_batch), (0, &batch), (DEVICE, &batch)] {
+        assert_eq!(cluster.import_batch(node, batch)?, Ok(()));
+    }
+    run_seconds(&mut cluster, 30)?;
+    assert!(is_confirmed(&cluster, dependent.head()));
+    cluster.heal_network();
+    cluster.stall_bulk_lane(0);
+    run_seconds(&mut cluster, 10)?;
+    let status = get_status(&cluster, DEVICE);
+    assert!(status.known_checkpoint_count > status.checkpoint_count);
+    assert_eq!(status.problems, [""; 0]);
+    assert!(
+        status
+            .confirmation_wait
+            .unwrap()
+            .contains("checkpoints that its peers report")
+    );
+    finish_scenario(&mut cluster)
+}

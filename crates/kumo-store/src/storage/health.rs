@@ -29,8 +29,8 @@ pub(super) struct Losses {
     /// The same for damage that took no own write, because the mirror was intact.
     #[serde(skip)]
     repairs: Vec<String>,
-    /// Whether the WAL lost data after the newest own log began.
-    has_lost_wal_data: bool,
+    /// Only release 0.2.0 and its preview set this.
+    _unused_flag: bool,
     /// The greatest checkpoint count that the history had before a loss.
     checkpoint_count: u64,
     /// Whether [`UNHANDLED_LOSS_KEY`] is saved together with this record.
@@ -98,6 +98,10 @@ impl Storage {
             add_description(&mut self.losses.descriptions, description.clone());
             self.has_unsaved_losses = true;
         }
+        for description in source.list_repairs() {
+            add_description(&mut self.losses.repairs, description.clone());
+            self.has_unsaved_losses = true;
+        }
         self.save_losses()
     }
 
@@ -116,11 +120,9 @@ impl Storage {
         Ok(())
     }
 
-    /// The end of the detached entries of `log`, if peers have the entries before them. They do unless the
-    /// WAL lost data after [`record_log_start`](Self::record_log_start), since the history holds only confirmed entries.
-    pub fn find_recoverable_end(&self, log: &LogId) -> Option<u64> {
-        let end = self.tail.as_ref()?.find_detached_end(log);
-        end.filter(|_| !self.losses.has_lost_wal_data)
+    /// The end of the stored entries of `log` that follow a lost one.
+    pub fn find_detached_end(&self, log: &LogId) -> Option<u64> {
+        self.tail.as_ref()?.find_detached_end(log)
     }
 
     /// For each log of `writer`, the runs that began below its confirmed length in the WAL at the start: the earlier
@@ -147,14 +149,6 @@ impl Storage {
     pub fn load_detached_runs(&self, writer: PublicKey) -> Result<Vec<Run>, StoreError> {
         let tail = self.tail.as_ref().ok_or(StoreError::NoGenesis)?;
         tail.load_detached_runs(&self.wal, writer)
-    }
-
-    /// Records that the first batch of a new own log was just appended. No earlier WAL loss can affect that log.
-    pub fn record_log_start(&mut self) {
-        self.has_unsaved_losses |= std::mem::take(&mut self.losses.has_lost_wal_data);
-        if let Err(error) = self.save_losses() {
-            tracing::warn!("cannot record the start of a log yet: {error}");
-        }
     }
 
     /// Like [`begin_backfill`](Self::begin_backfill), but `records` may end before lost history if the last one
@@ -196,7 +190,6 @@ impl Storage {
         let losses = &mut self.losses;
         losses.repairs = repairs.unwrap_or_default();
         for damage in self.report.describe_wal_damage() {
-            losses.has_lost_wal_data |= !self.report.is_mirror_intact;
             match self.report.is_mirror_intact {
                 true => add_description(&mut losses.repairs, damage),
                 false => add_description(&mut losses.descriptions, damage),

@@ -17,7 +17,7 @@ const NONCE_KEY: &[u8] = b"\0nonce";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageStamp {
     /// The random nonce of that process. New storage has none, nor has that of release 0.2.0 or earlier.
-    pub storage_nonce: Option<u128>,
+    pub storage_nonce: Option<u64>,
     wal_position: WalPosition,
 }
 
@@ -40,14 +40,14 @@ impl Storage {
     /// Replaces the nonce, atomically with `changes`.
     pub fn set_nonce(
         &mut self,
-        storage_nonce: u128,
+        storage_nonce: u64,
         mut changes: Vec<RecordChange>,
     ) -> Result<(), StoreError> {
         changes.push(RecordChange::put(NONCE_KEY, codec::encode(&storage_nonce)));
         self.change_records(changes)
     }
 
-    pub(super) fn get_nonce(&self) -> Option<u128> {
+    pub(super) fn get_nonce(&self) -> Option<u64> {
         codec::decode("storage nonce", self.get_record(NONCE_KEY)?).ok()
     }
 }

@@ -36,7 +36,7 @@ fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one()
     assert!(fs::read(&path).unwrap() == backup);
     // The older backup ends within the gap.
     assert_import_skips_history(&hub, &old_path);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     for path in [&path, &old_path] {
         hub.run_json(&["bundle", "import", path]);
     }
@@ -67,11 +67,15 @@ fn a_wiped_hub_exports_nothing_and_trusts_no_disk_after_any_truncated_bundle() {
             b"",
             "invalid_bundle",
         );
-        hub.assert_command_fails(&["confirmer", "trust-disk"], b"", "import_unfinished");
+        hub.assert_command_fails(
+            &["confirmer", "trust-disk", "--accept-data-loss"],
+            b"",
+            "import_unfinished",
+        );
         hub.assert_command_fails(&["bundle", "export", &path], b"", "catching_up");
     }
     hub.run_json(&["bundle", "import", &path]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
     confirm_write(&hub, build_issue("north", "rice", 1));
 }
@@ -226,21 +230,14 @@ fn a_bundle_with_entries_after_a_lost_one_restores_a_hub() {
         tablet.write(build_receive("north", item, 1));
     }
     tablet.kill();
-    for entry in fs::read_dir(tablet.data_directory().join("data/wal")).unwrap() {
-        let path = entry.unwrap().path();
-        let (mut bytes, item) = (fs::read(&path).unwrap(), items[2].as_bytes());
-        if let Some(offset) = bytes.windows(item.len()).position(|window| window == item) {
-            bytes[offset] ^= 1;
-            fs::write(path, bytes).unwrap();
-        }
-    }
+    crate::waivers::damage_both_copies(&tablet, items[2].as_bytes());
     hub.kill();
     restart_node(&mut tablet, "tablet", &[]);
     let path = export_bundle(&tablet);
     tablet.kill();
     restart_wiped(&mut hub);
     hub.run_json(&["bundle", "import", &path]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
     wait_until("the writes before the lost one are applied", || {
         hub.get_quantities("") == json!({"north/rice/": 1, "north/salt/": 1})
@@ -256,7 +253,7 @@ fn a_wiped_hub_stores_no_history_from_a_hub_of_an_abandoned_chain() {
         hubs.iter().for_each(|hub| restore_backup(hub, "node"));
         start_hubs(hubs);
         for hub in hubs.iter() {
-            hub.run_json(&["confirmer", "trust-disk"]);
+            hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
         }
         hubs.iter().for_each(|hub| hub.wait_until_ready());
     };
@@ -322,7 +319,7 @@ fn a_hub_that_lacks_history_imports_the_writes_of_an_offline_device() {
     let _pruned = hub.start_member("pruned", &["writer"]);
     restart_wiped(&mut hub);
     hub.wait_until_ready();
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     assert_eq!(hub.get_quantities("")["south/salt/"], 1);
     for _ in 0..2 {
         assert_import_skips_history(&hub, &path);
@@ -355,7 +352,7 @@ fn a_new_hub_serves_the_entries_around_a_gap_in_one_log() {
         get_status(&hub)["confirmed_length"].as_u64()
             >= get_status(&tablet)["confirmed_length"].as_u64()
     });
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
     tablet.kill();
     hub.write_until_snapshot();

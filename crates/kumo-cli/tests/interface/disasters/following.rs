@@ -179,7 +179,7 @@ fn hubs_with_a_growth_record_move_to_a_shorter_chain_while_their_former_devices_
     let start_trusted_hubs = |hubs: &mut [TestNode; 3]| {
         start_hubs(hubs);
         for hub in &hubs[..2] {
-            hub.run_json(&["confirmer", "trust-disk"]);
+            hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
             hub.wait_until_ready();
         }
     };
@@ -422,7 +422,7 @@ fn a_hub_that_was_restored_from_a_pruned_device_merges_an_enrolment_after_it_mov
         get_status(&hub)["confirmed_length"] == get_status(&near)["confirmed_length"]
     });
     near.kill();
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     hub.wait_until_ready();
     let newcomer = hub.start_member("newcomer", &["writer"]);
     confirm_write(&newcomer, build_receive("south", "salt", 100));
@@ -477,7 +477,7 @@ fn a_hub_whose_replaced_data_is_renamed_back_is_not_current() {
     let summary = run_recovery(&hub, &["follow", "--peer", peer, "--merge-later"]);
     tablet.kill();
     start_node(&mut hub, "hub", &[]);
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     wait_until("the hub has a quorum", || {
         get_status(&hub)["quorum"] == true
     });

@@ -98,7 +98,8 @@ impl PrunedFleet {
     pub fn trust_disks(&self) {
         for hub in &self.hubs {
             wait_until("the disk is trusted", || {
-                let output = hub.run_command(&["confirmer", "trust-disk"], b"");
+                let output =
+                    hub.run_command(&["confirmer", "trust-disk", "--accept-data-loss"], b"");
                 output.status.success() || get_status(hub)["confirmer_state"] == "current"
             });
         }

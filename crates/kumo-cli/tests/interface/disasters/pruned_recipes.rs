@@ -348,7 +348,9 @@ fn waive_suggested_log(hub: &TestNode, log: &str) {
 fn reenter_lost_write(fleet: &mut PrunedFleet) {
     fleet.write_offline(0);
     assert!(fleet.devices[0].terminate());
-    fs::remove_dir_all(fleet.devices[0].data_directory().join("data/wal")).unwrap();
+    for directory in ["data/wal", "data/integrity"] {
+        fs::remove_dir_all(fleet.devices[0].data_directory().join(directory)).unwrap();
+    }
     fleet.connect_device(0);
     wait_for_problem(&fleet.devices[0], "acknowledge-loss");
     fleet.devices[0].write(build_receive("north", "rice", 1));
@@ -365,7 +367,7 @@ fn reenter_detached_write(fleet: &mut PrunedFleet) {
     let receipt = tablet.write(build_receive("north", "rice", 1));
     fleet.expected_quantity += 1;
     assert!(tablet.terminate());
-    damage_wal(tablet, b"damaged-key");
+    crate::waivers::damage_both_copies(tablet, b"damaged-key");
     (0..2).for_each(|index| fleet.connect_device(index));
     fleet.devices[1].wait_for_same_view(&fleet.hubs[0]);
     fleet.devices[0].write(build_receive("north", "rice", 1));
@@ -629,7 +631,7 @@ fn the_recipe_for_a_wiped_single_hub_keeps_every_write() {
     wait_until("the hub has the device's checkpoints", || {
         get_checkpoint_count(&hub) == get_checkpoint_count(&tablet)
     });
-    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
     tablet.wait_for_same_view(&hub);
     assert_eq!(hub.get_quantities("?view=confirmed")["north/rice/"], 11);
 }

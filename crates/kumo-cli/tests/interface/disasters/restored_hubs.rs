@@ -10,7 +10,9 @@ use crate::mock_peer::MockPeer;
 
 fn trust_disk(hub: &TestNode) {
     wait_until("the disk is trusted", || {
-        hub.post("/v1/confirmer/trust-disk", &json!({})).status == 200
+        hub.post("/v1/confirmer/trust-disk?accept_data_loss=true", &json!({}))
+            .status
+            == 200
             || get_status(hub)["confirmer_state"] == "current"
     });
     hub.wait_until_ready();

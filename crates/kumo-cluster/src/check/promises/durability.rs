@@ -141,7 +141,10 @@ fn check_copies(index: &Index<'_>, report: &mut Report, attempts: &[&Event], cou
     } else if attempts.iter().all(is_refused) && counts.iter().any(|&count| count > 0) {
         index.report_event(report, Promise::Atomicity, "refused, but saved", last);
     } else if counts.iter().any(|&count| count != counts[0]) {
-        match losses.is_empty() {
+        match losses
+            .iter()
+            .all(|fault| fault.kind == FaultKind::Corruption)
+        {
             true => index.report_event(report, Promise::Atomicity, "partly saved", last),
             false => report.add_exemption(Exemption::WritePartlyLostWithDisk),
         }
@@ -163,6 +166,8 @@ pub(super) fn check_missing_entry(
     let losses = index.list_disk_losses(event.node, Interval { start, end });
     // A loss that ended before the acknowledgment cannot have destroyed what was acknowledged.
     let losses = losses.filter(|fault| event.interval.start <= fault.interval.end);
+    // The mirror has a second copy, and the start after each corruption repairs the damaged one.
+    let losses = losses.filter(|fault| fault.kind != FaultKind::Corruption);
     let loss_time = losses.map(|fault| fault.interval.start).reduce(f64::min);
     let is_all_confirmed = |later: &&&Event| {
         let lengths = later.get_lengths().filter(|_| !later.is_confirmed_view);

@@ -107,6 +107,14 @@ struct IdempotencyRecord {
     timestamp_ms: i64,
 }
 
+/// Whether the record with `value` stands for a write that `chain` has not wholly confirmed.
+pub(crate) fn is_unconfirmed_write(chain: &kumo_chain::ChainState, value: &[u8]) -> bool {
+    codec::decode::<IdempotencyRecord>("record", value).is_ok_and(|record| {
+        record.first.index.saturating_add(record.entry_count)
+            > chain.get_log_length(&record.first.log)
+    })
+}
+
 /// The reply to the write that has used `idempotency`, if there is a record of it.
 pub(crate) fn find_earlier_write(
     storage: &ChainStorage,

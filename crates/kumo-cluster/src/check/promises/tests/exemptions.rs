@@ -19,10 +19,10 @@ fn disk_loss_with_no_effect_excuses_nothing() {
 
 #[test]
 fn lost_and_forgotten_entries_are_counted() {
-    assert_exemptions(
-        &[(Exemption::EntryLostWithDisk, 2)],
-        Record::lose_last_write,
-    );
+    assert_exemptions(&[(Exemption::EntryLostWithDisk, 2)], |record| {
+        record.faults[0].kind = FaultKind::Wipe;
+        record.lose_last_write();
+    });
     assert_exemptions(&[(Exemption::WriteForgottenWithDisk, 1)], |record| {
         let id = create_id(HUB, 1);
         record.add_failure(Request::Receipt { id }, Some(404), "not_found");

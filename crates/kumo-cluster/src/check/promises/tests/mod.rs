@@ -285,6 +285,7 @@ fn only_a_later_disk_loss_of_an_unconfirmed_write_is_exempt_from_p1() {
     );
     assert_violates(Promise::P1, lose_write(FaultKind::Wipe, 50.0, None));
     assert_violates(Promise::P1, lose_write(FaultKind::PowerLoss, 500.0, None));
+    assert_violates(Promise::P1, lose_write(FaultKind::Corruption, 500.0, None));
     assert_violates(Promise::P1, |record| {
         lose_write(FaultKind::Wipe, 500.0, None)(record);
         record.add_digest(HUB, [1, 1]);
