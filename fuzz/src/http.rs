@@ -58,7 +58,7 @@ pub fn check_http(input: &[u8]) {
         let check = async {
             timeout(
                 INPUT_TIMEOUT,
-                kumo_http::check_hub_query(&server.node, query),
+                check_hub_query(&server.node, query),
             )
             .await
         };
@@ -165,11 +165,18 @@ impl Server {
     }
 }
 
+/// Returns whether the hub `node` answers `query` about its confirmed history.
+async fn check_hub_query(node: &Node, query: &[u8]) -> bool {
+    let reader = node.read_view(kumo_view::ViewKind::Confirmed).unwrap();
+    let request = [&reader.confirmed_length().to_le_bytes(), query].concat();
+    node.answer_search(request.into()).await.is_some()
+}
+
 #[test]
 fn hub_query_seeds_are_valid() {
     let server = Server::start();
     for query in crate::seeds::generate_hub_queries() {
-        let check = kumo_http::check_hub_query(&server.node, query.as_bytes());
+        let check = check_hub_query(&server.node, query.as_bytes());
         assert!(server.runtime.block_on(check), "{query}");
     }
     server.runtime.block_on(server.node.shutdown()).unwrap();

@@ -169,15 +169,12 @@ fn check_rows(replay: &Replay<'_>) {
     query::list_losses(replay, None, Some("rice"), ALL).unwrap();
     query::list_values(replay, "", ALL).unwrap();
     query::list_conflicts(replay, None, Some("north"), ALL).unwrap();
-    query::list_conflict_groups(
-        replay,
-        Ledger.default_rules_version(),
-        &query::EndedOffers::new(replay, Ledger.default_rules_version()).unwrap(),
-        None,
-        None,
-        ALL,
-    )
-    .unwrap();
+    if kumo_ledger::has_earlier_rules(replay) {
+        use kumo_ledger_frozen::query::{EndedOffers, list_conflict_groups};
+        let version = kumo_ledger_frozen::Ledger.rules_version();
+        let offers = EndedOffers::new(replay, version).unwrap();
+        list_conflict_groups(replay, version, &offers, None, None, ALL).unwrap();
+    }
     query::list_early_receipts(replay, ALL).unwrap();
     let mut reservations = query::list_reservations(replay, ALL).unwrap().items;
     for row in query::list_stock(replay, None, None, ALL).unwrap().items {

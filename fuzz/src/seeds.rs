@@ -446,23 +446,14 @@ fn generate_requests() -> Vec<Vec<u8>> {
     requests.into_iter().map(Vec::from).collect()
 }
 
-/// Returns a query of each kind, and a page that answers one.
+/// Returns a search of each kind.
 pub(crate) fn generate_hub_queries() -> impl Iterator<Item = String> {
     let searches = [
         r#""Card":{"site":"north","item":"rice","skipped_count":1,"limit":2}"#,
-        r#""Writer":{"keys":[],"start":0,"limit":2}"#,
-        r#""DescendingWriter":{"keys":[],"start":9,"limit":2}"#,
+        r#""Period":{"times_ms":{"start":0,"end":9},"keys":{"start":[115],"end":[116]},"limit":2}"#,
+        r#""Writer":{"keys":[],"start":0,"limit":2,"is_descending":false}"#,
+        r#""Writer":{"keys":[],"start":9,"limit":2,"is_descending":true}"#,
         r#""Unmarked":{"site":"north","start":0,"limit":2}"#,
     ];
-    let others = [
-        r#""Releases1""#,
-        Node::POSSIBLE_HOLDERS_QUERY,
-        r#"{"items":[{"balance":35}],"byte_count":14,"cursor":1,"is_full":false}"#,
-    ];
-    let format_query =
-        |search| format!(r#"{{"Version1":{{"search":{{{search}}},"confirmed_length":0}}}}"#);
-    searches
-        .map(format_query)
-        .into_iter()
-        .chain(others.map(String::from))
+    searches.map(|search| format!("{{{search}}}")).into_iter()
 }

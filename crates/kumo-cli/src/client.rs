@@ -324,7 +324,7 @@ impl Client {
         Ok(response)
     }
 
-    /// Sends the write `request` with `key`, or else a random idempotency key, and repeats it while its result is
+    /// Sends the write `request` with `key`, or else a new idempotency key, and repeats it while its result is
     /// unknown. If it stays unknown, the error has the key.
     pub async fn send_write(
         &self,
@@ -333,7 +333,7 @@ impl Client {
     ) -> Result<Box<RawValue>> {
         let key = match key {
             Some(key) => key,
-            None => hex::encode(kumo_node::generate_random_bytes::<16>()).try_into()?,
+            None => self.create_key(&request).await.try_into()?,
         };
         let request = request
             .header("idempotency-key", &key)
@@ -364,6 +364,37 @@ impl Client {
             error.idempotency_key = Some(String::from_utf8_lossy(key.as_bytes()).into_owned());
         }
         Err(error.into())
+    }
+
+    /// Returns a key that the node issues for `write`. A random one is as safe and only makes entries larger, so
+    /// it serves for other routes, and spares a large body or a slow node a second request.
+    async fn create_key(&self, write: &RequestBuilder) -> String {
+        const ISSUE_TIMEOUT: Duration = Duration::from_secs(1);
+        const MAX_BODY_BYTES: usize = 1 << 20;
+        let fetch_key = async {
+            let write = write.try_clone()?.build().ok()?;
+            let is_issuable = |body: &&[u8]| {
+                write.url().path().ends_with("/v1/operations") && body.len() <= MAX_BODY_BYTES
+            };
+            let body = write.body()?.as_bytes().filter(is_issuable)?.to_vec();
+            let request = self
+                .build_request(Method::POST, "/v1/idempotency-keys")
+                .headers(write.headers().clone());
+            let response = request
+                .body(body)
+                .timeout(ISSUE_TIMEOUT)
+                .send()
+                .await
+                .ok()?;
+            Some(
+                response.json::<serde_json::Value>().await.ok()?["key"]
+                    .as_str()?
+                    .to_owned(),
+            )
+        };
+        fetch_key
+            .await
+            .unwrap_or_else(|| hex::encode(kumo_node::generate_random_bytes::<16>()))
     }
 
     /// Sends a `GET` request to `path` and parses the JSON response.

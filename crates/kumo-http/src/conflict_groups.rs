@@ -3,7 +3,9 @@
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use kumo_ledger::query::{self, ConflictGroupItem, EndedOffers, GroupAction, GroupError};
+use kumo_ledger::query::{
+    self, ConflictGroupItem, ConflictItem, GroupAction, GroupError, GroupRequest,
+};
 use kumo_ledger::reason::{CONDITION_FAILED, NOT_FOUND};
 use kumo_log::batch::MAX_BATCH_BYTES;
 use kumo_log::{EntryId, Hash, codec};
@@ -21,7 +23,7 @@ use super::operations::{
     Receipts, Wait, adapt_to_view, hash_idempotency_key, respond_with_all_receipts,
     respond_with_receipts, wait_for_saved_entry,
 };
-use super::read::{Cost, List, WithLengths};
+use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
 use super::search::{Searchable, search_list};
 use super::state::ApiState;
@@ -99,23 +101,35 @@ pub async fn list_conflict_groups(
     parameters: Parameters<GroupFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        let ended_offers = EndedOffers::search_history(rows)?;
         let mut page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
-                query::list_conflict_groups(
-                    rows,
-                    rows.rules_version(),
-                    &ended_offers,
-                    writer,
-                    site,
-                    request,
-                )
+                query::list_conflict_groups(rows, writer, site, request)
             })
         })?;
         for group in &mut page.items {
             group.instance = group.instance.filter(|_| filter.instances);
         }
         Ok(page)
+    })
+    .await
+}
+
+/// Lists every conflict of a group by id. A `conflict.correct` or `conflict.resolve` decides one of them alone.
+#[utoipa::path(get, path = "/v1/conflict-groups/{id}/conflicts",
+    params(("id" = String, Path, description = "Any conflict of the group"), ReadQuery, PageQuery),
+    responses((status = 200, description = "One page; empty if the conflict is not open", body = inline(List<ConflictItem>))))]
+pub async fn list_group_conflicts(
+    State(state): State<ApiState>,
+    PathParameter(id): PathParameter,
+    Parameters { read, page, .. }: Parameters,
+) -> ApiResult {
+    let id: EntryId = id.parse().map_err(ApiError::not_found)?;
+    respond_from_view(read.open_view(&state).await?, Cost::Heavy, move |reader| {
+        let request = query::PageRequest {
+            after: page.after.as_deref(),
+            limit: page.limit(),
+        };
+        Ok(query::list_group_conflicts(reader, id, request)?)
     })
     .await
 }
@@ -310,37 +324,6 @@ async fn has_view_changed(node: &Node, digest: kumo_view::Digest) -> ApiResult<b
     ))
 }
 
-/// Adds to each `conflict.correct` in `operations` the offers that only history has.
-pub async fn attach_ended_offers(node: &Node, operations: Vec<Vec<u8>>) -> ApiResult<Vec<Vec<u8>>> {
-    let has_correction = operations.iter().any(|bytes| query::has_correction(bytes));
-    let reader = has_correction.then(|| node.read_stored_view(ViewKind::Latest));
-    let Some(reader) = reader
-        .flatten()
-        .filter(|reader| reader.rules_version() >= 4)
-    else {
-        return Ok(operations);
-    };
-    let check = move || {
-        Ok((
-            EndedOffers::is_required(&reader, &operations)?,
-            reader,
-            operations,
-        ))
-    };
-    let (is_required, reader, operations) = Cost::Write.run(check).await?;
-    if !is_required {
-        return Ok(operations);
-    }
-    let search = move || {
-        let offers = EndedOffers::search_history(&reader)?;
-        Ok(operations
-            .into_iter()
-            .map(|bytes| offers.attach_offers(bytes))
-            .collect())
-    };
-    Cost::Scan.run(search).await
-}
-
 /// Returns the operations that close the group of `id`, or `None` if it is not the expected instance.
 fn build_operations(
     node: &Node,
@@ -349,21 +332,16 @@ fn build_operations(
     action: GroupAction,
     fields: &GroupAnnotations,
 ) -> ApiResult<Option<Vec<Vec<u8>>>> {
-    if let Some(expected) = fields.instance
-        && query::compute_group_instance(reader, id)?.is_some_and(|actual| actual != expected)
-    {
-        return Ok(None);
-    }
-    let mut operations = query::build_group_operations(
-        reader,
-        &EndedOffers::search_history(reader)?,
+    let request = GroupRequest {
         id,
         action,
-        fields.note.as_deref(),
-        fields.operator.as_deref(),
-    )?;
-    for operation in &mut operations {
+        instance: fields.instance,
+        note: fields.note.as_deref(),
+        operator: fields.operator.as_deref(),
+    };
+    let mut operations = query::build_group_operations(reader, request)?;
+    for operation in operations.iter_mut().flatten() {
         adapt_to_view(node, operation)?;
     }
-    Ok(Some(operations))
+    Ok(operations)
 }

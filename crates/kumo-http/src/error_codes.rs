@@ -16,6 +16,7 @@ impl From<NodeError> for ApiError {
             NodeError::Request(error) => error.into(),
             NodeError::View(error) => error.into(),
             NodeError::UnmergedWrites => Self::catching_up(error),
+            NodeError::HubBusy => Self::new(StatusCode::SERVICE_UNAVAILABLE, "hub_busy", error),
             NodeError::UnknownEntry(_) => Self::not_found(error),
             NodeError::Stopped => Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", error),
             NodeError::PossiblySaved(cause) => Self::from(*cause)

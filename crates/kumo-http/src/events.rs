@@ -10,6 +10,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
+use kumo_ledger::audit::EntryWriter;
 use kumo_log::EntryId;
 use kumo_node::is_confirmed;
 use kumo_view::{Event, ViewKind, ViewReader};
@@ -18,7 +19,7 @@ use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
-use super::entry_json::{EntryWriter, HistoryItem};
+use super::entry_schema::HistoryItem;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::MAX_SMALL_RESPONSE_BYTES;

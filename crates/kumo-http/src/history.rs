@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::extract::State;
+use kumo_ledger::audit::EntryWriter;
 use kumo_ledger::query::Page;
 use kumo_log::{Hash, LogId};
 use kumo_node::Node;
@@ -11,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::entry_json::EntryWriter;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::MAX_PAGE_CUT_LENGTHS;

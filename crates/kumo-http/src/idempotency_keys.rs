@@ -2,12 +2,14 @@
 
 use axum::{Json, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
 use kumo_log::Hash;
+use kumo_node::Idempotency;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{error::ApiResult, operations::describe_write, request::Parameters, state::ApiState};
 
 const KEY_PREFIX: &str = "kumo:";
+const SUPERSEDE_SUFFIX: &str = ";supersede";
 
 /// A key for one write and its retries.
 #[derive(Serialize, ToSchema)]
@@ -40,7 +42,11 @@ pub async fn issue_idempotency_key(
 /// Returns `None` if `text` is a key that a client chose.
 pub fn parse_issued_key(text: &[u8]) -> Option<Hash> {
     let key = str::from_utf8(text).ok()?.strip_prefix(KEY_PREFIX)?;
-    key.parse()
+    let superseded_key = key.strip_suffix(SUPERSEDE_SUFFIX);
+    let key = superseded_key
+        .unwrap_or(key)
+        .parse()
         .ok()
-        .filter(kumo_node::Idempotency::is_issued_key)
+        .filter(Idempotency::is_issued_key)?;
+    Some(superseded_key.map_or(key, |_| Idempotency::derive_superseding_key(key)))
 }

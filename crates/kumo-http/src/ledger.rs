@@ -2,16 +2,13 @@
 
 use axum::extract::State;
 use kumo_ledger::query::{
-    self, ConflictItem, DebitedStock, HandoffItem, LossItem, Page, PageRequest, QueryError,
-    ReservationItem, SiteItem, StockItem, TaskItem, ValueItem,
+    self, ConflictItem, HandoffItem, LossItem, Page, PageRequest, QueryError, ReservationItem,
+    ShipmentItem, StockItem, TaskItem, ValueItem,
 };
-use kumo_log::Payload;
 use kumo_view::ViewReader;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use super::audit::visit_history;
-use super::entry_json::get_writer_name;
 use super::error::{ApiError, ApiResult};
 use super::limits::DEFAULT_PAGE_LIMIT;
 use super::names::filter_by_names;
@@ -69,6 +66,16 @@ pub struct NamedStockFilter {
     /// With `true`, each item has its `instance`.
     #[serde(default)]
     instances: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ShipmentFilter {
+    /// Only shipments from or to this site.
+    site: Option<String>,
+    /// Only shipments whose name, items and lots contain all these words, in any case.
+    search: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -138,15 +145,13 @@ pub async fn list_stock(
         || filter.emptied
         || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
-        let debited_stock = match filter.emptied {
-            true => collect_debited_stock(rows)?,
-            false => DebitedStock::default(),
-        };
         let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 match filter.needs_recount {
                     true => query::list_recounts(rows, site, item, request),
-                    false if filter.emptied => debited_stock.list_stock(rows, site, item, request),
+                    false if filter.emptied => {
+                        query::list_stock_with_emptied(rows, site, item, request)
+                    }
                     false => query::list_stock(rows, site, item, request),
                 }
             })
@@ -156,54 +161,30 @@ pub async fn list_stock(
     .await
 }
 
-fn collect_debited_stock(reader: &ViewReader) -> Result<DebitedStock, QueryError> {
-    let mut stock = DebitedStock::default();
-    visit_unconfirmed_operations(reader, |bytes, _| stock.add_operation(bytes))?;
-    Ok(stock)
-}
-
 /// Returns the rows that a list with the parameter `opened` reads.
 fn select_rows(
     reader: &ViewReader,
     is_opened: bool,
 ) -> Result<Box<dyn kumo_view::Rows>, QueryError> {
-    if !is_opened {
-        return Ok(Box::new(reader.clone()));
-    }
-    let mut rows = query::OpenedRows::default();
-    visit_unconfirmed_operations(reader, |bytes, writer| {
-        rows.add_operation(bytes, || get_writer_name(reader, writer))
-    })?;
-    rows.add_corrected_handoffs(reader)?;
-    Ok(Box::new(rows))
+    Ok(match is_opened {
+        true => query::read_opened_rows(reader)?,
+        false => Box::new(reader.clone()),
+    })
 }
 
-fn visit_unconfirmed_operations(
-    reader: &ViewReader,
-    mut visit: impl FnMut(&[u8], &kumo_log::PublicKey),
-) -> Result<(), QueryError> {
-    const MAX_SCANNED_ENTRY_COUNT: u64 = 100_000;
-    let start = reader
-        .length()
-        .saturating_sub(MAX_SCANNED_ENTRY_COUNT)
-        .max(reader.confirmed_length());
-    visit_history(reader, start..reader.length(), |item| {
-        if let Payload::Operation { bytes, .. } = item.entry().payload
-            && item.outcome.is_applied()
-        {
-            visit(bytes, &item.writer);
-        }
-        Ok(())
-    })?;
-    Ok(())
-}
-
-/// Lists the sites that have stock.
-#[utoipa::path(get, path = "/v1/sites", params(ReadQuery, PageQuery),
-    responses((status = 200, description = "One page", body = inline(List<SiteItem>))))]
-pub async fn list_sites(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
-    respond_with_page(&state, parameters, true, |rows, _, request| {
-        query::list_sites(rows, request)
+/// Lists the open shipments and handoffs by name, each with its lines.
+#[utoipa::path(get, path = "/v1/shipments", params(ShipmentFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<ShipmentItem>))))]
+pub async fn list_shipments(
+    State(state): State<ApiState>,
+    parameters: Parameters<ShipmentFilter>,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, filter, request| {
+        search_list(filter.search.as_deref(), request, |request| {
+            filter_by_names([&filter.site], |[site]| {
+                query::list_shipments(rows, site, request)
+            })
+        })
     })
     .await
 }
@@ -247,7 +228,7 @@ pub async fn list_tasks(
     .await
 }
 
-/// Lists open handoffs by name.
+/// Lists open handoffs by name. Each line of a shipment is one.
 #[utoipa::path(get, path = "/v1/handoffs", params(NamedStockFilter, ReadQuery, PageQuery),
     responses((status = 200, description = "One page", body = inline(List<HandoffItem>))))]
 pub async fn list_handoffs(

@@ -7,17 +7,17 @@ mod bundle;
 mod client_stream;
 mod conflict_groups;
 mod console;
-mod entry_json;
+mod entry_schema;
 mod error;
 mod error_codes;
 mod events;
 pub mod fleet;
 mod history;
 pub mod hub;
+mod hub_queries;
 mod idempotency_keys;
 pub mod invitations;
 mod ledger;
-mod legacy_waybills;
 mod lengths;
 pub mod limits;
 mod listener;
@@ -30,6 +30,7 @@ mod openapi;
 mod operations;
 mod periods;
 pub mod pinned_views;
+mod policies;
 mod read;
 mod recovery;
 mod repair_wait;
@@ -53,9 +54,6 @@ use kumo_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::audit::UnmarkedEntry;
-#[cfg(feature = "fuzzing")]
-pub use self::audit::check_hub_query;
 use self::error::ApiError;
 pub use self::lengths::Lengths;
 pub use self::listener::serve_api;
@@ -71,22 +69,30 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(periods::get_periods, periods::set_period_length))
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))
-        .routes(routes!(ledger::list_sites))
-        .routes(routes!(audit::routes::list_card_lines))
-        .routes(routes!(audit::competitors::list_competitors))
+        .routes(routes!(ledger::list_shipments))
+        .routes(routes!(policies::list_sites))
+        .routes(routes!(policies::list_items))
+        .routes(routes!(policies::list_lots))
+        .routes(routes!(policies::list_holds))
+        .routes(routes!(policies::list_site_rights))
+        .routes(routes!(audit::list_period_totals))
+        .routes(routes!(audit::list_subjects))
+        .routes(routes!(audit::list_card_lines))
+        .routes(routes!(audit::list_competitors))
         .routes(routes!(ledger::list_losses))
         .routes(routes!(ledger::list_tasks))
         .routes(routes!(ledger::list_handoffs))
         .routes(routes!(ledger::list_reservations))
         .routes(routes!(ledger::list_conflicts))
         .routes(routes!(conflict_groups::list_conflict_groups))
+        .routes(routes!(conflict_groups::list_group_conflicts))
         .routes(routes!(conflict_groups::correct_group))
         .routes(routes!(conflict_groups::resolve_group))
         .routes(routes!(ledger::list_early_receipts))
         .routes(routes!(ledger::list_values))
         .routes(routes!(ledger::get_value))
-        .routes(routes!(audit::routes::list_history))
-        .routes(routes!(audit::routes::list_unmarked_receipts))
+        .routes(routes!(audit::list_history))
+        .routes(routes!(audit::list_unmarked_receipts))
         .routes(routes!(history::list_checkpoints))
         .routes(routes!(history::get_digest))
         .routes(routes!(pinned_views::pin_view))

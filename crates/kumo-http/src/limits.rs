@@ -12,8 +12,8 @@ pub const MAX_PINNED_VIEWS: usize = 64;
 pub const PINNED_VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A page of checkpoints ends early once its cuts have this many lengths.
 pub const MAX_PAGE_CUT_LENGTHS: usize = 200_000;
-/// The search for a conflict's competitors covers this many entries before it.
-pub const MAX_COMPETITOR_DISTANCE: u64 = 200_000;
+/// The most entries whose subjects one request lists.
+pub const MAX_SUBJECT_ID_COUNT: usize = 100;
 /// The most operations in one NDJSON body.
 pub const MAX_LINE_COUNT: usize = 10_000;
 /// The same with `bulk=true`.

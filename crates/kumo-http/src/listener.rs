@@ -8,7 +8,7 @@ use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node};
 use kumo_platform::tcp::{bind_listener, limit_unsent_bytes};
 
 use crate::{
-    audit::serve_searches, build_router, rules::upgrade_rules_when_supported,
+    build_router, hub_queries::serve_searches, rules::upgrade_rules_when_supported,
     server::serve_connections,
 };
 

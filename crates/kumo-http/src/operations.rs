@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ApiResult};
-use super::legacy_waybills::check_legacy_waybills;
 use super::lengths::Lengths;
 use super::limits::{
     DEFAULT_TIMEOUT, MAX_BULK_LINE_COUNT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES,
@@ -348,23 +347,7 @@ pub async fn post_operations(
         precheck: route.precheck.unwrap_or(true),
         idempotency,
     };
-    let (operations, repetition) =
-        check_legacy_waybills(&state.node, operations, options.precheck).await?;
-    let operations = super::conflict_groups::attach_ended_offers(&state.node, operations).await?;
-    let result = match repetition {
-        // A write with no operations saves nothing, and still answers a retry.
-        Some(index) => match state.node.write_operations(Vec::new(), options).await {
-            Err(NodeError::Request(RequestError::ItemCount(0))) => {
-                Err(NodeError::Request(RequestError::Rejected {
-                    index,
-                    reason: NOT_FOUND,
-                }))
-            }
-            result => result,
-        },
-        None => state.node.write_operations(operations, options).await,
-    };
-    let saved = match result {
+    let saved = match state.node.write_operations(operations, options).await {
         Ok(saved) => saved,
         Err(error) => {
             let detail = explain_rejection(&state.node, &error, body.clone(), is_ndjson).await;

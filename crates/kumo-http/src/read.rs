@@ -2,9 +2,9 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use kumo_view::{ViewKind, ViewReader};
+use kumo_node::Node;
+use kumo_view::{SearchContext, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult};
@@ -116,25 +116,17 @@ impl ReadQuery {
     }
 }
 
-/// Answers with the result of a search of the history. Its token is cancelled once the client has disconnected.
+/// Answers with the result of a search of the history, which is cancelled once the client has disconnected.
 pub async fn respond_from_scan<T: Serialize>(
+    node: &Node,
     reader: ViewReader,
-    scan: impl FnOnce(&ViewReader, &CancellationToken) -> ApiResult<T> + Send + 'static,
+    scan: impl FnOnce(SearchContext<'_>) -> ApiResult<T> + Send + 'static,
 ) -> ApiResult {
     let lengths = Lengths::from(&reader);
-    run_scan(move |cancellation| {
-        lengths.respond(scan(&reader, cancellation).map_err(|error| error.with_lengths(lengths))?)
-    })
-    .await
-}
-
-/// Runs `scan` on the blocking pool. Dropping the future cancels its token.
-pub async fn run_scan<T: Send + 'static>(
-    scan: impl FnOnce(&CancellationToken) -> ApiResult<T> + Send + 'static,
-) -> ApiResult<T> {
-    let cancellation = CancellationToken::new();
-    let _guard = cancellation.clone().drop_guard();
-    Cost::Scan.run(move || scan(&cancellation)).await
+    let response = node.scan_history(&reader, move |context| {
+        Ok(scan(context).and_then(|body| lengths.respond(body)))
+    });
+    response.await?.map_err(|error| error.with_lengths(lengths))
 }
 
 /// Answers with the object that `read` computes from `reader`.

@@ -204,6 +204,20 @@ pub fn serialize_as_text<S: serde::Serializer>(
     serializer.collect_str(value)
 }
 
+/// Parses an optional parameter, such as a time. An empty one, as a form sends it, is absent.
+pub fn deserialize_from_text<
+    'de,
+    D: serde::Deserializer<'de>,
+    T: std::str::FromStr<Err: std::fmt::Display>,
+>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    (!text.is_empty())
+        .then(|| text.parse().map_err(serde::de::Error::custom))
+        .transpose()
+}
+
 /// Parses a JSON body.
 pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
     let create_error =

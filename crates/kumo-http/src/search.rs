@@ -4,7 +4,8 @@ use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 use kumo_ledger::names::clean_name;
 use kumo_ledger::query::{
-    HandoffItem, LossItem, Page, PageRequest, QueryError, ReservationItem, StockItem, TaskItem,
+    CatalogueItem, HandoffItem, LossItem, Page, PageRequest, QueryError, ReservationItem,
+    ShipmentItem, StockItem, TaskItem,
 };
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
@@ -32,6 +33,26 @@ implement_searchable!(StockItem, item, lot);
 implement_searchable!(LossItem, item, lot);
 implement_searchable!(HandoffItem, item, lot, handoff);
 implement_searchable!(ReservationItem, item, lot, holder);
+
+impl Searchable for CatalogueItem {
+    fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
+        visit(&self.item);
+        self.name
+            .iter()
+            .chain(&self.barcode)
+            .for_each(|text| visit(text));
+    }
+}
+
+impl Searchable for ShipmentItem {
+    fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
+        visit(&self.shipment);
+        for line in &self.lines {
+            visit(&line.item);
+            visit(&line.lot);
+        }
+    }
+}
 
 impl Searchable for TaskItem {
     fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {

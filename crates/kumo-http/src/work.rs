@@ -9,7 +9,8 @@ use super::error::{ApiError, ApiResult};
 /// The blocking threads per network thread, for each kind of work.
 const WRITE_THREAD_COUNT: usize = 2;
 const READ_THREAD_COUNT: usize = 2;
-const SCAN_THREAD_COUNT: usize = 1;
+/// The node's searches of history, and its checks of writes against history.
+const SCAN_THREAD_COUNT: usize = 2;
 
 /// The shares of the process's blocking pool.
 static THREAD_PERMITS: OnceLock<ThreadPermits> = OnceLock::new();
@@ -17,7 +18,6 @@ static THREAD_PERMITS: OnceLock<ThreadPermits> = OnceLock::new();
 struct ThreadPermits {
     writes: Semaphore,
     reads: Semaphore,
-    scans: Semaphore,
 }
 
 impl ThreadPermits {
@@ -26,7 +26,6 @@ impl ThreadPermits {
         THREAD_PERMITS.get_or_init(|| Self {
             writes: Semaphore::new(WRITE_THREAD_COUNT * network_thread_count),
             reads: Semaphore::new(READ_THREAD_COUNT * network_thread_count),
-            scans: Semaphore::new(SCAN_THREAD_COUNT * network_thread_count),
         })
     }
 }
@@ -46,8 +45,6 @@ pub enum Cost {
     Write,
     /// A read of one page, on the blocking pool.
     Heavy,
-    /// A search of the history, which may take seconds, on the blocking pool.
-    Scan,
 }
 
 impl Cost {
@@ -69,7 +66,6 @@ impl Cost {
             Self::Light => return work(),
             Self::Write => &permits.writes,
             Self::Heavy => &permits.reads,
-            Self::Scan => &permits.scans,
         };
         let permit = permits.acquire().await.map_err(ApiError::internal)?;
         let task = tokio::task::spawn_blocking(move || (work(), permit));
@@ -96,7 +92,7 @@ mod tests {
         let lock = Arc::new(RwLock::new(()));
         let _guard = lock.write().unwrap();
         runtime.block_on(async {
-            for cost in [Cost::Heavy, Cost::Scan].repeat(32) {
+            for cost in [Cost::Heavy; 64] {
                 let lock = lock.clone();
                 assert!(
                     cost.run(move || Ok(lock.read().is_ok()))
@@ -107,9 +103,6 @@ mod tests {
             let write = tokio::time::timeout(Duration::from_secs(60), Cost::Write.run(|| Ok(())));
             write.await.unwrap().unwrap();
         });
-        assert_eq!(
-            Arc::strong_count(&lock) - 1,
-            READ_THREAD_COUNT + SCAN_THREAD_COUNT
-        );
+        assert_eq!(Arc::strong_count(&lock) - 1, READ_THREAD_COUNT);
     }
 }

@@ -131,7 +131,8 @@ pub struct StockCard<'a> {
     lot_balances: BTreeMap<String, i64>,
     /// The last written stock row of each lot.
     lot_rows: BTreeMap<String, Balance>,
-    rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// The rows that later relevant entries need.
+    pub rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl<'a> StockCard<'a> {

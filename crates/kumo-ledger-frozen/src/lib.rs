@@ -55,6 +55,7 @@ pub mod formats {
     pub use crate::operation::{
         Condition, FieldReader, Malformed, Mutation, TaskChange, ValueChange, write_entry_id,
     };
+    pub use crate::overlay::RowOverlay;
     pub use crate::prefix::Prefix;
     pub use crate::rows::*;
     pub use crate::rules::instance::{compute_row_stamp, compute_task_instance, has_uuid};

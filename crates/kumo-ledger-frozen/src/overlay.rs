@@ -10,7 +10,7 @@ type WriteListener<'a> = &'a dyn Fn(&[u8], Option<&[u8]>);
 
 /// A [`Transaction`] that keeps its writes in memory.
 #[derive(Default)]
-pub(crate) struct RowOverlay<'a> {
+pub struct RowOverlay<'a> {
     /// `None` has no rows.
     base: Option<&'a dyn Rows>,
     /// The rows that were written, or read from `base`.
@@ -24,6 +24,7 @@ pub(crate) struct RowOverlay<'a> {
 }
 
 impl<'a> RowOverlay<'a> {
+    /// Starts with the rows of `base`.
     pub fn new(base: &'a dyn Rows) -> Self {
         Self {
             base: Some(base),

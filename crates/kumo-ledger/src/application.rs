@@ -253,6 +253,10 @@ impl Application for Ledger {
         (rules_version >= RULES_VERSION).then_some(reconciler)
     }
 
+    fn get_history_service(&self) -> Option<&dyn kumo_view::HistoryService> {
+        Some(&crate::audit::LedgerHistory)
+    }
+
     // Only earlier versions need the remaining methods. An entry of this version is malformed to them.
 
     fn find_refusal(

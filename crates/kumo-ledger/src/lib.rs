@@ -14,11 +14,13 @@
 #![deny(clippy::disallowed_methods)]
 
 mod application;
+pub mod audit;
 mod json;
 mod migration;
 pub mod names;
 pub mod operation;
 mod prepare;
+pub mod query;
 pub mod reason;
 pub mod reconcile;
 pub mod rows;
@@ -32,7 +34,7 @@ pub use json::{
     build_operation_schema, format_operation, parse_operation, parse_operation_into,
     parse_recorded_operation, write_operation_json,
 };
-pub use kumo_ledger_frozen::{IMPORT_MARKER_PREFIX, audit, query};
+pub use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
 pub use kumo_schema::ParseError;
 pub use kumo_schema::limits::*;
 pub use rules::{Executor, StockEffect};

@@ -29,6 +29,11 @@ pub enum NodeError {
     /// The view has no such entry.
     #[error("this node has no entry with id {0}")]
     UnknownEntry(EntryId),
+    /// A search needs a hub, which is reachable but has not answered.
+    #[error(
+        "this node has pruned that history, and its hub is too busy or too far behind to search it; retry later"
+    )]
+    HubBusy,
     /// The node has stopped.
     #[error("the node is stopping")]
     Stopped,

@@ -54,6 +54,7 @@ mod node;
 mod origin;
 mod recovery;
 mod runtime;
+mod searches;
 mod settings;
 mod view_load;
 mod waivers;
@@ -88,8 +89,9 @@ pub mod view {
 
     pub use kumo_view::{
         AdditiveHash, Application, ConfirmedOutcome, Conflict, Context, Digest, Displacement,
-        Event, EventPage, FIRST_RESERVED_KEY_BYTE, HistoryItem, KeyList, MAX_VALUE_BYTES, Outcome,
-        OutcomeCode, Reason, Receipt, RequestPart, RowVisitor, Rows, Slot, Transaction, ViewError,
-        ViewKind, ViewReader, ViewStatus, Writer, reference,
+        Event, EventPage, FIRST_RESERVED_KEY_BYTE, HistoryItem, HistorySearch, HistoryService,
+        KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Receipt, RequestPart, RowVisitor,
+        Rows, SearchContext, Slot, Transaction, ViewError, ViewKind, ViewReader, ViewStatus,
+        Writer, reference,
     };
 }

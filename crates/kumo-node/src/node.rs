@@ -14,6 +14,7 @@ use kumo_view::{Application, Displacement, Receipt, ViewKind, ViewReader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
+use crate::searches::{SearchPermits, maintain_index};
 use crate::{DataDirectory, NodeError, Settings, SetupError};
 
 /// How to start a [`Node`].
@@ -77,7 +78,17 @@ pub struct Node {
     inner: Arc<Inner>,
 }
 
+/// A handle that does not keep its node running.
+pub(crate) struct WeakNode(Weak<Inner>);
+
+impl WeakNode {
+    pub fn upgrade(&self) -> Option<Node> {
+        self.0.upgrade().map(|inner| Node { inner })
+    }
+}
+
 struct Inner {
+    search_permits: SearchPermits,
     runtime: Runtime,
     run_id: u64,
     data_path: PathBuf,
@@ -126,6 +137,7 @@ impl Node {
             clock_offset_ms,
         )?;
         let inner = Inner {
+            search_permits: SearchPermits::for_current_runtime(),
             unmerged_bundles: directory.list_unmerged_bundles(),
             unmerged_writes: crate::recovery::UnmergedWrites::read_file(directory),
             runtime,
@@ -139,6 +151,7 @@ impl Node {
         if let Some(requests) = inner.runtime.transport.take_enrolment_requests() {
             tokio::spawn(serve_enrolments(Arc::downgrade(&inner), requests));
         }
+        tokio::spawn(maintain_index(WeakNode(Arc::downgrade(&inner))));
         Ok(Self { inner })
     }
 
@@ -196,12 +209,21 @@ impl Node {
             precheck,
             idempotency,
         } = options;
-        self.save_entries(Request::Write {
-            operations,
-            precheck,
-            idempotency,
-        })
-        .await
+        let save = |operations| {
+            self.save_entries(Request::Write {
+                operations,
+                precheck,
+                idempotency,
+            })
+        };
+        match self.check_write(operations, precheck).await? {
+            Ok(operations) => save(operations).await,
+            // A write with no operations saves nothing, and still answers a retry.
+            Err(refusal) => save(Vec::new()).await.map_err(|error| match error {
+                NodeError::Request(RequestError::ItemCount(0)) => refusal.into(),
+                error => error,
+            }),
+        }
     }
 
     /// Returns an idempotency key for one write of `operation_count` operations, and for its retries. `body` is a hash
@@ -500,6 +522,10 @@ impl Node {
             }),
             _ => unreachable!("the reply to a write names its entries"),
         }
+    }
+
+    pub(crate) fn search_permits(&self) -> &SearchPermits {
+        &self.inner.search_permits
     }
 
     pub(crate) fn keypair(&self) -> &Keypair {

@@ -192,6 +192,11 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// The application's searches of history, which each confirmer's node then answers for devices.
+    fn get_history_service(&self) -> Option<&dyn crate::HistoryService> {
+        None
+    }
+
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
     /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
     fn may_use_escrow(&self, _operation: &[u8]) -> bool {

@@ -66,6 +66,7 @@ impl OrderedBatch {
         chain: &ChainState,
     ) -> Result<(), DecodeError> {
         let order = order_checkpoint(checkpoint, &slices);
+        self.last_checkpoint_index = checkpoint.index;
         let start = checkpoint.confirmed_length.checked_sub(order.len() as u64);
         if self.order.is_empty() {
             self.start = start.unwrap_or_default();
@@ -108,6 +109,7 @@ impl OrderedBatch<PublicKey> {
         let entries = reader.read_entries_within(max_count, max_bytes)?;
         Ok(Self {
             start,
+            last_checkpoint_index: 0,
             writers: entries.writers,
             slices: entries.slices,
             order: entries.order,

@@ -34,6 +34,7 @@ pub mod reference;
 mod requests;
 mod revocation;
 mod rows;
+mod search;
 mod snapshot;
 mod store_job;
 mod transition;
@@ -65,6 +66,7 @@ pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
 pub use requests::REQUEST_WINDOW_LENGTH;
 pub use revocation::Revocation;
+pub use search::{HistorySearch, HistoryService, SearchContext};
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
     SnapshotImport, SnapshotPart,

@@ -89,8 +89,9 @@ impl OutcomeCode {
     /// A membership entry or fork proof, whose outcome its checkpoint decides.
     pub(crate) const PENDING_CHANGE: Self = Self(2);
 
+    /// Returns the code of a rejection.
     #[inline]
-    pub(crate) const fn from_reason(reason: Reason) -> Self {
+    pub const fn from_reason(reason: Reason) -> Self {
         Self(reason.code)
     }
 

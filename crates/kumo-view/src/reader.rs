@@ -58,6 +58,8 @@ pub struct HistoryItem {
     pub writer: PublicKey,
     /// What the view did with it.
     pub outcome: Outcome,
+    /// The number of checkpoints that precede it in the order.
+    pub checkpoint_index: u64,
     entries: Entries,
 }
 
@@ -415,7 +417,10 @@ impl ViewReader {
                 .unwrap_or_default()
                 .outcome;
             let writer = batch.writers[item.slice as usize].key;
-            items.push(self.build_item(&batch, item, writer, position, outcome));
+            items.push(HistoryItem {
+                checkpoint_index: batch.last_checkpoint_index,
+                ..self.build_item(&batch, item, writer, position, outcome)
+            });
         }
         Ok(())
     }
@@ -445,6 +450,7 @@ impl ViewReader {
             for position in positions.start.max(write.position)..end {
                 let offset = (position - write.position) as usize;
                 items.push(HistoryItem {
+                    checkpoint_index: self.chain().checkpoint_count(),
                     position,
                     id: write.slice.get_id(offset),
                     writer: write.header.writer,
@@ -467,6 +473,7 @@ impl ViewReader {
         HistoryItem {
             position,
             id: batch.get_id(item),
+            checkpoint_index: self.chain().checkpoint_count(),
             writer,
             outcome: outcome.decode(self.application()),
             entries: batch.slices[slice].entries.slice(offset..offset + 1),

@@ -4,9 +4,12 @@ use anyhow::Result;
 use reqwest::Method;
 use reqwest::header::HeaderValue;
 use serde::Serialize;
+use serde_json::{Value, json};
 
 use super::list::{CONFLICT_GROUPS, CONFLICTS, ConflictFilter, ListArguments, print_list};
-use super::write::{Expectation, WaitArguments, parse_header_value, print_receipts};
+use super::write::{
+    Expectation, WaitArguments, parse_header_value, print_receipts, send_operation,
+};
 use crate::client::{Client, encode_path_segment};
 
 #[derive(Debug, clap::Args)]
@@ -33,8 +36,17 @@ struct ActionArguments {
     /// Any conflict of the group, as LOG:INDEX.
     #[arg(required_unless_present = "wait")]
     id: Option<String>,
+    /// Decide only the conflict ID, and leave the rest of its group open.
+    #[arg(long)]
+    only: bool,
     #[command(flatten)]
-    annotations: Annotations,
+    options: DecisionOptions,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct DecisionOptions {
+    #[command(flatten)]
+    pub annotations: Annotations,
     /// A retry with the same key saves nothing [default: a random key].
     #[arg(long, value_parser = parse_header_value)]
     idempotency_key: Option<HeaderValue>,
@@ -43,13 +55,44 @@ struct ActionArguments {
 }
 
 #[derive(Debug, clap::Args, Serialize)]
-struct Annotations {
+pub struct Annotations {
     /// A note for the history.
     #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     note: Option<String>,
     /// The person who decides.
     #[arg(long)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     operator: Option<String>,
+}
+
+impl Annotations {
+    pub fn build_decision(&self, operation_type: &str, id: &str) -> Value {
+        let mut operation = json!(self);
+        (operation["type"], operation["id"]) = (operation_type.into(), id.into());
+        operation
+    }
+}
+
+impl DecisionOptions {
+    /// Saves one operation of `operation_type` on the entry `id`, and prints its receipt.
+    pub async fn write_decision(
+        mut self,
+        client: &Client,
+        operation_type: &str,
+        id: Option<String>,
+        is_json: bool,
+    ) -> Result<()> {
+        let operation = self
+            .annotations
+            .build_decision(operation_type, &self.wait.resolve_id(id)?);
+        let response = send_operation(client, &operation, &self.wait, self.idempotency_key).await?;
+        print_receipts(
+            response,
+            self.wait.get_expectation(Expectation::Applied),
+            is_json,
+        )
+    }
 }
 
 pub async fn run_conflicts_command(
@@ -57,7 +100,14 @@ pub async fn run_conflicts_command(
     arguments: ConflictArguments,
     is_json: bool,
 ) -> Result<()> {
-    let (route, mut action) = match arguments.action {
+    let (
+        route,
+        ActionArguments {
+            id,
+            only,
+            mut options,
+        },
+    ) = match arguments.action {
         None if arguments.groups => {
             return print_list(client, &CONFLICT_GROUPS, arguments.list, is_json).await;
         }
@@ -65,14 +115,19 @@ pub async fn run_conflicts_command(
         Some(GroupAction::Correct(action)) => ("correct", action),
         Some(GroupAction::Resolve(action)) => ("resolve", action),
     };
-    let id = encode_path_segment(&action.wait.resolve_id(action.id)?);
+    if only {
+        return options
+            .write_decision(client, &format!("conflict.{route}"), id, is_json)
+            .await;
+    }
+    let id = encode_path_segment(&options.wait.resolve_id(id)?);
     let request = (client
         .build_request(Method::POST, &format!("/v1/conflict-groups/{id}/{route}")))
-    .query(&action.wait)
-    .json(&action.annotations);
+    .query(&options.wait)
+    .json(&options.annotations);
     print_receipts(
-        client.send_write(request, action.idempotency_key).await?,
-        action.wait.get_expectation(Expectation::Applied),
+        client.send_write(request, options.idempotency_key).await?,
+        options.wait.get_expectation(Expectation::Applied),
         is_json,
     )
 }

@@ -1,14 +1,12 @@
 //! The commands that print a list of the API: `stock`, `tasks`, `history` and the like.
 
-use std::collections::BTreeMap;
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::Result;
-use kumo_ledger::query::{ConflictItem, StockChangeItem};
 use serde::Serialize;
-use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::cells::parse_cells;
 use crate::client::pages::{ListRange, PageEnd, ViewSelection};
 use crate::client::{Client, ResponseError};
 use crate::output::{PrintedFailure, Table, create_progress_bar};
@@ -17,12 +15,30 @@ use crate::spreadsheet::CsvExport;
 /// A list of the API, and the fields that a table or CSV file shows.
 pub struct List {
     pub path: &'static str,
-    pub columns: &'static [&'static str],
+    columns: &'static [&'static str],
+    table_columns: &'static [&'static str],
 }
 
-pub const STOCK: List = List {
-    path: "/v1/stock",
-    columns: &[
+impl List {
+    const fn new(path: &'static str, columns: &'static [&'static str]) -> Self {
+        Self {
+            path,
+            columns,
+            table_columns: columns,
+        }
+    }
+
+    const fn with_table_columns(self, table_columns: &'static [&'static str]) -> Self {
+        Self {
+            table_columns,
+            ..self
+        }
+    }
+}
+
+pub const STOCK: List = List::new(
+    "/v1/stock",
+    &[
         "site",
         "item",
         "lot",
@@ -30,10 +46,35 @@ pub const STOCK: List = List {
         "reserved",
         "needs_recount",
     ],
-};
-pub const STOCK_CARD: List = List {
-    path: "/v1/stock-card",
-    columns: &[
+)
+.with_table_columns(&[
+    "site",
+    "item",
+    "lot",
+    "quantity",
+    "reserved",
+    "needs_recount",
+    "remarks",
+]);
+pub const SHIPMENTS: List = List::new("/v1/shipments", &["shipment", "from", "to", "lines"]);
+pub const LOSSES: List = List::new("/v1/losses", &["site", "item", "lot", "quantity"]);
+pub const ITEMS: List = List::new(
+    "/v1/items",
+    &["item", "name", "unit", "barcode", "protected"],
+);
+pub const SITES: List = List::new("/v1/sites", &["site", "name", "escrow_owner"]);
+pub const LOTS: List = List::new("/v1/lots", &["item", "lot", "expires_on", "held"]);
+pub const HOLDS: List = List::new("/v1/holds", &["hold", "item", "lot"]);
+pub const SITE_RIGHTS: List = List::new("/v1/site-rights", &["member", "sites"]);
+pub const PERIOD_REPORT: List = List::new(
+    "/v1/reports/period",
+    &[
+        "site", "item", "opening", "received", "issued", "lost", "adjusted", "closing",
+    ],
+);
+pub const STOCK_CARD: List = List::new(
+    "/v1/stock-card",
+    &[
         "time",
         "type",
         "lot",
@@ -46,11 +87,14 @@ pub const STOCK_CARD: List = List {
         "operator",
         "note",
         "id",
+        "counted",
+        "shipment",
+        "reason",
     ],
-};
-pub const FLEET: List = List {
-    path: "/v1/fleet",
-    columns: &[
+);
+pub const FLEET: List = List::new(
+    "/v1/fleet",
+    &[
         "name",
         "site",
         "version",
@@ -58,22 +102,19 @@ pub const FLEET: List = List {
         "last_contact",
         "unconfirmed_count",
     ],
-};
-pub const TASKS: List = List {
-    path: "/v1/tasks",
-    columns: &["task", "site", "owner", "title"],
-};
-pub const HANDOFFS: List = List {
-    path: "/v1/handoffs",
-    columns: &["handoff", "from", "to", "item", "lot", "quantity"],
-};
+);
+pub const TASKS: List = List::new("/v1/tasks", &["task", "site", "owner", "title"]);
+pub const HANDOFFS: List = List::new(
+    "/v1/handoffs",
+    &["handoff", "from", "to", "item", "lot", "quantity"],
+);
 pub const EARLY_RECEIPTS: List = List {
     path: "/v1/early-receipts",
     ..HANDOFFS
 };
-pub const RESERVATIONS: List = List {
-    path: "/v1/reservations",
-    columns: &[
+pub const RESERVATIONS: List = List::new(
+    "/v1/reservations",
+    &[
         "reservation",
         "holder",
         "site",
@@ -82,14 +123,11 @@ pub const RESERVATIONS: List = List {
         "quantity",
         "shortfall",
     ],
-};
-pub const CONFLICTS: List = List {
-    path: "/v1/conflicts",
-    columns: &["id", "writer", "reason", "operation"],
-};
-pub const CONFLICT_GROUPS: List = List {
-    path: "/v1/conflict-groups",
-    columns: &[
+);
+pub const CONFLICTS: List = List::new("/v1/conflicts", &["id", "writer", "reason", "operation"]);
+pub const CONFLICT_GROUPS: List = List::new(
+    "/v1/conflict-groups",
+    &[
         "id",
         "conflict_count",
         "writers",
@@ -97,18 +135,12 @@ pub const CONFLICT_GROUPS: List = List {
         "cause",
         "other_changes",
     ],
-};
-pub const KEY_VALUES: List = List {
-    path: "/v1/kv",
-    columns: &["key", "value"],
-};
-pub const MEMBERS: List = List {
-    path: "/v1/members",
-    columns: &["name", "roles", "public_key"],
-};
-pub const HISTORY: List = List {
-    path: "/v1/history",
-    columns: &[
+);
+pub const KEY_VALUES: List = List::new("/v1/kv", &["key", "value"]);
+pub const MEMBERS: List = List::new("/v1/members", &["name", "roles", "public_key"]);
+pub const HISTORY: List = List::new(
+    "/v1/history",
+    &[
         "position",
         "id",
         "writer",
@@ -116,8 +148,21 @@ pub const HISTORY: List = List {
         "outcome",
         "reason",
         "operation",
+        "time",
+        "writer_key",
     ],
-};
+)
+.with_table_columns(&[
+    "position",
+    "id",
+    "writer",
+    "kind",
+    "outcome",
+    "reason",
+    "time",
+    "remarks",
+    "operation",
+]);
 
 /// Options of every list command.
 #[derive(Debug, clap::Args)]
@@ -183,6 +228,50 @@ pub struct StockRowFilter {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     needs_recount: bool,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct SiteFilter {
+    /// Only this site.
+    #[arg(long)]
+    site: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct ItemFilter {
+    /// Only this item.
+    #[arg(long)]
+    item: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct CatalogueFilter {
+    /// Only items whose code, name or barcode contain all these words.
+    #[arg(long)]
+    search: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct LotFilter {
+    /// Only this item.
+    #[arg(long)]
+    item: Option<String>,
+    /// Only lots that expire on this day or earlier.
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    expires_by: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct PeriodFilter {
+    /// Only this site.
+    #[arg(long)]
+    site: Option<String>,
+    /// The start of the period, such as 2027-01-01T00:00:00+03:00 [default: before every entry].
+    #[arg(long)]
+    from: Option<String>,
+    /// Its exclusive end [default: after every entry].
+    #[arg(long)]
+    to: Option<String>,
 }
 
 #[derive(Debug, clap::Args, Serialize)]
@@ -291,52 +380,6 @@ impl Format {
     }
 }
 
-/// Parses an item. An operation or a value stays as its text, which keeps its field order and numbers.
-fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
-    let fields: BTreeMap<&str, &RawValue> = serde_json::from_str(item.get())?;
-    let parse_cell = |(name, json): (&str, &RawValue)| match (name, json.get()) {
-        ("operation", "null") => Ok((name.to_owned(), Value::Null)),
-        ("operation" | "value", text) => Ok((name.to_owned(), text.into())),
-        ("cause", text) => Ok((
-            name.to_owned(),
-            describe_cause(&serde_json::from_str(text)?).into(),
-        )),
-        ("changes", text) => {
-            let changes: Vec<_> = serde_json::from_str(text)?;
-            Ok((
-                name.to_owned(),
-                Vec::from_iter(changes.iter().map(describe_change))
-                    .join("; ")
-                    .into(),
-            ))
-        }
-        (_, text) => Ok((name.to_owned(), serde_json::from_str::<Value>(text)?)),
-    };
-    fields.into_iter().map(parse_cell).collect()
-}
-
-fn describe_cause(cause: &ConflictItem) -> String {
-    format!("{} {}", cause.reason, cause.operation)
-}
-
-fn describe_change(change: &StockChangeItem) -> String {
-    let StockChangeItem {
-        site,
-        item,
-        lot,
-        quantity_before,
-        quantity_after,
-        ..
-    } = change;
-    let separator = if lot.is_empty() { "" } else { " lot " };
-    let remark = if change.needs_recount {
-        ", recount"
-    } else {
-        ""
-    };
-    format!("{item}{separator}{lot} at {site}: {quantity_before} to {quantity_after}{remark}")
-}
-
 /// Prints `list` page by page, so that memory use does not depend on its length.
 pub async fn print_list<F: clap::Args + Serialize>(
     client: &Client,
@@ -352,7 +395,7 @@ pub async fn print_list<F: clap::Args + Serialize>(
     let mut format = match (is_json, options.csv) {
         (true, _) => Format::Json,
         (_, true) => Format::Csv(CsvExport::new(list.columns)),
-        _ => Format::Table(Table::new(list.columns)),
+        _ => Format::Table(Table::new(list.table_columns)),
     };
     let progress = (!io::stdout().is_terminal()).then(|| create_progress_bar("rows", None));
     let mut output = BufWriter::new(io::stdout());

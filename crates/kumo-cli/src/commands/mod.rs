@@ -1,6 +1,7 @@
 //! The subcommands of `kumo`.
 
 mod bundle;
+mod cells;
 #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
 mod cluster_tools;
 mod confirmer;
@@ -13,6 +14,7 @@ mod log;
 mod member;
 mod period;
 mod recover;
+mod reverse;
 mod rules;
 pub mod serve;
 mod status;
@@ -56,6 +58,24 @@ pub enum Command {
     Handoffs(Connected<ListArguments<list::StockFilter>>),
     /// List shipments that were accepted before their offer arrived.
     EarlyReceipts(Connected<ListArguments<list::NoFilter>>),
+    /// List open shipments with their lines.
+    Shipments(Connected<ListArguments<list::SiteFilter>>),
+    /// List what was lost in transit.
+    Losses(Connected<ListArguments<list::StockFilter>>),
+    /// List the catalogue.
+    Items(Connected<ListArguments<list::CatalogueFilter>>),
+    /// List the sites.
+    Sites(Connected<ListArguments<list::NoFilter>>),
+    /// List the lots that have an expiry date or a hold.
+    Lots(Connected<ListArguments<list::LotFilter>>),
+    /// List the holds on lots.
+    Holds(Connected<ListArguments<list::ItemFilter>>),
+    /// List the members that are limited to some sites.
+    SiteRights(Connected<ListArguments<list::NoFilter>>),
+    /// List the opening and closing stock of a period, and what changed it.
+    Report(Connected<ListArguments<list::PeriodFilter>>),
+    /// Undo the movements of an entry, or those of one writer.
+    Reverse(Connected<reverse::ReverseArguments>),
     /// List open reservations.
     Reservations(Connected<ListArguments<list::StockFilter>>),
     /// List operations that their writer saw applied and that the ledger rejects, or correct them.
@@ -175,6 +195,15 @@ impl Command {
             Self::Tasks(command) => command.print(&list::TASKS, is_json),
             Self::Handoffs(command) => command.print(&list::HANDOFFS, is_json),
             Self::EarlyReceipts(command) => command.print(&list::EARLY_RECEIPTS, is_json),
+            Self::Shipments(command) => command.print(&list::SHIPMENTS, is_json),
+            Self::Losses(command) => command.print(&list::LOSSES, is_json),
+            Self::Items(command) => command.print(&list::ITEMS, is_json),
+            Self::Sites(command) => command.print(&list::SITES, is_json),
+            Self::Lots(command) => command.print(&list::LOTS, is_json),
+            Self::Holds(command) => command.print(&list::HOLDS, is_json),
+            Self::SiteRights(command) => command.print(&list::SITE_RIGHTS, is_json),
+            Self::Report(command) => command.print(&list::PERIOD_REPORT, is_json),
+            Self::Reverse(command) => command.call(is_json, reverse::reverse_entries),
             Self::Reservations(command) => command.print(&list::RESERVATIONS, is_json),
             Self::Conflicts(command) => command.call(is_json, conflicts::run_conflicts_command),
             Self::Kv(command) => command.print(&list::KEY_VALUES, is_json),

@@ -75,7 +75,7 @@ pub struct WriteArguments {
     /// Save the operations even if the latest view rejects them.
     #[arg(long)]
     no_precheck: bool,
-    /// A retry with the same key returns the first receipt and saves nothing [default: a random key].
+    /// A retry with the same key returns the first receipt and saves nothing [default: a new key].
     #[arg(long, value_parser = parse_header_value)]
     idempotency_key: Option<HeaderValue>,
     #[command(flatten)]
@@ -152,6 +152,19 @@ pub async fn write_operations(
         false => Expectation::Applied,
     });
     print_receipts(response, expectation, is_json)
+}
+
+/// Saves one `operation` with the parameters `query`, and returns its receipt.
+pub async fn send_operation(
+    client: &Client,
+    operation: &serde_json::Value,
+    query: &impl Serialize,
+    key: Option<HeaderValue>,
+) -> Result<Box<RawValue>> {
+    let request = client.build_request(Method::POST, "/v1/operations");
+    client
+        .send_write(request.query(query).json(operation), key)
+        .await
 }
 
 pub async fn print_receipt(

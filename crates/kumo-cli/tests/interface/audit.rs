@@ -194,7 +194,7 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
     assert_eq!(stolen_entries.len(), 3);
 
     hub.write_until_snapshot();
-    let segment_path = hub.data_directory().join("data/card-index/00000000.v2");
+    let segment_path = hub.data_directory().join("data/card-index/00000000.v3");
     wait_until("the hub has indexed its history", || segment_path.exists());
     let relay = hub.start_member("relay", &["writer"]);
     let mut tablet = hub.initialize_peer();
@@ -273,7 +273,7 @@ fn the_card_index_has_one_copy_of_a_batch_with_many_items() {
     }));
     hub.write_confirmed(&[json!({"type": "batch", "operations": operations})]);
     hub.write_until_snapshot();
-    let path = hub.data_directory().join("data/card-index/00000000.v2");
+    let path = hub.data_directory().join("data/card-index/00000000.v3");
     wait_until("the hub has indexed its history", || path.exists());
     let byte_count = path.metadata().unwrap().len();
     assert!(byte_count < 4 << 20, "the file has {byte_count} bytes");

@@ -22,12 +22,16 @@ pub fn correct_all_groups(node: &TestNode) -> usize {
 pub fn start_partitioned<const N: usize>(setup: &[Value]) -> (TestNode, [TestNode; N]) {
     let hub = TestNode::start_founder();
     hub.write_confirmed(setup);
-    let devices = std::array::from_fn(|index| {
+    let devices = start_offline_devices(&hub);
+    (hub, devices)
+}
+
+pub fn start_offline_devices<const N: usize>(hub: &TestNode) -> [TestNode; N] {
+    std::array::from_fn(|index| {
         let mut device = hub.start_member(&format!("device-{index}"), &["writer"]);
         device.disconnect();
         device
-    });
-    (hub, devices)
+    })
 }
 
 pub fn build_count(site: &str, item: &str, counted: u64) -> Value {

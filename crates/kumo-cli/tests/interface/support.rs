@@ -107,9 +107,14 @@ impl TestNode {
         self.token = token.trim().to_owned();
     }
 
-    /// Starts the only node of a new database, named `hub`.
+    /// Starts the only node of a new database, named `hub`, with the rules of [`get_rules_version`].
     pub fn start_founder() -> Self {
-        let mut node = Self::initialize(&["--name", "hub"]);
+        Self::start_with_rules(get_rules_version())
+    }
+
+    pub fn start_with_rules(version: u32) -> Self {
+        let mut node =
+            Self::initialize(&["--name", "hub", "--rules-version", &version.to_string()]);
         node.start(&["--site", "hub"]);
         node.wait_until_ready();
         node
@@ -379,6 +384,14 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         );
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Returns `KUMO_TEST_RULES_VERSION`, or else the rules version of a new database.
+pub fn get_rules_version() -> u32 {
+    let text = std::env::var("KUMO_TEST_RULES_VERSION");
+    text.map_or(kumo_ledger::DEFAULT_RULES_VERSION, |text| {
+        text.parse().unwrap()
+    })
 }
 
 pub fn format_lines(operations: &[Value]) -> String {

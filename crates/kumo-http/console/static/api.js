@@ -3,7 +3,21 @@
 /**
  * @typedef {{type: string, [field: string]: any}} Operation
  * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean}} Receipt
- * @typedef {{site: string, item: string, lot: string, quantity: number, reserved: number, needs_recount?: boolean, instance?: number}} Stock
+ * @typedef {object} Stock
+ * @property {string} site
+ * @property {string} item
+ * @property {string} lot
+ * @property {number} quantity
+ * @property {number} reserved
+ * @property {boolean} [needs_recount]
+ * @property {{message: string}[]} [recount_reasons]
+ * @property {string} [flagged_by]
+ * @property {number} [shortfall]
+ * @property {string} [counted_at]
+ * @property {number} [early_receipt_count]
+ * @property {boolean} [held]
+ * @property {string} [expires_on]
+ * @property {number} [instance]
  * @typedef {{task: string, site: string, title: string, owner: string | null, instance: number}} Task
  * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number}} Handoff
  * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number, instance: number}} Reservation
@@ -30,6 +44,7 @@
  * @property {string} id
  * @property {string} kind
  * @property {string} writer
+ * @property {string} [writer_key]
  * @property {number} timestamp_ms
  * @property {Operation} operation
  * @property {string | null} reason

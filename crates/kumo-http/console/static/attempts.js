@@ -5,17 +5,22 @@
 // A key has no effect on another member, and a wiped or restored node has only its history.
 
 /** @import {HistoryItem, Receipt, Status} from "./api.js" */
-import { ApiError, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
+import { ApiError, generateName, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
 import { recordWrite } from "./receipts.js";
 import { describeNotes } from "./text.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
  * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length">} NodeState
- * @typedef {WriteRequest & {key: string, dialogId: string, node?: NodeState}} Attempt `node` precedes the first request.
+ * @typedef {object} WriteKey
+ * @property {string} key
+ * @property {string} [issuedBody] The JSON for which the node has issued the key.
+ * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
+ * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState}} Attempt `node` precedes the first request.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
+const KEY_TIMEOUT_MS = 1000;
 const RESULTS_KEY = "kumo.results";
 const LATE_ATTEMPTS_KEY = "kumo.lateAttempts";
 
@@ -113,6 +118,24 @@ export function removeSavedOnceResult(attempt) {
   localStorage.setItem(RESULTS_KEY, JSON.stringify(results));
 }
 
+/**
+ * Returns a key that the node issues. A random one is as safe and only makes the entry larger, so it serves for other
+ * routes, and for a node that does not answer.
+ *
+ * @param {(generatedName: string) => WriteRequest} buildRequest
+ * @returns {Promise<WriteKey>}
+ */
+export async function createKey(buildRequest) {
+  const generatedName = generateName();
+  const { path, body } = buildRequest(generatedName);
+  const randomKey = { key: generatedName };
+  if (path !== "/v1/operations") return randomKey;
+  return postJson("/v1/idempotency-keys", body, undefined, KEY_TIMEOUT_MS).then(
+    ({ key }) => ({ key, issuedBody: JSON.stringify(body), generatedName }),
+    () => randomKey,
+  );
+}
+
 /** @param {(attempt: Attempt) => boolean} predicate */
 function removeAttempts(predicate) {
   localStorage.setItem(ATTEMPTS_KEY, JSON.stringify(listAttempts().filter((attempt) => !predicate(attempt))));
@@ -193,7 +216,8 @@ export function isFinalRefusal(error) {
 async function postAttempt(attempt, dialogId) {
   let response;
   try {
-    response = await postJson(attempt.path, attempt.body, attempt.key);
+    const { path, body, key, issuedBody } = attempt;
+    response = await postJson(path, body, issuedBody && issuedBody !== JSON.stringify(body) ? `${key};supersede` : key);
   } catch (error) {
     if (error instanceof ApiError && error.code === "idempotency_mismatch") return false;
     throw error;

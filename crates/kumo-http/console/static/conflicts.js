@@ -3,17 +3,19 @@
 /** @import {Conflict, ConflictGroup, HistoryItem, Operation, OtherChange, StockChange} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 /** @import {JoinedRow} from "./views.js" */
-import { getJson } from "./api.js";
+import { getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
 import { createHistoryRow, describeReadFailure, HISTORY_HEADINGS, openListDialog } from "./history.js";
 import { describeItem, describeNotes, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
-import { createWriteButton } from "./writes.js";
+import { createWriteButton, refreshPage } from "./writes.js";
 
 /** Each group needs a further request, so its page is this many times shorter than the others. */
 const LIMIT_DIVISOR = 5;
 const INLINE_COMPETITOR_COUNT = 5;
-const MOVEMENT_TYPE_PATTERN = /^(stock\.(receive|issue|move|adjust)$|handoff\.)/;
+const MOVEMENT_TYPE_PATTERN = /^(stock\.(receive|issue|move|adjust)$|handoff\.|shipment\.)/;
+/** The number of conflicts to list, by the id of each group that the user has expanded. @type {Map<string, number>} */
+const conflictLimits = new Map();
 
 /** @typedef {{items: HistoryItem[], next: string | null, confirmed_length: number}} CompetitorPage */
 /** The first page of competitors of each confirmed conflict, which is final. @type {Map<string, CompetitorPage>} */
@@ -31,7 +33,10 @@ function describeConflict(conflict, operation = conflict.operation, unusedGoods 
       .map((/** @type {Operation} */ part) => describeConflict(conflict, part, unusedGoods))
       .join("; ");
   }
-  const goods = unusedGoods[0]?.type === operation.type ? unusedGoods.shift() : undefined;
+  const goods =
+    unusedGoods[0]?.type === operation.type
+      ? unusedGoods.splice(0, (operation.lines ?? operation.observed_lots)?.length ?? 1)[0]
+      : undefined;
   const title = findTaskTitle(conflict, operation);
   return describeOperation({ ...goods, site: goods?.from, title, ...operation });
 }
@@ -75,17 +80,43 @@ async function renderCompetitors(conflict, isConfirmed) {
   }
 }
 
-/** @param {ConflictGroup} group */
-function renderRelatedConflicts({ conflicts, conflict_count: conflictCount }) {
-  if (conflictCount === 1) return [];
-  const rows = conflicts.slice(1).map((conflict) => ({
+/** @param {Conflict} conflict */
+function hasMovement({ goods }) {
+  return goods.some(({ type }) => MOVEMENT_TYPE_PATTERN.test(type));
+}
+
+/** @param {Conflict} conflict */
+function createConflictRow(conflict) {
+  const description = describeConflict(conflict);
+  const createDecisionButton = (/** @type {string} */ label, /** @type {string} */ type) => {
+    const title = `${label}: ${description}`;
+    const buildRequest = () => ({ path: "/v1/operations", body: { type, id: conflict.id }, description: title });
+    return createWriteButton(label, { title, fields: [], buildRequest });
+  };
+  const actions = createActions(
+    hasMovement(conflict) ? createDecisionButton("Record this one", "conflict.correct") : "",
+    createDecisionButton("Close this one", "conflict.resolve"),
+  );
+  return {
     key: conflict.id,
-    cells: [addDetail(describeConflict(conflict), describeNotes(conflict.operation)), conflict.writer],
-  }));
-  const listedText = conflicts.length < conflictCount ? `, of which ${rows.length} are listed` : "";
+    cells: [addDetail(description, describeNotes(conflict.operation)), conflict.writer, actions],
+  };
+}
+
+/** Lists the conflicts of a group, each with its own decision. @param {ConflictGroup} group */
+async function renderRelatedConflicts({ id, conflicts: firstConflicts, conflict_count: conflictCount }) {
+  if (conflictCount === 1) return [];
+  const limit = conflictLimits.get(id);
+  /** @type {Conflict[]} */
+  const conflicts = limit ? (await getJson(`/v1/conflict-groups/${id}/conflicts`, { limit })).items : firstConflicts;
+  const showMore = () => {
+    conflictLimits.set(id, Math.min(conflicts.length * 5, MAX_PAGE_LIMIT));
+    return refreshPage();
+  };
   return [
-    createElement("h3", {}, `Rejected with it: ${(conflictCount - 1).toLocaleString()} more${listedText}`),
-    createTable(["Entry", "Device"], rows, ""),
+    createElement("h3", {}, `Rejected with it: ${(conflictCount - 1).toLocaleString()} more`),
+    createTable(["Entry", "Device", ""], conflicts.map(createConflictRow), ""),
+    conflicts.length < Math.min(conflictCount, MAX_PAGE_LIMIT) ? createButton("Show more", showMore) : "",
   ];
 }
 
@@ -130,8 +161,7 @@ async function renderGroup({ value: group, latest, confirmed }) {
   const { cause } = group;
   const changes = [...group.changes.map(createChangeRow), ...(group.other_changes ?? []).map(createOtherChangeRow)];
   // A correction that changes no figure still decides how later entries of its shipment are matched.
-  const hasMovement = group.conflicts.some(({ goods }) => goods.some(({ type }) => MOVEMENT_TYPE_PATTERN.test(type)));
-  const isCorrectable = hasMovement || changes.length > 0;
+  const isCorrectable = group.conflicts.some(hasMovement) || changes.length > 0;
   if (!latest)
     return createElement("p", {}, `Closed or regrouped: ${describeConflict(cause)} `, createBadge("tentative"));
   const badge = createBadge(latest.conflict_count === confirmed?.conflict_count ? "confirmed" : "tentative");
@@ -149,7 +179,7 @@ async function renderGroup({ value: group, latest, confirmed }) {
     ),
     createElement("h3", {}, "Ordered before it"),
     await renderCompetitors(cause, confirmed !== undefined),
-    ...renderRelatedConflicts(group),
+    ...(await renderRelatedConflicts(group)),
     ...(isCorrectable ? preview : []),
     setKey(
       createActions(

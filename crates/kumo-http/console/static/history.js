@@ -1,6 +1,6 @@
 // The history page, and the stock card of one item at one site.
 
-/** @import {HistoryItem} from "./api.js" */
+/** @import {HistoryItem, Operation} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { ApiError, getAllItems, getJson } from "./api.js";
 import {
@@ -11,6 +11,7 @@ import {
   createDialog,
   createElement,
   createTable,
+  createWarning,
 } from "./dom.js";
 import { createOutcome } from "./receipts.js";
 import { patchChildren } from "./redraw.js";
@@ -27,6 +28,11 @@ import { openDialog } from "./writes.js";
  * @property {string | null} other_site
  * @property {number} change
  * @property {number} balance
+ * @property {string} id
+ * @property {number} [counted]
+ * @property {string} [shipment]
+ * @property {string} [reason]
+ * @property {string} [corrected_by]
  */
 
 export const HISTORY_HEADINGS = ["Entry", "Device", "Device's time", "State", "Outcome"];
@@ -41,15 +47,34 @@ const MOVEMENT_LABELS = {
   "handoff.offer": "Sent",
   "handoff.accept": "Accepted",
   "handoff.cancel": "Returned",
+  "shipment.dispatch": "Sent",
+  "shipment.receive": "Received",
   "conflict.correct": "Corrected",
+  "conflict.resolve": "Reversed",
+  "entry.reverse": "Reversed",
+  "stock.shortfall": "Left without a recorded receipt",
 };
+/** The subjects of each entry that has been shown, by its id. @type {Map<string, Record<string, Operation>>} */
+const subjectCache = new Map();
 
-/** @param {CardLine} line @param {number} index */
-function createCardRow(line, index) {
+/** @param {CardLine} line @param {number} index @param {string} [flaggedBy] */
+function createCardRow(line, index, flaggedBy) {
   const otherSite = line.other_site ? ` ${line.change < 0 ? "to" : "from"} ${isolateName(line.other_site)}` : "";
   const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
+  const counted = line.counted === undefined ? "" : ` ${line.counted.toLocaleString()}`;
+  const details = [
+    line.shipment && `Waybill ${isolateName(line.shipment)}`,
+    isolateName(line.reason),
+    describeNotes(line),
+    line.corrected_by && "Recorded by a correction",
+  ];
+  const label = addDetail(
+    `${MOVEMENT_LABELS[line.type] ?? line.type}${counted}${otherSite}${lot}`,
+    details.filter(Boolean).join(" · "),
+  );
+  if (line.id === flaggedBy) label.append(createWarning("caused the recount"));
   const cells = [
-    addDetail(`${MOVEMENT_LABELS[line.type] ?? line.type}${otherSite}${lot}`, describeNotes(line)),
+    label,
     line.change.toLocaleString([], { signDisplay: "exceptZero" }),
     createElement("span", { className: "figure" }, `${line.balance.toLocaleString()} `, createBadge(line.status)),
     line.writer,
@@ -58,12 +83,13 @@ function createCardRow(line, index) {
   return { key: index, cells };
 }
 
-/** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount */
-function showCardLines(container, lines, lineCount) {
+/** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount @param {string} [flaggedBy] */
+function showCardLines(container, lines, lineCount, flaggedBy) {
+  const rows = lines.slice(0, lineCount).map((line, index) => createCardRow(line, index, flaggedBy));
   const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time"];
-  const table = createTable(headings, lines.slice(0, lineCount).map(createCardRow), "This stock has never changed.");
+  const table = createTable(headings, rows, "This stock has never changed.");
   const moreButton = createButton("Show older", () =>
-    showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT),
+    showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT, flaggedBy),
   );
   patchChildren(container, lineCount < lines.length ? [table, moreButton] : [table]);
 }
@@ -100,28 +126,43 @@ export function describeReadFailure(error) {
   return error instanceof ApiError ? error.message : "the node did not answer";
 }
 
-/** @param {string} site @param {string} item */
-function openStockCard(site, item) {
+/** @param {string} site @param {string} item @param {string} [flaggedBy] */
+function openStockCard(site, item, flaggedBy) {
   const title = `Stock card of ${isolateName(item)} at ${isolateName(site)}`;
   return openListDialog(title, "The stock card is not available", async (container, signal) => {
     const lines = await getAllItems("/v1/stock-card", { site, item }, signal);
-    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT);
+    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT, flaggedBy);
   });
 }
 
-/** @param {string} site @param {string} item */
-export function createStockCardButton(site, item) {
-  return createButton("Card", () => openStockCard(site, item));
+/** @param {string} site @param {string} item @param {string} [flaggedBy] The id of the entry to mark. */
+export function createStockCardButton(site, item, flaggedBy) {
+  return createButton("Card", () => openStockCard(site, item, flaggedBy));
+}
+
+/** Whether `operation` has only the name or id of what it acts on. @param {Operation} operation @returns {boolean} */
+function needsSubjects({ operations, id, task, reservation, title, item, observed_operations: targets }) {
+  return operations?.some(needsSubjects) ?? Boolean((id || task || reservation) && !(title || item || targets));
+}
+
+/** @param {HistoryItem[]} entries */
+async function loadSubjects(entries) {
+  const ids = entries
+    .filter(({ id, operation }) => !subjectCache.has(id) && needsSubjects(operation))
+    .map(({ id }) => id);
+  if (ids.length === 0) return;
+  for (const { id, subjects } of (await getJson("/v1/subjects", { ids: ids.join() })).items)
+    subjectCache.set(id, subjects);
 }
 
 /** @param {HistoryItem} entry @param {number} confirmedLength */
 export function createHistoryRow(
-  { id, position, writer, operation, timestamp_ms: timestampMs, reason },
+  { id, position, writer, writer_key: writerKey, operation, timestamp_ms: timestampMs, reason },
   confirmedLength,
 ) {
   const cells = [
-    addDetail(describeOperation(operation), describeNotes(operation)),
-    writer,
+    addDetail(describeOperation(operation, subjectCache.get(id)), describeNotes(operation)),
+    addDetail(writer, writerKey ? `Key ${writerKey.slice(0, 8)}` : ""),
     describeTime(timestampMs),
     createBadge(position < confirmedLength ? "confirmed" : "tentative"),
     createOutcome(reason, operation),
@@ -158,7 +199,7 @@ async function renderWriterHistory({ search, after, limit }) {
   try {
     /** @type {{items: HistoryItem[], next: string | null, confirmed_length: number}} */
     const page = await getJson("/v1/history", { writer: search, descending: "true", after, limit });
-    return { elements: [createHistoryTable(page.items, page.confirmed_length)], next: page.next };
+    return { elements: [await createHistoryTable(page.items, page.confirmed_length)], next: page.next };
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "not_found")) throw error;
     return { elements: [createElement("p", {}, `No device is named ${isolateName(search)}.`)], next: null };
@@ -166,8 +207,9 @@ async function renderWriterHistory({ search, after, limit }) {
 }
 
 /** @param {HistoryItem[]} entries @param {number} confirmedLength */
-function createHistoryTable(entries, confirmedLength) {
+async function createHistoryTable(entries, confirmedLength) {
   const operations = entries.filter(({ kind }) => kind === "operation");
+  await loadSubjects(operations);
   const rows = operations.map((entry) => createHistoryRow(entry, confirmedLength));
   return createTable(HISTORY_HEADINGS, rows, "This page has no operation.");
 }
@@ -179,6 +221,6 @@ export async function renderHistory(query, status) {
   const end = after === "" ? status.length : Number(after);
   const page = await readHistoryBefore(end, Math.min(limit, end));
   if (!page) return { elements: [createElement("p", {}, "This device has no older history. A hub has.")], next: null };
-  const table = createHistoryTable([...page.items].reverse(), page.confirmed_length);
+  const table = await createHistoryTable([...page.items].reverse(), page.confirmed_length);
   return { elements: [table], next: page.items[0]?.position ? String(page.items[0].position) : null };
 }

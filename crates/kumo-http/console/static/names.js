@@ -39,14 +39,16 @@ export function trimName(kind, text) {
   return kind && isKnownName(kind, text) && text !== text.trim() ? text : text.trim();
 }
 
-/** Whether `name` is in stock, or resembles no item that is. @param {string} name */
+/** Whether `name` is in the catalogue or in stock, or resembles no item that is. @param {string} name */
 async function isPlausibleItem(name) {
   const queries = [
     { item: name, limit: 1 },
     { search: name },
     { search: [...name].slice(0, ITEM_SEARCH_LENGTH).join("") },
   ];
-  const items = [];
+  const items = (await getJson("/v1/items", { search: name })).items.map(
+    (/** @type {{item: string}} */ { item }) => item,
+  );
   for (const query of queries) {
     const page = await getJson("/v1/stock", /** @type {any} */ (query));
     items.push(...page.items.map((/** @type {{item: string}} */ { item }) => item));

@@ -2,7 +2,7 @@
 
 /** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
-import { MAX_PAGE_LIMIT } from "./api.js";
+import { getAllItems, MAX_PAGE_LIMIT } from "./api.js";
 import {
   addDetail,
   createActions,
@@ -16,9 +16,9 @@ import {
 import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD } from "./fields.js";
 import { createStockCardButton } from "./history.js";
 import { setKnownNames } from "./names.js";
-import { describeItem, isolateName } from "./text.js";
+import { describeItem, describeTime, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
-import { checkEarlyReceipts, checkOpenHandoffs, isSimilarShipment } from "./waybills.js";
+import { canJoinReceipt, checkEarlyReceipts, checkOpenHandoffs, isSimilarShipment } from "./waybills.js";
 import { createOperationButton } from "./writes.js";
 
 /**
@@ -35,19 +35,49 @@ function getStockKey({ site, item, lot }) {
   return [site, item, lot];
 }
 
-/** @param {Stock} stock @param {Stock | undefined} latest */
-function createStockActions({ site, item, lot }, latest) {
+/** Returns the sites at which this member's outflows report goods that have left, instead of claiming them. @param {Status} status */
+async function listOwnSites({ name, site, rules_version: rulesVersion }) {
+  if ((rulesVersion ?? 0) < 5) return [];
+  return (await getAllItems("/v1/site-rights")).find(({ member }) => member === name)?.sites ?? [site];
+}
+
+/** Says why `stock` needs a recount. @param {Stock} stock */
+function describeRecount({ recount_reasons: reasons, shortfall, counted_at: countedAt }) {
+  const texts = reasons?.map(({ message }) => message) ?? [
+    "A count was concurrent with a movement, or the records of a shipment or correction disagree. The card shows them.",
+  ];
+  if (shortfall) texts.push(`The ledger lacked ${shortfall.toLocaleString()}.`);
+  if (countedAt) texts.push(`Last counted on ${describeTime(countedAt)}.`);
+  return texts.join(" ");
+}
+
+/** A figure that is in doubt has no "confirmed" badge. @param {Stock | undefined} latest @param {Stock | undefined} confirmed */
+function createStockFigure(latest, confirmed) {
+  const figure = createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative");
+  if (latest?.needs_recount) figure.querySelector(".confirmed")?.remove();
+  const warnings = [
+    latest?.needs_recount && "needs a recount",
+    latest?.early_receipt_count && "a receipt has no dispatch yet",
+    latest?.held && "on hold",
+  ];
+  const content = createElement("div", {}, figure, ...warnings.flatMap((text) => (text ? createWarning(text) : [])));
+  return addDetail(content, latest?.needs_recount ? describeRecount(latest) : "");
+}
+
+/** @param {Stock} stock @param {Stock | undefined} latest @param {string[]} ownSites */
+function createStockActions({ site, item, lot }, latest, ownSites) {
+  const goods = { item, lot, ...(ownSites.includes(site) && { completed: true }) };
   const shownQuantity = latest?.quantity ?? 0;
   const subject = `${describeItem({ item, lot })} at ${isolateName(site)}`;
   const withdrawalButtons = [
     createOperationButton(
       "Issue",
-      { type: "stock.issue", site, item, lot },
+      { type: "stock.issue", site, ...goods },
       { title: `Issue ${subject}`, fields: [QUANTITY_FIELD, NOTE_FIELD] },
     ),
     createOperationButton(
       "Move",
-      { type: "stock.move", from: site, item, lot },
+      { type: "stock.move", from: site, ...goods },
       { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD] },
     ),
     createOperationButton(
@@ -61,7 +91,7 @@ function createStockActions({ site, item, lot }, latest) {
     ),
     createOperationButton(
       "Send",
-      { type: "handoff.offer", from: site, item, lot },
+      { type: "handoff.offer", from: site, ...goods },
       {
         title: `Send ${subject}, to be accepted on arrival`,
         fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD],
@@ -77,11 +107,16 @@ function createStockActions({ site, item, lot }, latest) {
       fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
     },
   );
-  return createActions(...(shownQuantity > 0 ? withdrawalButtons : []), countButton, createStockCardButton(site, item));
+  return createActions(
+    ...(shownQuantity > 0 ? withdrawalButtons : []),
+    countButton,
+    createStockCardButton(site, item, latest?.flagged_by),
+  );
 }
 
 /** @type {PageRenderer} */
-export async function renderStock(query) {
+export async function renderStock(query, status) {
+  const ownSites = await listOwnSites(status);
   const { rows, next } = await readBothViews("/v1/stock", { ...query, ...STOCK_QUERY }, (/** @type {Stock} */ row) =>
     getStockKey(row),
   );
@@ -93,15 +128,10 @@ export async function renderStock(query) {
     key,
     cells: [
       value.site,
-      describeItem(value),
-      createElement(
-        "div",
-        {},
-        createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
-        latest?.needs_recount ? createWarning("needs a recount") : "",
-      ),
+      addDetail(describeItem(value), value.expires_on ? `Expires on ${value.expires_on}` : ""),
+      createStockFigure(latest, confirmed),
       latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
-      createStockActions(value, latest),
+      createStockActions(value, latest, ownSites),
     ],
   }));
   const receiveButton = createOperationButton(
@@ -118,7 +148,8 @@ export async function renderStock(query) {
 }
 
 /** @type {PageRenderer} */
-export async function renderRecounts(query) {
+export async function renderRecounts(query, status) {
+  const ownSites = await listOwnSites(status);
   const getKey = (/** @type {Stock} */ row) => getStockKey(row);
   const { rows, next } = await readBothViews(
     "/v1/stock",
@@ -131,11 +162,8 @@ export async function renderRecounts(query) {
     cells: [
       value.site,
       describeItem(value),
-      addDetail(
-        createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
-        latest?.needs_recount ? "" : "Counted; the count is tentative.",
-      ),
-      createStockActions(value, latest),
+      addDetail(createStockFigure(latest, confirmed), latest?.needs_recount ? "" : "Counted; the count is tentative."),
+      createStockActions(value, latest, ownSites),
     ],
   }));
   const table = createTable(["Site", "Item", "Estimate", ""], tableRows, "No row that needs a recount matches.");
@@ -193,8 +221,8 @@ export async function renderReservations(query, status) {
   return { elements: [table], next };
 }
 
-/** @param {Handoff} row */
-function createHandoffActions(row) {
+/** @param {Handoff} row @param {Handoff[]} strayReceipts */
+function createHandoffActions(row, strayReceipts) {
   const { handoff, instance, quantity } = row;
   return createActions(
     createOperationButton(
@@ -209,8 +237,17 @@ function createHandoffActions(row) {
     createOperationButton(
       "Cancel handoff",
       { type: "handoff.cancel", handoff, instance },
-      { row, fields: [NOTE_FIELD] },
+      { row, fields: [NOTE_FIELD], findWarning: () => checkEarlyReceipts(row) },
     ),
+    ...strayReceipts
+      .filter((receipt) => canJoinReceipt(receipt, row))
+      .map(({ handoff: receipt }) =>
+        createOperationButton(
+          `Match with ${isolateName(receipt)}`,
+          { type: "shipment.join", shipment: handoff, receipt },
+          { fields: [NOTE_FIELD] },
+        ),
+      ),
   );
 }
 
@@ -245,12 +282,12 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
 }
 
 /** @type {PageRenderer} */
-export async function renderHandoffs(query) {
+export async function renderHandoffs(query, status) {
   const earlyReceipts = await readHandoffRows("/v1/early-receipts", { limit: MAX_PAGE_LIMIT }, () => "");
   const { tableRows, next } = await readHandoffRows(
     "/v1/handoffs",
     { ...query, instances: "true" },
-    createHandoffActions,
+    (row) => createHandoffActions(row, (status.rules_version ?? 0) < 5 ? [] : earlyReceipts.latestRows),
     earlyReceipts.latestRows,
   );
   const acceptButton = createOperationButton(

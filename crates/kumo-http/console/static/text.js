@@ -3,6 +3,9 @@
 /** @import {Operation} from "./api.js" */
 
 const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{Bidi_Control}]/u;
+/** Matches the results of `generateName`, which tell a reader nothing. */
+const GENERATED_NAME_PATTERN = /^[0-9a-f]{16}$/;
+const MAX_DESCRIBED_LINES = 3;
 
 /** @type {Record<string, string>} */
 const REASONS = {
@@ -15,6 +18,8 @@ const REASONS = {
   already_claimed: "the task is already claimed",
   concurrent_count: "someone else counted this stock meanwhile",
   excess_quantity: "the quantity is more than was sent",
+  lot_held: "the lot is on hold",
+  site_not_allowed: "the device may not change the stock of that site",
   overflow: "the balance would be too large",
   writer_revoked: "the device is no longer a writer",
 };
@@ -54,19 +59,52 @@ export function describeNotes({ note, operator, operations = [] }) {
   return [...new Set([...texts, ...operations.map(describeNotes)].filter(Boolean))].join(" · ");
 }
 
-/** `source` may also have the fields of the row that it acts on. @param {Operation} source @returns {string} */
-export function describeOperation(source) {
+/** @param {{item: string, quantity?: number}[]} lines */
+function describeLines(lines = []) {
+  const texts = lines.slice(0, MAX_DESCRIBED_LINES).map((line) => `${line.quantity} × ${describeItem(line)}`);
+  return texts.join(", ") + (lines.length > texts.length ? ` and ${lines.length - texts.length} more` : "");
+}
+
+/** @param {Operation} operation @returns {Record<string, string>} */
+function describePolicies(operation) {
+  const sites = operation.sites?.map((/** @type {string} */ site) => isolateName(site)).join(", ") ?? "every site";
+  return {
+    "item.set": `Set the item ${describeItem(operation)} in the catalogue`,
+    "site.set": `Set the site ${isolateName(operation.site ?? "")}`,
+    "lot.set": `Set the expiry of ${describeItem(operation)} to ${operation.expires_on}`,
+    "lot.hold": `Hold ${describeItem(operation)} as ${isolateName(operation.hold)}`,
+    "lot.release": `Release the hold ${isolateName(operation.hold)}`,
+    "member.set_sites": `Allow ${isolateName(operation.member)} at ${sites || "no site"}`,
+    "stock.reconcile": "Reconcile counts with concurrent movements",
+    "clock.verify": "Verify the device's clock",
+  };
+}
+
+/**
+ * @param {Operation} source It may also have the fields of the row that it acts on.
+ * @param {Record<string, Operation>} subjects The earlier operations that it refers to, by name or id.
+ * @returns {string}
+ */
+export function describeOperation(source, subjects = {}) {
+  const subjectName = source.id ?? source.task ?? source.reservation;
+  const subject = Object.hasOwn(subjects, subjectName) ? subjects[subjectName] : undefined;
+  const targets = source.observed_operations ?? (source.id && subject ? [subject] : []);
+  const target = targets.length > 0 ? `: ${describeOperation({ type: "batch", operations: targets })}` : "";
   // The node records the goods of an acceptance or a cancellation in `observed_*` fields.
   const observed = ["from", "to", "item", "lot", "quantity"].map((name) => [name, source[`observed_${name}`]]);
-  const operation = { ...Object.fromEntries(observed), ...source };
+  const operation = { ...Object.fromEntries(observed), ...subject, ...source };
   const { type } = operation;
   const [site, from, to] = [operation.site, operation.from, operation.to].map((name) => isolateName(name ?? ""));
   const goods = `${operation.quantity} × ${describeItem(operation)}`;
   const task = operation.title === undefined ? operation.task : `“${isolateName(operation.title)}”`;
   const reservation = operation.item ? `of ${goods} at ${site}` : operation.reservation;
-  const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}` : operation.handoff;
+  const name = operation.handoff ?? operation.shipment;
+  const waybill = name && !GENERATED_NAME_PATTERN.test(name) ? `, waybill ${isolateName(name)}` : "";
+  const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}${waybill}` : operation.handoff;
+  const shipment = `${describeLines(operation.lines)} from ${from} to ${to}${waybill}`;
   /** @type {Record<string, string>} */
   const descriptions = {
+    ...describePolicies(operation),
     "stock.receive": `Receive ${goods} at ${site}`,
     "stock.issue": `Issue ${goods} at ${site}`,
     "stock.move": `Move ${goods} from ${from} to ${to}`,
@@ -79,16 +117,22 @@ export function describeOperation(source) {
     "task.release": `Release task ${task}`,
     "task.complete": `Complete task ${task}`,
     "task.handoff": `Pass task ${task} to ${to}`,
-    "handoff.offer": `Send ${goods} from ${from} to ${to}`,
+    "handoff.offer": `Send ${goods} from ${from} to ${to}${waybill}`,
     "handoff.accept": `Accept handoff ${handoff}`,
     "handoff.cancel": `Cancel handoff ${handoff}`,
-    "conflict.resolve": "Close a conflict without a change",
-    "conflict.correct": "Record the movement of a conflict",
+    "shipment.dispatch": `Send ${shipment}`,
+    "shipment.receive": `${site === to ? "Receive" : "Return"} ${shipment}`,
+    "shipment.join": `Match the receipt ${isolateName(operation.receipt)} with its shipment${waybill}`,
+    "loss.acknowledge": `Acknowledge the loss of ${goods} at ${site}`,
+    "conflict.resolve": `Close a conflict without a change${target}`,
+    "conflict.correct": `Record the movement of a conflict${target}`,
+    "entry.reverse": `Reverse an entry${target}`,
     "kv.put": `Set the key ${isolateName(operation.key)}`,
     "kv.delete": `Delete the key ${isolateName(operation.key)}`,
     "kv.transact": "Change keys in a transaction",
   };
-  if (type === "batch") return operation.operations.map(describeOperation).join("; ");
+  if (type === "batch")
+    return operation.operations.map((/** @type {Operation} */ part) => describeOperation(part, subjects)).join("; ");
   return descriptions[type] ?? JSON.stringify(source);
 }
 

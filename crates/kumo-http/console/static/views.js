@@ -38,7 +38,8 @@ function compareKeys(first, second) {
  */
 function indexClosedRows(openedRows, openRows, getKey) {
   const [closedRows, useCounts] = [new Map(), new Map()];
-  const getName = (/** @type {Row} */ row) => JSON.stringify(getKey(row));
+  // The lines of a shipment share its name.
+  const getName = (/** @type {any} */ row) => JSON.stringify([getKey(row), row.from, row.to, row.item, row.lot]);
   const getLastKey = (/** @type {Row} */ row) => `${getName(row)}${useCounts.get(getName(row))}`;
   for (const row of openedRows) {
     useCounts.set(getName(row), (useCounts.get(getName(row)) ?? 0) + 1);

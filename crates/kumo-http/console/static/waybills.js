@@ -30,6 +30,11 @@ export function isSimilarShipment(first, second) {
   return differenceCount <= (foldName(first) === foldName(second) ? 2 : 0);
 }
 
+/** Whether `shipment.join` accepts the early `receipt` for `handoff`. @param {Handoff} receipt @param {Handoff} handoff */
+export function canJoinReceipt(receipt, handoff) {
+  return countDifferences(receipt, handoff) === 0 && receipt.quantity <= handoff.quantity;
+}
+
 /** @param {Handoff} row */
 function describeShipment(row) {
   const [waybill, from, to] = [row.handoff, row.from, row.to].map((name) => isolateName(name));

@@ -1,13 +1,14 @@
 // The dialog that writes an operation.
 
 /** @import {Operation} from "./api.js" */
-/** @import {Attempt, WriteRequest} from "./attempts.js" */
+/** @import {Attempt, WriteKey, WriteRequest} from "./attempts.js" */
 /** @import {Field} from "./fields.js" */
 import { ApiError, generateName } from "./api.js";
 import {
   addLateAttempt,
   addResult,
   clearResults,
+  createKey,
   describeAttempt,
   discardAttempt,
   getCurrentNode,
@@ -35,11 +36,11 @@ import { describeOperation, describeReason, isolateName } from "./text.js";
  * @typedef {object} Write
  * @property {string} title Names the action and its row.
  * @property {Field[]} fields
- * @property {(values: Record<string, any>, idempotencyKey: string) => WriteRequest} buildRequest
+ * @property {(values: Record<string, any>, generatedName: string) => WriteRequest} buildRequest
  * @property {(values: any) => Promise<string | undefined>} [findWarning] The user must confirm its result.
  */
 
-let refreshPage = async () => {};
+export let refreshPage = async () => {};
 
 /** @param {() => Promise<void>} listener Redraws the page after a write. */
 export function setWriteListener(listener) {
@@ -179,11 +180,15 @@ class WriteDialog {
       if (!(await this.#checkNode()) || this.#isDismissed) return;
       const unknownAttempts = [...this.#inheritedAttempts, ...listAttempts()].filter(isOfCurrentNode);
       const repeatedAttempt = this.#findRepeatedAttempt(values, unknownAttempts);
-      const key = (this.#attempts[0] ?? repeatedAttempt ?? unknownAttempts[0])?.key ?? generateName();
+      const key =
+        this.#attempts[0] ??
+        repeatedAttempt ??
+        unknownAttempts[0] ??
+        (await createKey((name) => this.#write.buildRequest(values, name)));
       attempt = this.#buildAttempt(values, key);
       await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts]);
       if (this.#isDismissed) addLateAttempt(attempt);
-      else if (repeatedAttempt?.key !== key) removeSavedOnceResult(attempt);
+      else if (repeatedAttempt?.key !== attempt.key) removeSavedOnceResult(attempt);
       else if (this.#write.fields.length > 0) return this.#offerSecondWrite(attempt);
     } catch (error) {
       const message = this.#recordFailure(error, attempt);
@@ -196,9 +201,16 @@ class WriteDialog {
     await refreshPage();
   }
 
-  /** @param {Record<string, any>} values @param {string} key @returns {Attempt} */
-  #buildAttempt(values, key) {
-    return { ...this.#write.buildRequest(values, key), key, dialogId: this.#id, node: getCurrentNode() };
+  /** @param {Record<string, any>} values @param {WriteKey} writeKey @returns {Attempt} */
+  #buildAttempt(values, { key, issuedBody, generatedName = key }) {
+    return {
+      ...this.#write.buildRequest(values, generatedName),
+      key,
+      issuedBody,
+      generatedName,
+      dialogId: this.#id,
+      node: getCurrentNode(),
+    };
   }
 
   /** Returns the attempt of another dialog that `values` equal. @param {Record<string, any>} values @param {Attempt[]} unknownAttempts */
@@ -206,7 +218,7 @@ class WriteDialog {
     // A write without fields cannot apply twice in succession, so its repetition is intended.
     const lateAttempts = this.#write.fields.length > 0 ? listLateAttempts().filter(isOfCurrentNode) : [];
     return [...unknownAttempts, ...lateAttempts].find(
-      (other) => other.dialogId !== this.#id && isSameRequest(other, this.#buildAttempt(values, other.key)),
+      (other) => other.dialogId !== this.#id && isSameRequest(other, this.#buildAttempt(values, other)),
     );
   }
 
@@ -361,9 +373,8 @@ export function createOperationButton(
   { fields = [], title, row, generatedField, className, findWarning },
 ) {
   /** @type {Write["buildRequest"]} */
-  const buildRequest = (values, idempotencyKey) => {
-    // The key is random and constant across retries, as the name must be.
-    const operation = { ...template, ...(generatedField && { [generatedField]: idempotencyKey }), ...values };
+  const buildRequest = (values, generatedName) => {
+    const operation = { ...template, ...(generatedField && { [generatedField]: generatedName }), ...values };
     return { path: "/v1/operations", body: operation, description: describeOperation({ ...row, ...operation }) };
   };
   return createWriteButton(

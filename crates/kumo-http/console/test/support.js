@@ -1,6 +1,7 @@
 // A hub and a device as real processes, and Chromium on the device's console.
 //
 // KUMO_BINARY and CHROMIUM_BINARY select the programs. With SCREENSHOT_DIRECTORY, tests save screenshots.
+// KUMO_TEST_RULES_VERSION selects the ledger's rules.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -15,6 +16,7 @@ import { chromium } from "playwright-core";
 
 const BINARY = process.env.KUMO_BINARY ?? fileURLToPath(new URL("../../../../target/debug/kumo", import.meta.url));
 const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60_000);
+export const RULES_VERSION = Number(process.env.KUMO_TEST_RULES_VERSION ?? 5);
 const KEYSTROKE_INTERVAL_MS = 120;
 const DOUBLE_TAP_INTERVAL_MS = 150;
 let root = "";
@@ -107,7 +109,13 @@ export async function startFixture() {
   const subnet = `127.${200 + ((process.pid >> 8) % 50)}.${process.pid % 256}`;
   hub = new TestNode("hub", `${subnet}.1`);
   device = new TestNode("truck-1", `${subnet}.2`);
-  const { database_id: databaseId } = hub.runCommand(["init", "--name", hub.name]);
+  const { database_id: databaseId } = hub.runCommand([
+    "init",
+    "--name",
+    hub.name,
+    "--rules-version",
+    String(RULES_VERSION),
+  ]);
   const { public_key: publicKey } = device.runCommand(["init", "--database", databaseId]);
   await hub.start();
   hub.runCommand(["status", "--wait"]);

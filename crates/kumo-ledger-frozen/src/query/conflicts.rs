@@ -46,7 +46,8 @@ pub fn list_conflicts(
     Ok(result.map(|()| page.page)?)
 }
 
-pub(super) fn parse_id_cursor(request: PageRequest<'_>) -> Result<Option<EntryId>, QueryError> {
+/// Returns the id in the cursor of `request`.
+pub fn parse_id_cursor(request: PageRequest<'_>) -> Result<Option<EntryId>, QueryError> {
     let parse = |cursor: &str| {
         cursor
             .parse()
@@ -143,7 +144,8 @@ impl<'a> Goods<'a> {
     }
 }
 
-pub(super) fn describe_conflict(
+/// Returns `conflict` with its goods and tasks.
+pub fn describe_conflict(
     rows: &dyn Rows,
     conflict: &Conflict<'_>,
 ) -> Result<ConflictItem, ViewError> {

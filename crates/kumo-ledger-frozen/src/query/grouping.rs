@@ -12,8 +12,11 @@ use crate::operation::{Malformed, Operation, visit_operations};
 use crate::reason::CONDITION_FAILED;
 use crate::rows::{StockKey, Table, get_base_name};
 
+/// Like [`list_resource_keys`], for the rules of the view.
+pub type KeyLister = fn(&Conflict<'_>) -> [Vec<Vec<u8>>; 2];
+
 /// An owned [`Conflict`].
-pub(super) struct ConflictRecord {
+pub struct ConflictRecord {
     pub id: EntryId,
     outcome: OutcomeCode,
     pub writer: String,
@@ -43,7 +46,10 @@ struct Resource {
 /// Returns the groups by the id of their cause. Each has its cause first, and the others by id.
 ///
 /// Two conflicts are in one group if one needed a row that the other needed too, or would have supplied.
-pub(super) fn read_groups(rows: &dyn Rows) -> Result<Vec<Vec<ConflictRecord>>, ViewError> {
+pub fn read_groups(
+    rows: &dyn Rows,
+    list_resource_keys: KeyLister,
+) -> Result<Vec<Vec<ConflictRecord>>, ViewError> {
     let (mut records, mut resources) = (Vec::new(), BTreeMap::<_, Resource>::new());
     Conflict::scan(rows, None, |conflict| {
         add_resources(&mut resources, list_resource_keys(&conflict), records.len());
@@ -96,7 +102,11 @@ pub(super) fn read_groups(rows: &dyn Rows) -> Result<Vec<Vec<ConflictRecord>>, V
 }
 
 /// Sorts `group` so that the conflict `id` is last, and every suffix is still one group.
-pub(super) fn sort_for_resolution(group: Vec<ConflictRecord>, id: EntryId) -> Vec<ConflictRecord> {
+pub fn sort_for_resolution(
+    group: Vec<ConflictRecord>,
+    id: EntryId,
+    list_resource_keys: KeyLister,
+) -> Vec<ConflictRecord> {
     let list_keys = |index: usize| list_resource_keys(&group[index].as_conflict());
     let mut resources = BTreeMap::new();
     for index in 0..group.len() {
@@ -150,7 +160,7 @@ fn find_root(parents: &mut [usize], mut index: usize) -> usize {
 }
 
 /// Returns the keys of the rows that `conflict` needed, and of those that it would have supplied.
-fn list_resource_keys(conflict: &Conflict<'_>) -> [Vec<Vec<u8>>; 2] {
+pub fn list_resource_keys(conflict: &Conflict<'_>) -> [Vec<Vec<u8>>; 2] {
     let (mut consumed, mut supplied) = (Vec::new(), Vec::new());
     if let Some(Reason::WRITER_REVOKED | CONDITION_FAILED) =
         conflict.outcome.decode(&Ledger).reason()

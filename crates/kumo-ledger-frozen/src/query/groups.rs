@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
 use super::ended_offers::EndedOffers;
-use super::grouping::{ConflictRecord, read_groups, sort_for_resolution};
+use super::grouping::{ConflictRecord, list_resource_keys, read_groups, sort_for_resolution};
 use super::items::{ConflictGroupItem, OtherChangeItem, StockChangeItem};
 use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, count_json_bytes};
@@ -54,7 +54,7 @@ pub fn list_conflict_groups(
 ) -> Result<Page<ConflictGroupItem>, QueryError> {
     let (filter, after) = (ConflictFilter::new(writer, site), parse_id_cursor(request)?);
     let mut page = PageBuilder::new(request);
-    for group in read_groups(rows)? {
+    for group in read_groups(rows, list_resource_keys)? {
         let id = group[0].id;
         if Some(id) <= after
             || !group
@@ -96,13 +96,14 @@ pub fn list_conflict_groups(
     Ok(page.page)
 }
 
-fn hash_conflict_ids(group: &[ConflictRecord]) -> u64 {
+/// Returns the `instance` of `group`.
+pub fn hash_conflict_ids(group: &[ConflictRecord]) -> u64 {
     let ids: BTreeSet<_> = group.iter().map(|record| record.id).collect();
     xxhash_rust::xxh3::xxh3_64(&codec::encode(&ids)) & crate::MAX_QUANTITY
 }
 
 fn find_group(rows: &dyn Rows, id: EntryId) -> Result<Option<Vec<ConflictRecord>>, ViewError> {
-    Ok(read_groups(rows)?
+    Ok(read_groups(rows, list_resource_keys)?
         .into_iter()
         .find(|group| group.iter().any(|record| record.id == id)))
 }
@@ -126,7 +127,10 @@ pub fn build_group_operations(
     let (operation_type, records) = match action {
         GroupAction::Correct => ("conflict.correct", sort_for_correction(group)),
         // The retry of an interrupted resolution finds the remaining conflicts through `id`.
-        GroupAction::Resolve => ("conflict.resolve", sort_for_resolution(group, id)),
+        GroupAction::Resolve => (
+            "conflict.resolve",
+            sort_for_resolution(group, id, list_resource_keys),
+        ),
     };
     let (mut batches, mut batch, mut corrected_count) = (Vec::new(), Vec::new(), 0);
     for record in records {
@@ -142,20 +146,30 @@ pub fn build_group_operations(
     }
     batches.extend((!batch.is_empty()).then_some(batch));
     let encode_batch = |ids: Vec<EntryId>| {
-        let operations: Value = ids
-            .iter()
-            .map(|id| json!({"type": operation_type, "id": id.to_string()}))
-            .collect();
-        let mut batch = json!({"type": "batch", "operations": operations});
-        for (name, text) in [("note", note), ("operator", operator)] {
-            if let Some(text) = text {
-                batch[name] = text.into();
-            }
-        }
-        let bytes = parse_operation(batch.to_string().as_bytes())?;
+        let bytes = encode_decisions(operation_type, &ids, note, operator)?;
         Ok(ended_offers.attach_offers(bytes))
     };
     batches.into_iter().map(encode_batch).collect()
+}
+
+/// Returns a batch with one operation of `operation_type` for each of `ids`.
+pub fn encode_decisions(
+    operation_type: &str,
+    ids: &[EntryId],
+    note: Option<&str>,
+    operator: Option<&str>,
+) -> Result<Vec<u8>, ParseError> {
+    let operations: Value = ids
+        .iter()
+        .map(|id| json!({"type": operation_type, "id": id.to_string()}))
+        .collect();
+    let mut batch = json!({"type": "batch", "operations": operations});
+    for (name, text) in [("note", note), ("operator", operator)] {
+        if let Some(text) = text {
+            batch[name] = text.into();
+        }
+    }
+    parse_operation(batch.to_string().as_bytes())
 }
 
 /// Sorts by id, and puts last the acceptances and cancellations whose offer is not in their own log.

@@ -4,14 +4,16 @@ mod conflicts;
 mod early_receipts;
 mod emptied;
 mod ended_offers;
-mod grouping;
+#[doc(hidden)]
+pub mod grouping;
 mod groups;
 mod instances;
 mod items;
 mod legacy_deliveries;
 mod opened;
 mod other_changes;
-mod page;
+#[doc(hidden)]
+pub mod page;
 pub(crate) mod waybills;
 
 use std::borrow::Cow;
@@ -38,6 +40,11 @@ pub use self::opened::OpenedRows;
 pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
 pub use self::waybills::{has_content_acceptance, has_offer, mark_late_offers};
+#[doc(hidden)]
+pub use self::{
+    conflicts::{describe_conflict, parse_id_cursor},
+    groups::{encode_decisions, hash_conflict_ids},
+};
 use crate::json::normalize_name;
 use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
 

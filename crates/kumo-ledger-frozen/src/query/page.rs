@@ -52,7 +52,7 @@ pub(super) fn list_rows<T>(
 }
 
 /// Returns the smallest key that the page may contain. A cursor is the last returned key, in hex.
-pub(super) fn decode_cursor(table: u8, request: PageRequest<'_>) -> Result<Vec<u8>, QueryError> {
+pub fn decode_cursor(table: u8, request: PageRequest<'_>) -> Result<Vec<u8>, QueryError> {
     let Some(cursor) = request.after else {
         return Ok(vec![table]);
     };
@@ -63,14 +63,14 @@ pub(super) fn decode_cursor(table: u8, request: PageRequest<'_>) -> Result<Vec<u
 }
 
 /// Returns the size of `item` in a response.
-pub(super) fn count_json_bytes(item: &impl Serialize) -> usize {
+pub fn count_json_bytes(item: &impl Serialize) -> usize {
     serde_json::to_vec(item)
         .expect("a list item has only string keys")
         .len()
 }
 
-pub(super) struct PageBuilder<T> {
-    pub(super) page: Page<T>,
+pub struct PageBuilder<T> {
+    pub page: Page<T>,
     limit: usize,
     byte_count: usize,
     /// The cursor of the item that filled the page. It is returned only if another item follows.
@@ -78,7 +78,7 @@ pub(super) struct PageBuilder<T> {
 }
 
 impl<T> PageBuilder<T> {
-    pub(super) fn new(request: PageRequest<'_>) -> Self {
+    pub fn new(request: PageRequest<'_>) -> Self {
         Self {
             page: Page {
                 items: Vec::new(),
@@ -90,7 +90,7 @@ impl<T> PageBuilder<T> {
         }
     }
 
-    pub(super) fn push(
+    pub fn push(
         &mut self,
         item: T,
         byte_count: usize,
@@ -109,7 +109,7 @@ impl<T> PageBuilder<T> {
     }
 
     /// Whether a row with `key` has filled the page.
-    fn is_last_key(&self, key: &[u8]) -> bool {
+    pub fn is_last_key(&self, key: &[u8]) -> bool {
         (self.last_cursor.as_ref()).is_some_and(|cursor| *cursor == hex::encode(key))
     }
 

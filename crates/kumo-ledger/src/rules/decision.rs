@@ -222,7 +222,7 @@ impl Executor<'_> {
             }
             row.add_causes(causes, this.context.id);
             row.reports.current += u64::from(repost.is_void);
-            if repost.sign * posting.nominal_delta != 0 {
+            if repost.sign != 0 {
                 let delta = if is_counted {
                     0
                 } else {

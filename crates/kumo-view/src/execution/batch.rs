@@ -9,6 +9,8 @@ use crate::{Context, Writer, digest::EntryHash};
 pub(crate) struct OrderedBatch<W = Writer> {
     /// The position of the first entry.
     pub start: u64,
+    /// The index of the last checkpoint, if the entries are confirmed.
+    pub last_checkpoint_index: u64,
     /// The entries. A log may have several slices.
     pub slices: Vec<Slice>,
     /// The writer of each slice, or only its key.
@@ -21,6 +23,7 @@ impl<W> Default for OrderedBatch<W> {
     fn default() -> Self {
         Self {
             start: 0,
+            last_checkpoint_index: 0,
             slices: Vec::new(),
             writers: Vec::new(),
             order: Vec::new(),
@@ -32,6 +35,7 @@ impl<W> OrderedBatch<W> {
     pub fn map_writers<T>(self, map: impl FnMut(W) -> T) -> OrderedBatch<T> {
         OrderedBatch {
             start: self.start,
+            last_checkpoint_index: self.last_checkpoint_index,
             slices: self.slices,
             writers: self.writers.into_iter().map(map).collect(),
             order: self.order,

@@ -7,8 +7,9 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use kumo_http::NDJSON_MEDIA_TYPE;
 use kumo_http::limits::{MAX_BULK_LINE_COUNT, MAX_LINE_COUNT};
-use kumo_http::{NDJSON_MEDIA_TYPE, UnmarkedEntry};
+use kumo_ledger::audit::UnmarkedEntry;
 use kumo_ledger::names::clean_name;
 use kumo_ledger::{IMPORT_MARKER_PREFIX, MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TEXT_BYTES};
 use kumo_log::Hash;

@@ -8,6 +8,8 @@ use crate::RequestError;
 
 /// The first bytes of an issued key. The hash of a client's key has them with a probability of 2^-48.
 const PREFIX: &[u8] = b"issued";
+/// Replaces [`PREFIX`] in the key of a write that supersedes the one for which the key was issued.
+const SUPERSEDING_PREFIX: &[u8] = b"reused";
 const INTEGER_BYTES: usize = 6;
 
 /// The content of an [`Idempotency::key`](crate::Idempotency::key) that a node issued.
@@ -63,5 +65,21 @@ impl crate::Idempotency {
     /// Whether `key` has the form of the keys that nodes issue.
     pub fn is_issued_key(key: &Hash) -> bool {
         key.0.starts_with(PREFIX)
+    }
+
+    /// Returns a key for any other body. This node saves only one of the writes with that key or `issued_key`.
+    ///
+    /// It is a client's key to the views, so that a different write is no duplicate after a wipe.
+    pub fn derive_superseding_key(mut issued_key: Hash) -> Hash {
+        issued_key.0[..PREFIX.len()].copy_from_slice(SUPERSEDING_PREFIX);
+        issued_key
+    }
+
+    /// Returns the key of the write's record.
+    pub(super) fn encode_record_key(&self) -> Vec<u8> {
+        match self.key.0.strip_prefix(SUPERSEDING_PREFIX) {
+            Some(rest) => [PREFIX, rest].concat(),
+            None => self.key.0.to_vec(),
+        }
     }
 }

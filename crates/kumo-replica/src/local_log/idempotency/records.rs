@@ -43,7 +43,7 @@ impl IdempotencyRecords {
             timestamp_ms: self.read_clock_ms(storage, env),
         };
         RecordChange::put(
-            &RecordKind::Idempotency.build_key(&idempotency.key.0),
+            &RecordKind::Idempotency.build_key(&idempotency.encode_record_key()),
             codec::encode(&record),
         )
     }
@@ -120,10 +120,12 @@ pub(crate) fn find_earlier_write(
     storage: &ChainStorage,
     idempotency: Option<Idempotency>,
 ) -> Result<Option<Reply>, RequestError> {
-    let Some(Idempotency { key, body }) = idempotency else {
+    let Some(idempotency @ Idempotency { body, .. }) = idempotency else {
         return Ok(None);
     };
-    match RecordKind::Idempotency.read::<IdempotencyRecord>(storage, &key.0) {
+    match RecordKind::Idempotency
+        .read::<IdempotencyRecord>(storage, &idempotency.encode_record_key())
+    {
         None => Ok(None),
         Some(record) if record.body != body => Err(RequestError::IdempotencyMismatch),
         Some(IdempotencyRecord {

@@ -1,9 +1,12 @@
 //! A page that a search of confirmed history starts, and a search of the unconfirmed entries continues.
 
-use kumo_ledger::query::Page;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::query::Page;
+
+/// The most items of a page.
+pub const MAX_PAGE_LIMIT: usize = 10_000;
 /// A page ends after the item that takes it past this size.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
 
@@ -20,10 +23,6 @@ pub struct PartialPage {
 impl PartialPage {
     pub fn item_count(&self) -> usize {
         self.items.len()
-    }
-
-    pub fn items(&self) -> &[Box<RawValue>] {
-        &self.items
     }
 
     /// Appends the page that follows this one.

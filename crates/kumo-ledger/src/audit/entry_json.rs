@@ -10,68 +10,16 @@ use kumo_log::{Anchor, LogId, Payload, PublicKey, codec};
 use kumo_view::ViewReader;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use utoipa::ToSchema;
 
-use super::operations::{OutcomeName, get_reason_name};
-
-#[derive(ToSchema)]
-#[expect(
-    dead_code,
-    reason = "it only describes the response in the OpenAPI document"
-)]
-#[serde(rename_all = "snake_case")]
-enum EntryKind {
-    Operation,
-    Membership,
-    Anchor,
-    ForkProof,
-    Empty,
-}
-
-/// One entry of the order.
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "it only describes what `EntryWriter` writes")]
-pub struct HistoryItem {
-    position: u64,
-    /// `LOG:INDEX`.
-    id: String,
-    /// Lowercase hex, which sorts as the ordering rule sorts logs.
-    log: String,
-    index: u64,
-    /// The writer's member name.
-    writer: String,
-    /// The writer's wall clock.
-    timestamp_ms: i64,
-    /// The number of checkpoints that the writer had.
-    checkpoint_count: u64,
-    /// The entries that the writer had seen beyond those checkpoints, as `[log, length]`.
-    heads: Vec<Vec<Value>>,
-    kind: EntryKind,
-    /// The weight of an anchor.
-    weight: Option<u64>,
-    /// The operation or the membership change, as it was written.
-    #[schema(required, value_type = Option<Object>)]
-    operation: Option<Box<RawValue>>,
-    /// What an operation records of its write's idempotency key.
-    #[schema(value_type = Option<Object>)]
-    request: Option<kumo_log::Request>,
-    /// The outcome that the writer of an operation saw.
-    #[schema(required)]
-    writer_outcome: Option<OutcomeName>,
-    outcome: OutcomeName,
-    /// Why the entry is rejected.
-    #[schema(required)]
-    reason: Option<&'static str>,
-}
-
-/// Writes the entries of one view as [`HistoryItem`] objects.
+/// Writes the entries of one view as the items of `GET /v1/history`.
 pub struct EntryWriter<'a> {
     reader: &'a ViewReader,
-    /// The name of each log's writer, as JSON.
+    /// The result of [`format_writer`] for each log.
     writer_names: HashMap<LogId, String, foldhash::fast::RandomState>,
 }
 
 impl<'a> EntryWriter<'a> {
+    /// Creates a writer for the entries of `reader`.
     pub fn new(reader: &'a ViewReader) -> Self {
         Self {
             reader,
@@ -89,7 +37,7 @@ impl<'a> EntryWriter<'a> {
     /// Appends `item` to `output`.
     pub fn write_item(&mut self, item: &kumo_view::HistoryItem, output: &mut Vec<u8>) {
         let (entry, log) = (item.entry(), encode_log(item.id.log));
-        let format_name = || Value::from(get_writer_name(self.reader, &item.writer)).to_string();
+        let format_name = || format_writer(self.reader, &item.writer);
         let writer_name = self
             .writer_names
             .entry(item.id.log)
@@ -114,7 +62,7 @@ impl<'a> EntryWriter<'a> {
         }
         output.push(b']');
         write_payload(output, entry.payload);
-        match get_reason_name(item.outcome) {
+        match item.outcome.reason().map(|reason| reason.name()) {
             None => output.extend_from_slice(br#","outcome":"applied","reason":null}"#),
             Some(reason) => {
                 write_text(
@@ -141,7 +89,7 @@ fn write_payload(output: &mut Vec<u8>, payload: Payload<'_>) {
                 write_text(output, r#","request":"#, json!(request).to_string());
             }
             output.extend_from_slice(br#","kind":"operation","operation":"#);
-            kumo_ledger::write_operation_json(bytes, output);
+            crate::write_operation_json(bytes, output);
             let outcome = if writer_applied {
                 r#""applied""#
             } else {
@@ -184,6 +132,15 @@ fn encode_log(log: LogId) -> [u8; 32] {
     let mut text = [0; 32];
     hex::encode_to_slice(log.0, &mut text).expect("a log id has 32 hex digits");
     text
+}
+
+/// Returns the JSON of the writer's name, followed by the member `writer_key` if several keys have had that name.
+fn format_writer(reader: &ViewReader, key: &PublicKey) -> String {
+    let name = get_writer_name(reader, key);
+    match reader.chain().membership().count_keys_named(&name) {
+        ..=1 => Value::from(name).to_string(),
+        _ => format!(r#"{},"writer_key":"{key}""#, Value::from(name)),
+    }
 }
 
 /// The member name of `key`.

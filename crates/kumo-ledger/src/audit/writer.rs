@@ -1,33 +1,87 @@
 //! Finds one writer's entries. The cursor is the position of the last one.
 
 use kumo_log::{LogId, PublicKey};
-use kumo_view::{ViewError, ViewReader};
+use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
+use serde_json::value::RawValue;
 
-use super::card_index::visit_history;
-use super::page::PartialPage;
-use crate::entry_json::EntryWriter;
-use crate::limits::MAX_PAGE_LIMIT;
+use super::EntryWriter;
+use super::page::{MAX_PAGE_LIMIT, PartialPage};
+use super::scan::{STEP_ENTRY_COUNT, take_last_step};
+use super::service::{Query, decode_answer, encode_message};
+use crate::query::Page;
 
-/// Unconfirmed entries are read in steps of this many.
-const STEP_ENTRY_COUNT: usize = 8192;
-
+/// Lists the history items of one writer.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WriterSearch {
-    /// Every key that has had the writer's name.
-    pub keys: Vec<PublicKey>,
-    pub start: u64,
-    pub limit: usize,
+    keys: Vec<PublicKey>,
+    /// If descending, this is the exclusive upper bound of the positions.
+    start: u64,
+    limit: usize,
+    is_descending: bool,
+    /// If descending, the unconfirmed entries.
+    #[serde(skip)]
+    newest_items: PartialPage,
+}
+
+impl HistorySearch for WriterSearch {
+    type Output = Page<Box<RawValue>>;
+
+    fn build_query(&mut self, context: SearchContext<'_>) -> Result<Option<Vec<u8>>, ViewError> {
+        let mut query = self.clone();
+        if self.is_descending {
+            self.newest_items = self.search_descending(context.reader, false)?;
+            query.start = self.start.min(context.reader.confirmed_length());
+            query.limit -= self.newest_items.item_count();
+        }
+        Ok((!self.newest_items.is_full).then(|| encode_message(&Query::Writer(query))))
+    }
+
+    fn build_output(
+        mut self,
+        answer: Option<&[u8]>,
+        context: SearchContext<'_>,
+    ) -> Result<Self::Output, ViewError> {
+        let mut page = std::mem::take(&mut self.newest_items);
+        if !page.is_full {
+            page.append_page(decode_answer(answer)?);
+        }
+        if !page.is_full && !self.is_descending {
+            self.search_tail(&mut page, context)?;
+        }
+        Ok(page.into())
+    }
 }
 
 impl WriterSearch {
+    /// Finds up to `limit` entries of any of `keys`, from the position `start` on.
+    pub fn new_ascending(keys: Vec<PublicKey>, start: u64, limit: usize) -> Self {
+        Self {
+            keys,
+            start,
+            limit,
+            is_descending: false,
+            newest_items: PartialPage::default(),
+        }
+    }
+
+    /// Finds up to `limit` entries of any of `keys` below the position `end`, newest first.
+    pub fn new_descending(keys: Vec<PublicKey>, end: u64, limit: usize) -> Self {
+        Self {
+            is_descending: true,
+            ..Self::new_ascending(keys, end, limit)
+        }
+    }
+
     /// Searches the confirmed positions below `end`. The receipts of the writer's logs give the positions.
-    pub fn search_confirmed(
+    pub(super) fn search_confirmed(
         &self,
-        reader: &ViewReader,
         end: u64,
+        reader: &ViewReader,
     ) -> Result<PartialPage, ViewError> {
+        if self.is_descending {
+            return self.search_descending(reader, true);
+        }
         let limit = self.limit.min(MAX_PAGE_LIMIT);
         let mut positions = Vec::new();
         for (&log, state) in reader.chain().logs() {
@@ -49,16 +103,16 @@ impl WriterSearch {
     }
 
     /// Continues `page` with the unconfirmed entries.
-    pub fn search_tail(
+    fn search_tail(
         &self,
-        reader: &ViewReader,
         page: &mut PartialPage,
-        cancellation: &CancellationToken,
+        context: SearchContext<'_>,
     ) -> Result<(), ViewError> {
+        let reader = context.reader;
         let mut writer = EntryWriter::new(reader);
         let mut position = self.start.max(reader.confirmed_length());
-        while position < reader.length() && !cancellation.is_cancelled() {
-            let items = reader.read_history(position, STEP_ENTRY_COUNT)?;
+        while position < reader.length() && !context.is_cancelled() {
+            let items = reader.read_history(position, STEP_ENTRY_COUNT as usize)?;
             position += items.len() as u64;
             for item in items.iter().filter(|item| self.keys.contains(&item.writer)) {
                 page.push_item(self.limit, writer.format_item(item), item.position);
@@ -71,7 +125,7 @@ impl WriterSearch {
     }
 
     /// Searches the positions below `self.start`, newest first: the confirmed ones, or else the others.
-    pub fn search_descending(
+    fn search_descending(
         &self,
         reader: &ViewReader,
         is_confirmed: bool,
@@ -88,16 +142,11 @@ impl WriterSearch {
                 }
             }
         } else {
-            let mut end = self.start.min(reader.length());
-            while end > reader.confirmed_length() && positions.len() <= limit {
-                let start = end
-                    .saturating_sub(STEP_ENTRY_COUNT as u64)
-                    .max(reader.confirmed_length());
-                visit_history(reader, start..end, |item| {
-                    positions.extend(self.keys.contains(&item.writer).then_some(item.position));
-                    Ok(())
-                })?;
-                end = start;
+            let mut tail = reader.confirmed_length()..self.start.min(reader.length());
+            while !tail.is_empty() && positions.len() <= limit {
+                positions.extend(take_last_step(reader, &mut tail, |item| {
+                    Ok(self.keys.contains(&item.writer).then_some(item.position))
+                })?);
             }
         }
         positions.sort_by_key(|&position| std::cmp::Reverse(position));

@@ -1,0 +1,33 @@
+//! What the ledger derives from history instead of from rows.
+//!
+//! Pass a [`CardSearch`], [`PeriodSearch`], [`WriterSearch`] or [`UnmarkedSearch`] to the node's `search_history`, which asks a hub
+//! for pruned entries. The functions here read only local history.
+
+mod card;
+mod card_index;
+mod card_lines;
+mod card_page;
+mod competitors;
+mod earlier_card;
+mod earlier_writes;
+mod entry_json;
+mod page;
+mod postings;
+mod report;
+mod scan;
+mod service;
+mod subjects;
+mod unmarked;
+mod writer;
+
+pub use self::card::CardSearch;
+pub use self::card_page::{CardLine, LineOrigin};
+pub use self::competitors::list_competitors;
+pub use self::entry_json::{EntryWriter, get_writer_name};
+pub(crate) use self::postings::declare_slots;
+pub use self::report::{PeriodItem, PeriodSearch};
+pub(crate) use self::scan::visit_history;
+pub use self::service::LedgerHistory;
+pub use self::subjects::{SubjectItem, list_subjects};
+pub use self::unmarked::{UnmarkedEntry, UnmarkedSearch};
+pub use self::writer::WriterSearch;

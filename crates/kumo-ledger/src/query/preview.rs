@@ -1,0 +1,119 @@
+//! Runs the correction of a group on a copy of its rows.
+
+use std::collections::BTreeMap;
+
+use kumo_ledger_frozen::formats::RowOverlay;
+use kumo_ledger_frozen::query::grouping::ConflictRecord;
+use kumo_view::{Context, Rows, ViewError, ViewReader, Writer};
+
+use super::{OtherChangeItem, StockChangeItem, convert_text, frozen};
+use crate::Executor;
+use crate::audit::declare_slots;
+use crate::rows::{StockRow, Table, TransitRow, decode_key, decode_record};
+
+/// Returns what correcting `group` in its order does to stock, and to shipments and losses.
+pub(super) fn preview_correction(
+    reader: &ViewReader,
+    group: &[ConflictRecord],
+) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
+    let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
+    let writer = Writer::from_membership(
+        chain.membership(),
+        Default::default(),
+        chain.checkpoint_count(),
+    );
+    for record in group {
+        let bytes = frozen::encode_decisions("conflict.correct", &[record.id], None, None)
+            .expect("only an annotation can be invalid");
+        declare_slots(&mut overlay, &bytes);
+        // The write reports a correction that is rejected.
+        let _ =
+            Executor::new(&bytes, &Context::new(record.id, &writer), &mut overlay).apply_entry();
+    }
+    overlay.failure.map_or(Ok(()), Err)?;
+    let (mut changes, mut other_changes) = (Vec::new(), Vec::new());
+    for (key, after) in &overlay.rows {
+        let before = reader.get(key)?;
+        let values = [before.as_deref(), after.as_deref()];
+        match key[0] {
+            table if table == Table::Stock as u8 => changes.extend(describe_stock(key, values)?),
+            table if table == Table::Transit as u8 => {
+                other_changes.extend(describe_transit(key, values)?)
+            }
+            table if table == Table::Loss as u8 => other_changes.push(describe_loss(key, values)?),
+            _ => {}
+        }
+    }
+    other_changes.retain(|change| change.quantity_before != change.quantity_after);
+    Ok((changes, other_changes))
+}
+
+fn describe_stock(
+    key: &[u8],
+    values: [Option<&[u8]>; 2],
+) -> Result<Option<StockChangeItem>, ViewError> {
+    let [before, after] = values.map(|value| StockRow::decode(value.unwrap_or_default()));
+    let (before, after, [site, item, lot]) = (before?, after?, decode_key(key)?);
+    Ok(
+        (before.balance != after.balance || after.needs_recount()).then(|| StockChangeItem {
+            site,
+            item,
+            lot,
+            quantity_before: before.quantity(),
+            quantity_after: after.quantity(),
+            shortfall: after.shortfall().saturating_sub(before.shortfall()),
+            reservation_shortfall: after.reserved.saturating_sub(after.quantity()),
+            needs_recount: after.needs_recount(),
+        }),
+    )
+}
+
+fn describe_transit(
+    key: &[u8],
+    values: [Option<&[u8]>; 2],
+) -> Result<Vec<OtherChangeItem>, ViewError> {
+    let ([name], mut quantities) = (decode_key(key)?, BTreeMap::<_, [u64; 2]>::new());
+    for (index, value) in values.into_iter().enumerate() {
+        for line in value
+            .map(TransitRow::decode)
+            .transpose()?
+            .unwrap_or_default()
+            .open_lines()
+        {
+            quantities.entry(line.names()).or_default()[index] = line.quantity as u64;
+        }
+    }
+    let describe_line = |(names, [quantity_before, quantity_after]): ([&[u8]; 4], [u64; 2])| {
+        let [site, to, item, lot] = names.map(convert_text);
+        OtherChangeItem {
+            kind: "handoff".into(),
+            name: Some(name.clone()),
+            site,
+            to: Some(to),
+            item,
+            lot,
+            quantity_before,
+            quantity_after,
+        }
+    };
+    Ok(quantities.into_iter().map(describe_line).collect())
+}
+
+fn describe_loss(key: &[u8], values: [Option<&[u8]>; 2]) -> Result<OtherChangeItem, ViewError> {
+    let [before, after] = values.map(|value| {
+        value
+            .map_or(Ok(0), decode_record::<i64>)
+            .map(|loss| loss.max(0) as u64)
+    });
+    let [site, item, lot] = decode_key(key)?;
+    Ok(OtherChangeItem {
+        kind: "loss".into(),
+        name: None,
+        site,
+        to: None,
+        item,
+        lot,
+        quantity_before: before?,
+        quantity_after: after?,
+    })
+}

@@ -1,0 +1,173 @@
+//! Lists of the goods in transit.
+
+use kumo_view::{Rows, ViewError};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{
+    HandoffItem, InstanceItem, NameFilter, Page, PageRequest, QueryError, convert_page,
+    convert_text, frozen, has_earlier_rules, list_rows,
+};
+use crate::rows::{Table, TransitLine, TransitRow, decode_key};
+
+/// The goods that are dispatched under one name on one route, and not yet received.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShipmentItem {
+    /// The name of the shipment or handoff.
+    pub shipment: String,
+    /// The site that the goods left.
+    pub from: String,
+    /// The destination.
+    pub to: String,
+    /// By item and lot.
+    pub lines: Vec<ShipmentLine>,
+}
+
+/// One lot of one item in a shipment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShipmentLine {
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity that is still in transit.
+    pub quantity: u64,
+}
+
+impl From<HandoffItem> for ShipmentItem {
+    fn from(
+        HandoffItem {
+            handoff,
+            from,
+            to,
+            item,
+            lot,
+            quantity,
+            ..
+        }: HandoffItem,
+    ) -> Self {
+        Self {
+            shipment: handoff,
+            from,
+            to,
+            lines: vec![ShipmentLine {
+                item,
+                lot,
+                quantity,
+            }],
+        }
+    }
+}
+
+impl InstanceItem for HandoffItem {
+    fn load_instance(&mut self, rows: &dyn Rows) -> Result<(), ViewError> {
+        if has_earlier_rules(rows) {
+            return frozen::InstanceItem::load_instance(self, rows);
+        }
+        if let Some(value) = rows.get(&Table::Transit.encode_key(&[self.handoff.as_bytes()]))? {
+            let [from, to, item, lot] =
+                [&self.from, &self.to, &self.item, &self.lot].map(String::as_bytes);
+            let line = TransitLine {
+                from,
+                to,
+                item,
+                lot,
+                quantity: self.quantity as i64,
+            };
+            self.instance = Some(TransitRow::decode(&value)?.compute_instance(&line));
+        }
+        Ok(())
+    }
+}
+
+/// Lists by name the open shipments and handoffs from or to `site`. It scans all of them.
+pub fn list_shipments(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<ShipmentItem>, QueryError> {
+    if has_earlier_rules(rows) {
+        return frozen::filter_handoffs(rows, site, None, request).map(convert_page);
+    }
+    let site = NameFilter::new(site);
+    list_rows(rows, &[Table::Transit as u8], request, |key, value| {
+        let ([name], mut lines) = (decode_key(key)?, TransitRow::decode(value)?.lines);
+        lines.retain(|line| line.quantity > 0 && site.matches_any([line.from, line.to]));
+        let build_line = |line: &TransitLine<'_>| ShipmentLine {
+            item: convert_text(line.item),
+            lot: convert_text(line.lot),
+            quantity: line.quantity as u64,
+        };
+        let routes =
+            lines.chunk_by(|first, second| (first.from, first.to) == (second.from, second.to));
+        Ok(Vec::from_iter(routes.map(|lines| ShipmentItem {
+            shipment: name.clone(),
+            from: convert_text(lines[0].from),
+            to: convert_text(lines[0].to),
+            lines: lines.iter().map(build_line).collect(),
+        })))
+    })
+}
+
+/// Lists open handoffs by name. Each line of a shipment is one.
+pub fn list_handoffs(
+    rows: &dyn Rows,
+    request: PageRequest<'_>,
+) -> Result<Page<HandoffItem>, QueryError> {
+    filter_handoffs(rows, None, None, request)
+}
+
+/// Lists the open handoffs of `item` from or to `site`. It scans every handoff.
+pub fn filter_handoffs(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    item: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<HandoffItem>, QueryError> {
+    if has_earlier_rules(rows) {
+        return frozen::filter_handoffs(rows, site, item, request);
+    }
+    let [site, item] = [site, item].map(NameFilter::new);
+    list_lines(rows, request, |line| {
+        line.quantity > 0 && site.matches_any([line.from, line.to]) && item.matches_any([line.item])
+    })
+}
+
+/// Lists the goods that are received and whose dispatch has not arrived, by name, sites, item and lot.
+pub fn list_early_receipts(
+    rows: &dyn Rows,
+    request: PageRequest<'_>,
+) -> Result<Page<HandoffItem>, QueryError> {
+    if has_earlier_rules(rows) {
+        return frozen::list_early_receipts(rows, request);
+    }
+    list_lines(rows, request, |line| line.quantity < 0)
+}
+
+fn list_lines(
+    rows: &dyn Rows,
+    request: PageRequest<'_>,
+    is_selected: impl Fn(&TransitLine<'_>) -> bool,
+) -> Result<Page<HandoffItem>, QueryError> {
+    list_rows(rows, &[Table::Transit as u8], request, |key, value| {
+        let build_item = |line: TransitLine<'_>| {
+            let ([handoff], [from, to, item, lot]) =
+                (decode_key(key)?, line.names().map(convert_text));
+            Ok(HandoffItem {
+                handoff,
+                from,
+                to,
+                item,
+                lot,
+                quantity: line.quantity.unsigned_abs(),
+                instance: None,
+            })
+        };
+        TransitRow::decode(value)?
+            .lines
+            .into_iter()
+            .filter(&is_selected)
+            .map(build_item)
+            .collect::<Result<Vec<_>, _>>()
+    })
+}

@@ -1,0 +1,223 @@
+//! Runs an application's searches, with a confirmer's help for history that this node has pruned.
+//!
+//! The confirmer searches only the prefix that is confirmed in the device's view. The device adds its own
+//! unconfirmed entries, so the result is of one view, and has nothing that is not durable on the device.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_replica::RequestError;
+use kumo_view::{HistorySearch, HistoryService, SearchContext, ViewError, ViewKind, ViewReader};
+use tokio::sync::Semaphore;
+
+use crate::node::WeakNode;
+use crate::{MAX_ANSWER_BYTES, Node, NodeError};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// After a failed query, a confirmer that answers a ping within this time is reachable.
+const PING_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a confirmer waits until its view has a device's confirmed prefix.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
+const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Limits the blocking threads that read history. Writes have their own, so that no search delays one.
+pub(crate) struct SearchPermits {
+    scans: Arc<Semaphore>,
+    write_checks: Arc<Semaphore>,
+}
+
+impl SearchPermits {
+    pub fn for_current_runtime() -> Self {
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+        Self {
+            scans: Semaphore::new(thread_count).into(),
+            write_checks: Semaphore::new(thread_count).into(),
+        }
+    }
+}
+
+/// Sets its flag when it is dropped.
+#[derive(Default)]
+struct CancellationGuard(Arc<AtomicBool>);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Node {
+    /// Runs `search` on the view of `reader`. If this node has pruned what that needs, it asks the nearest hub.
+    pub async fn search_history<S: HistorySearch>(
+        &self,
+        reader: &ViewReader,
+        mut search: S,
+    ) -> Result<S::Output, NodeError> {
+        let build_query =
+            move |context: SearchContext<'_>| Ok((search.build_query(context)?, search));
+        let (query, search) = self.scan_history(reader, build_query).await?;
+        let answer = match query {
+            Some(query) => Some(self.fetch_answer(reader, query.into()).await?),
+            None => None,
+        };
+        self.scan_history(reader, move |context| {
+            search.build_output(answer.as_deref(), context)
+        })
+        .await
+    }
+
+    /// Runs `scan` on a blocking thread, one at a time per thread of the runtime. Dropping the future cancels it.
+    pub async fn scan_history<T: Send + 'static>(
+        &self,
+        reader: &ViewReader,
+        scan: impl FnOnce(SearchContext<'_>) -> Result<T, ViewError> + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let guard = CancellationGuard::default();
+        let (reader, directory, cancellation) =
+            (reader.clone(), self.data_path().to_owned(), guard.0.clone());
+        run_blocking(&self.search_permits().scans, move || {
+            scan(SearchContext {
+                reader: &reader,
+                data_directory: &directory,
+                cancellation: &cancellation,
+            })
+        })
+        .await
+    }
+
+    async fn fetch_answer(&self, reader: &ViewReader, query: Bytes) -> Result<Vec<u8>, NodeError> {
+        let end = reader.confirmed_length();
+        let pruned_error = match self.search_confirmed(reader, query.clone(), end).await {
+            Err(error @ NodeError::View(ViewError::Pruned(_))) => error,
+            result => return result,
+        };
+        let request = [&end.to_le_bytes(), &query[..]].concat();
+        let Some(answer) = self.query_hub(request.into(), ANSWER_TIMEOUT).await? else {
+            let is_reachable = self.ping_hub(PING_TIMEOUT).await?.is_some();
+            return Err(if is_reachable {
+                NodeError::HubBusy
+            } else {
+                pruned_error
+            });
+        };
+        self.scan_history(reader, move |_| {
+            zstd::bulk::decompress(&answer, MAX_ANSWER_BYTES).map_err(convert_codec_error)
+        })
+        .await
+    }
+
+    async fn search_confirmed(
+        &self,
+        reader: &ViewReader,
+        query: Bytes,
+        end: u64,
+    ) -> Result<Vec<u8>, NodeError> {
+        self.scan_history(reader, move |context| {
+            get_service(context.reader)?.search_confirmed(&query, end, context)
+        })
+        .await
+    }
+
+    /// Returns the answer to the `request` that a device's [`search_history`](Self::search_history) has sent.
+    pub async fn answer_search(&self, request: Bytes) -> Option<Bytes> {
+        let end = u64::from_le_bytes(*request.first_chunk()?);
+        let has_prefix = |reader: &ViewReader| reader.confirmed_length() >= end;
+        let reader = self.wait_for_view(ViewKind::Confirmed, VIEW_TIMEOUT, has_prefix);
+        let reader = reader.await.ok().filter(has_prefix)?;
+        let query = request.slice(size_of_val(&end)..);
+        let answer = self.search_confirmed(&reader, query, end).await.ok()?;
+        let compressed = self.scan_history(&reader, move |_| {
+            zstd::bulk::compress(&answer, zstd::DEFAULT_COMPRESSION_LEVEL)
+                .map_err(convert_codec_error)
+        });
+        compressed.await.ok().map(Bytes::from)
+    }
+
+    /// Returns `operations` as the application completes them from history, or its refusal.
+    pub(crate) async fn check_write(
+        &self,
+        mut operations: Vec<Vec<u8>>,
+        precheck: bool,
+    ) -> Result<Result<Vec<Vec<u8>>, RequestError>, NodeError> {
+        let needs_check = |reader: &ViewReader| {
+            let service = reader.application().get_history_service();
+            service.is_some_and(|service| service.needs_write_check(&operations, reader))
+        };
+        let Some(reader) = self.read_stored_view(ViewKind::Latest).filter(needs_check) else {
+            return Ok(Ok(operations));
+        };
+        run_blocking(&self.search_permits().write_checks, move || {
+            Ok(
+                match get_service(&reader)?.check_write(&mut operations, precheck, &reader)? {
+                    Some((index, reason)) => Err(RequestError::Rejected { index, reason }),
+                    None => Ok(operations),
+                },
+            )
+        })
+        .await
+    }
+
+    /// Returns the position up to which the index reaches after one more step.
+    async fn extend_index(&self, start: u64) -> Result<u64, NodeError> {
+        let reader = self.read_view(ViewKind::Confirmed)?;
+        let is_confirmer = reader
+            .chain()
+            .confirmers()
+            .find_index(&self.public_key())
+            .is_some();
+        if !is_confirmer || reader.application().get_history_service().is_none() {
+            return Ok(start);
+        }
+        self.scan_history(&reader, move |context| {
+            get_service(context.reader)?.extend_index(start, context)
+        })
+        .await
+    }
+}
+
+/// Keeps a confirmer's index current, without keeping the node alive.
+pub(crate) async fn maintain_index(node: WeakNode) {
+    let (mut indexed_length, mut is_idle) = (0, true);
+    loop {
+        if is_idle {
+            tokio::time::sleep(INDEXING_INTERVAL).await;
+        }
+        let Some(node) = node.upgrade() else { return };
+        let length = node
+            .extend_index(indexed_length)
+            .await
+            .unwrap_or_else(|error| {
+                tracing::debug!(indexed_length, %error, "history is not indexed yet");
+                indexed_length
+            });
+        is_idle = std::mem::replace(&mut indexed_length, length) == length;
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    permits: &Arc<Semaphore>,
+    work: impl FnOnce() -> Result<T, ViewError> + Send + 'static,
+) -> Result<T, NodeError> {
+    let permit = permits.clone().acquire_owned().await;
+    let task = tokio::task::spawn_blocking(move || (work(), permit));
+    Ok(task
+        .await
+        .map_err(|error| NodeError::Failed(error.to_string()))?
+        .0?)
+}
+
+fn get_service(reader: &ViewReader) -> Result<&dyn HistoryService, ViewError> {
+    let application = reader.application();
+    (application.get_history_service()).ok_or_else(|| {
+        ViewError::Load(format!(
+            "application {:?} has no history service",
+            application.name()
+        ))
+    })
+}
+
+fn convert_codec_error(error: std::io::Error) -> ViewError {
+    ViewError::Load(format!("invalid answer to a search: {error}"))
+}

@@ -1,0 +1,71 @@
+//! Searches of history. Only confirmers keep all of it, so a confirmer runs the confirmed part for a device.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::{Reason, ViewError, ViewReader};
+
+/// What a search reads.
+#[derive(Clone, Copy)]
+pub struct SearchContext<'a> {
+    /// The view to search.
+    pub reader: &'a ViewReader,
+    /// The directory that a wipe removes. An application may keep an index in a subdirectory.
+    pub data_directory: &'a Path,
+    /// Set once nobody waits for the result.
+    pub cancellation: &'a AtomicBool,
+}
+
+impl SearchContext<'_> {
+    /// Whether the search may stop with any result.
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.load(Ordering::Relaxed)
+    }
+}
+
+/// The part of an application that reads history. No method affects outcomes, and each may block for seconds.
+pub trait HistoryService: Send + Sync {
+    /// Answers `query` about the confirmed positions below `end`. Any member may have sent it.
+    fn search_confirmed(
+        &self,
+        query: &[u8],
+        end: u64,
+        context: SearchContext<'_>,
+    ) -> Result<Vec<u8>, ViewError>;
+
+    /// On a confirmer, indexes some confirmed entries from position `start` on, and returns the position after them.
+    fn extend_index(&self, start: u64, _context: SearchContext<'_>) -> Result<u64, ViewError> {
+        Ok(start)
+    }
+
+    /// Whether a write of `operations` needs [`check_write`](Self::check_write). It must not block.
+    fn needs_write_check(&self, _operations: &[Vec<u8>], _reader: &ViewReader) -> bool {
+        false
+    }
+
+    /// Completes `operations` from history. With `precheck`, returns the index and reason of one to refuse.
+    fn check_write(
+        &self,
+        _operations: &mut [Vec<u8>],
+        _precheck: bool,
+        _reader: &ViewReader,
+    ) -> Result<Option<(usize, Reason)>, ViewError> {
+        Ok(None)
+    }
+}
+
+/// One search of a whole view.
+pub trait HistorySearch: Send + 'static {
+    /// The result.
+    type Output: Send + 'static;
+
+    /// Returns the query for [`HistoryService::search_confirmed`], unless the unconfirmed entries suffice.
+    fn build_query(&mut self, context: SearchContext<'_>) -> Result<Option<Vec<u8>>, ViewError>;
+
+    /// Combines the `answer` to that query with the unconfirmed entries.
+    fn build_output(
+        self,
+        answer: Option<&[u8]>,
+        context: SearchContext<'_>,
+    ) -> Result<Self::Output, ViewError>;
+}
