@@ -1,6 +1,7 @@
 //! The ledger as an [`Application`] of the view engine. It leaves the entries of versions 1 to 4 to the frozen crate.
 
 use kumo_ledger_frozen::Ledger as FrozenLedger;
+use kumo_ledger_frozen::formats::Prefix;
 use kumo_view::{
     Application, Context, KeyList, Outcome, Preparation, Raise, Reason, RequestPart, RowReader,
     RowWriter, Rows, Transaction, ViewError, Writer, WriterView,
@@ -120,6 +121,25 @@ impl Application for Ledger {
             .then(|| FrozenLedger.attach_request(bytes, request, writer))?
     }
 
+    fn attach_earlier_request(
+        &self,
+        bytes: &[u8],
+        request: RequestPart,
+        writer: &Writer,
+        rows: &dyn Rows,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        let Some(bytes) = FrozenLedger.attach_request(bytes, request, writer) else {
+            return Ok(None);
+        };
+        Ok(is_earlier_retry(&bytes, writer, rows)?.then_some(bytes))
+    }
+
+    #[inline]
+    fn read_earlier_request(&self, bytes: &[u8], rules_version: u32) -> Option<RequestPart> {
+        (rules_version >= RULES_VERSION && Prefix::is_next(bytes))
+            .then(|| Prefix::split_entry(bytes).ok()?.0.request)?
+    }
+
     /// A blank name has no clean spelling, and stays.
     fn normalize_operation(
         &self,
@@ -146,6 +166,9 @@ impl Application for Ledger {
     ) -> Result<Preparation, ViewError> {
         match context.rules_version() {
             ..RULES_VERSION => FrozenLedger.prepare_entry(bytes, context, transaction, view),
+            _ if is_earlier_retry(bytes, context.writer, view.latest)? => {
+                Ok(Preparation::default())
+            }
             _ => crate::prepare::prepare_entry(bytes, context, transaction, view),
         }
     }
@@ -284,4 +307,12 @@ impl Application for Ledger {
     fn get_legacy_table(&self) -> Option<kumo_view::LegacyTable> {
         FrozenLedger.get_legacy_table()
     }
+}
+
+/// Whether the request in the prefix of `bytes` repeats one that was written under earlier rules.
+fn is_earlier_retry(bytes: &[u8], writer: &Writer, rows: &dyn Rows) -> Result<bool, ViewError> {
+    let request = Ledger.read_earlier_request(bytes, writer.rules_version);
+    request.map_or(Ok(false), |request| {
+        crate::rules::earlier::has_earlier_request(rows, writer, request)
+    })
 }

@@ -25,7 +25,7 @@ pub enum Request {
         /// The number of checkpoints in the view of the node when it issued the key.
         checkpoint_count: u64,
     },
-    /// A client's key for one operation. The application hashes the operation to extend the tag.
+    /// A client's key in a write's first operation. The application hashes the operation to extend the tag.
     ShortTag {
         /// A hash of the member, the key and the body.
         tag: u32,
@@ -45,10 +45,10 @@ pub enum Request {
 
 impl Request {
     /// The request of the operation at `index` of a write with a client's key. `hash` covers the member, the key and
-    /// the body. A write of one operation `is_short` if the application hashes that operation.
+    /// the body. The first operation `is_short` if the application hashes it.
     pub fn from_client_hash(hash: &Hash, index: u64, observed_count: u64, is_short: bool) -> Self {
         let tag = (hash.0[..6].iter()).rfold(0, |tag, &byte| tag << 8 | u64::from(byte));
-        match is_short {
+        match is_short && index == 0 {
             true => Self::ShortTag {
                 tag: tag as u32,
                 observed_count,

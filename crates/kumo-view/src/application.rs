@@ -89,6 +89,23 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Under rules that no longer attach requests, does so if `rows` have a record of `request` from earlier rules.
+    fn attach_earlier_request(
+        &self,
+        _operation: &[u8],
+        _request: RequestPart,
+        _writer: &Writer,
+        _rows: &dyn Rows,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        Ok(None)
+    }
+
+    /// Returns the request that earlier rules attached to `operation`, if `rules_version` no longer attaches any. The engine
+    /// then matches it with the attempts that were written under `rules_version`.
+    fn read_earlier_request(&self, _operation: &[u8], _rules_version: u32) -> Option<RequestPart> {
+        None
+    }
+
     /// Runs before [`prepare`](Self::prepare), with the `rows` before the write. Returns other bytes for an
     /// operation that has several spellings. `is_member` says whether a member has exactly the given name.
     fn normalize_operation(

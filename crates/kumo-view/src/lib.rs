@@ -64,7 +64,7 @@ pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
-pub use requests::REQUEST_WINDOW_LENGTH;
+pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, is_counted_request};
 pub use revocation::Revocation;
 pub use search::{HistorySearch, HistoryService, SearchContext};
 pub use snapshot::{

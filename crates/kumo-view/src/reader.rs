@@ -243,6 +243,21 @@ impl ViewReader {
         })
     }
 
+    pub(crate) fn published(&self) -> &Arc<Published> {
+        &self.published
+    }
+
+    /// The unconfirmed entries of the latest view.
+    pub fn tail(&self) -> &kumo_order::TailSnapshot {
+        &self.published.tail
+    }
+
+    /// The number of requests of `member` that have a client's key. A write of several operations counts more than once.
+    pub fn count_requests(&self, member: &PublicKey) -> Result<u64, ViewError> {
+        let value = self.get(&crate::requests::encode_count_key(member))?;
+        Ok(crate::requests::decode_request_count(value.as_deref()))
+    }
+
     /// The state after the view's checkpoints.
     pub fn chain(&self) -> &ChainState {
         self.published.chain()

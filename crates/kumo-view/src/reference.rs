@@ -104,18 +104,24 @@ impl<'a> Replay<'a> {
         writer_applied: bool,
     ) -> Outcome {
         self.rules_version = Some(context.rules_version());
-        let Some(request) = request else {
+        let mut keys = KeyList::default();
+        if let Some(request) = request {
+            requests::declare_keys(&context.writer.key, context.id.log, request, &mut keys);
+        }
+        let mut transaction = BufferedTransaction::new(context, &self.rows, &keys);
+        let Some(check) = RequestCheck::new(
+            self.application,
+            context,
+            (request, operation),
+            &mut transaction,
+            keys.len(),
+        ) else {
             return self
                 .execute_operation(context, operation, writer_applied, None)
                 .0;
         };
-        let (log, mut keys) = (context.id.log, KeyList::default());
-        requests::declare_keys(&context.writer.key, log, request, &mut keys);
-        let check = RequestCheck::new(self.application, log, request, operation, keys.len());
-        let attempt = check.classify_attempt(
-            context,
-            &mut BufferedTransaction::new(context, &self.rows, &keys),
-        );
+        let attempt = check.classify_attempt(context, &mut transaction);
+        let resolved_keys = transaction.keys;
         let context = &Context {
             may_be_duplicate: attempt == Attempt::Undecidable,
             ..*context
@@ -125,7 +131,7 @@ impl<'a> Replay<'a> {
             self.execute_operation(context, operation, writer_applied, duplicate);
         let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
         let mut transaction = BufferedTransaction::new(context, &self.rows, &keys);
-        transaction.may_write_requests = true;
+        (transaction.keys, transaction.may_write_requests) = (resolved_keys, true);
         check.record_attempt(context, is_counted, &mut transaction, &mut Vec::new());
         self.write_rows(transaction.writes);
         outcome

@@ -158,8 +158,18 @@ impl<'a> WriteGuard<'a> {
     }
 
     /// See [`Application::attach_request`](crate::Application::attach_request).
-    pub fn attach_request(&self, operation: &[u8], request: crate::RequestPart) -> Option<Vec<u8>> {
-        (self.shared.application).attach_request(operation, request, &self.writer)
+    pub fn attach_request(
+        &self,
+        operation: &[u8],
+        request: crate::RequestPart,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        let (application, writer) = (self.application(), &self.writer);
+        match application.attach_request(operation, request, writer) {
+            None => {
+                application.attach_earlier_request(operation, request, writer, &self.readers[0])
+            }
+            bytes => Ok(bytes),
+        }
     }
 
     /// Prepares and applies the operation of the next entry. That entry's `writer_applied` must be whether
@@ -176,6 +186,15 @@ impl<'a> WriteGuard<'a> {
     ) -> Result<Evaluation, ViewError> {
         let result = self.execute_operation(operation, request);
         self.shared.report_damage(&self.published, result)
+    }
+
+    /// Returns to the state before the first evaluation.
+    pub fn discard_evaluations(&mut self) {
+        self.published = self.readers[0].published().clone();
+        self.rows = self.published.build_latest_stack();
+        (self.executor, self.tracker) = (self.executor.clone_empty(), ChangeTracker::default());
+        self.outcomes.clear();
+        self.escrow_rejections.clear();
     }
 
     /// Sets the timestamp of the next entries, which is 0 at first.

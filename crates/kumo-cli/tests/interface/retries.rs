@@ -1,13 +1,21 @@
 //! Retries on a node that has lost its records of idempotency keys.
 
+use std::time::Duration;
+
+use kumo_node::{DataDirectory, Node, NodeOptions, Settings};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::support::{Response, TestNode, build_receive, copy_directory, send_request};
+use crate::support::{Response, TestNode, build_receive, copy_directory, send_request, wait_until};
 
-fn start_pair(arguments: &[&str]) -> (TestNode, TestNode) {
-    let mut hub =
-        TestNode::initialize(&[&["--name", "hub", "--rules-version", "5"], arguments].concat());
+fn start_pair(rules_version: &str, arguments: &[&str]) -> (TestNode, TestNode) {
+    let mut hub = TestNode::initialize(
+        &[
+            &["--name", "hub", "--rules-version", rules_version],
+            arguments,
+        ]
+        .concat(),
+    );
     hub.start(&["--site", "hub"]);
     hub.wait_until_ready();
     let device = hub.start_member("tablet", &["writer"]);
@@ -25,11 +33,45 @@ fn post_with_key(node: &TestNode, key: &str, operation: &Value) -> Response {
 }
 
 fn wipe_node(node: &mut TestNode, hub: &TestNode) {
-    node.wait_for_same_view(hub);
     assert!(node.terminate());
     std::fs::remove_dir_all(node.data_directory().join("data")).unwrap();
     node.start(&["--peer", &hub.listen_address]);
     node.wait_for_same_view(hub);
+}
+
+fn raise_to_rules_5(hub: &TestNode) {
+    let mut admin = hub.start_member("laptop", &["admin"]);
+    assert!(admin.terminate());
+    let directory =
+        DataDirectory::new(admin.data_directory()).with_runtime_directory(admin.get_path(""));
+    let settings = Settings {
+        listen: Some("127.0.0.1:0".parse().unwrap()),
+        peers: vec![hub.listen_address.clone()],
+        discovery: Some(false),
+        ..Settings::default()
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = NodeOptions {
+            settings,
+            ..NodeOptions::default()
+        };
+        let node = Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
+        let deadline = std::time::Instant::now() + Duration::from_secs(80);
+        while !node.get_status().await.unwrap().has_quorum {
+            assert!(
+                std::time::Instant::now() < deadline,
+                "the admin has no quorum"
+            );
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let change = kumo_chain::Change::SetRulesVersion(5);
+        let id = node.change_membership(vec![change]).await.unwrap();
+        let receipt = node
+            .wait_for_confirmation(id, Duration::from_secs(80))
+            .await
+            .unwrap();
+        assert!(receipt.is_confirmed && receipt.outcome.is_applied());
+    });
 }
 
 fn assert_rice(node: &TestNode, quantity: u64) {
@@ -43,7 +85,7 @@ fn assert_rice(node: &TestNode, quantity: u64) {
 
 #[test]
 fn an_issued_key_counts_once_after_a_wipe_and_is_bound_to_its_body() {
-    let (hub, mut device) = start_pair(&[]);
+    let (hub, mut device) = start_pair("5", &[]);
     let operation = build_receive("north", "rice", 10);
     let [unused_key, key] = [(); 2].map(|()| issue_key(&device, &operation));
     let first = post_with_key(&device, &key, &operation).expect_ok();
@@ -52,6 +94,7 @@ fn an_issued_key_counts_once_after_a_wipe_and_is_bound_to_its_body() {
         first["id"]
     );
 
+    device.wait_for_same_view(&hub);
     wipe_node(&mut device, &hub);
     for (node, quantity) in [(&device, 11), (&hub, 10)] {
         post_with_key(node, &key, &build_receive("north", "rice", quantity)).assert_error(
@@ -74,7 +117,7 @@ fn an_issued_key_counts_once_after_a_wipe_and_is_bound_to_its_body() {
 
 #[test]
 fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
-    let (hub, mut device) = start_pair(&[]);
+    let (hub, mut device) = start_pair("5", &[]);
     let (data_path, backup_path) = (
         device.data_directory().join("data"),
         device.get_path("backup"),
@@ -113,7 +156,7 @@ fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
 
 #[test]
 fn a_key_from_before_the_previous_period_is_undecidable_only_without_its_process_and_record() {
-    let (hub, mut device) = start_pair(&["--period-entries", "1000"]);
+    let (hub, mut device) = start_pair("5", &["--period-entries", "1000"]);
     assert_eq!(hub.run_json(&["period", "show"])["period_entries"], 1000);
     let operation = build_receive("north", "rice", 10);
     let [key, late_key] = [(); 2].map(|()| issue_key(&device, &operation));
@@ -131,6 +174,7 @@ fn a_key_from_before_the_previous_period_is_undecidable_only_without_its_process
     );
     post_with_key(&device, &late_key, &operation).expect_ok();
 
+    device.wait_for_same_view(&hub);
     wipe_node(&mut device, &hub);
     let response = post_with_key(&device, &key, &operation);
     response.assert_error(409, "retry_undecidable", "check the history");
@@ -139,5 +183,30 @@ fn a_key_from_before_the_previous_period_is_undecidable_only_without_its_process
         response.body["error"]["candidates"],
         json!([{"log": log, "first_index": 0, "end_index": 2}])
     );
+    assert_rice(&hub, 20);
+}
+
+#[test]
+fn a_retry_across_the_raise_to_rules_5_counts_once() {
+    let (hub, mut device) = start_pair("4", &[]);
+    let operation = build_receive("north", "rice", 10);
+    post_with_key(&device, "confirmed", &operation).expect_ok();
+    device.wait_for_same_view(&hub);
+    device.disconnect();
+    post_with_key(&device, "backlog", &operation).expect_ok();
+    let bundle_path = device.get_path("writes.kumo");
+    let bundle_path = bundle_path.to_str().unwrap();
+    device.run_json(&["bundle", "export", bundle_path]);
+    raise_to_rules_5(&hub);
+
+    wipe_node(&mut device, &hub);
+    assert_eq!(
+        post_with_key(&device, "confirmed", &operation).expect_ok()["reason"],
+        "duplicate"
+    );
+    post_with_key(&device, "backlog", &operation).expect_ok();
+    device.wait_for_same_view(&hub);
+    hub.run_json(&["bundle", "import", bundle_path]);
+    wait_until("the hub has every attempt", || hub.count_operations() == 4);
     assert_rice(&hub, 20);
 }

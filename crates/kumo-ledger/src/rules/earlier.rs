@@ -3,12 +3,12 @@
 use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
 use kumo_ledger_frozen::formats::{self as frozen, Identity, Prefix, Tombstone};
 use kumo_log::EntryId;
-use kumo_view::{Conflict, Reason};
+use kumo_view::{Conflict, Reason, RequestPart, Rows, ViewError, Writer};
 
 use super::Executor;
 use crate::migration::LAST_PERIOD_WITH_EARLIER_ROWS;
 use crate::operation::{Action, EARLIER_RULES_PERIOD, get_writer_period, visit_operations};
-use crate::rows::{RecountCauses, StockKey, convert_identity, decode_key};
+use crate::rows::{RecountCauses, StockKey, convert_identity, decode_key, decode_record};
 
 /// Whether `bytes` are a batch with which an earlier release imported opening stock as receipts.
 pub(super) fn is_earlier_import(bytes: &[u8]) -> bool {
@@ -22,6 +22,30 @@ pub(super) fn is_earlier_import(bytes: &[u8]) -> bool {
         && has_marker
 }
 
+/// The key of the row in which earlier rules record `request` of the member named `writer`, and its bit in that row.
+fn locate_request(writer: &[u8], request: RequestPart) -> (Vec<u8>, u64) {
+    let identity = Identity::from_value(&(writer, request.request_hash, request.index / 64));
+    (
+        [&[frozen::Table::Request as u8][..], &identity.to_bytes()].concat(),
+        1 << (request.index % 64),
+    )
+}
+
+/// Whether `rows` still have the record of an attempt of `request` that was written under earlier rules.
+pub(crate) fn has_earlier_request(
+    rows: &dyn Rows,
+    writer: &Writer,
+    request: RequestPart,
+) -> Result<bool, ViewError> {
+    if writer.periods.current() > LAST_PERIOD_WITH_EARLIER_ROWS {
+        return Ok(false);
+    }
+    let (key, bit) = locate_request(writer.name.as_bytes(), request);
+    Ok(rows
+        .get(&key)?
+        .is_some_and(|value| decode_record(&value).is_ok_and(|mask: u64| mask & bit != 0)))
+}
+
 impl Executor<'_> {
     /// Adds the request in the entry's prefix, if any, to the table that version 3 introduced. Fails if it is there.
     #[cold]
@@ -33,15 +57,9 @@ impl Executor<'_> {
             self.entry_causes |= RecountCauses::POSSIBLE_RETRY;
             return Ok(());
         }
-        let identity =
-            Identity::from_value(&(self.writer(), request.request_hash, request.index / 64));
-        let slot = self
-            .transaction
-            .resolve_key(&[&[frozen::Table::Request as u8][..], &identity.to_bytes()].concat());
-        let (mask, bit): (u64, _) = (
-            self.read_record(slot).unwrap_or(0),
-            1 << (request.index % 64),
-        );
+        let (key, bit) = locate_request(self.writer(), request);
+        let slot = self.transaction.resolve_key(&key);
+        let mask: u64 = self.read_record(slot).unwrap_or(0);
         self.write_record(slot, mask | bit);
         (mask & bit == 0).then_some(()).ok_or(Reason::DUPLICATE)
     }

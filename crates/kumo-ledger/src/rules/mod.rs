@@ -5,7 +5,7 @@
 
 mod count;
 mod decision;
-mod earlier;
+pub(crate) mod earlier;
 mod keys;
 mod movement;
 mod policy;

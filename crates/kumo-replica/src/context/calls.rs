@@ -17,6 +17,7 @@ impl Method {
     pub(crate) const MISSING_LOGS: Self = Self(4);
     pub(crate) const REVOCATION: Self = Self(5);
     pub(crate) const OUTCOMES: Self = Self(6);
+    pub(crate) const REQUEST_TAGS: Self = Self(16);
     pub(crate) const LEGACY_ROWS: Self = Self(7);
 }
 

@@ -35,6 +35,7 @@ pub(crate) enum JobOutput {
     Backfill(LinkId, BackfillResult),
     /// The proof, if its branch contradicts the history.
     BranchComparison(Option<(kumo_log::ForkProof, bool)>),
+    RequestTags(crate::local_log::idempotency::reload::ScannedPage),
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
     /// The answer for this requester, if the history has it.

@@ -7,7 +7,7 @@ use kumo_log::{
     Entries, EntriesBuilder, EntryFields, EntryId, Hash, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
     MAX_HEADS, Payload, Slice, batch::Batch,
 };
-use kumo_store::{RecordChange, Storage, StoreError};
+use kumo_store::{RecordChange, StoreError};
 use kumo_view::{ViewHandle, WriteGuard};
 use rand::RngExt;
 
@@ -155,8 +155,9 @@ impl LocalWriter {
             storage.get_roles(&env.key()),
         ];
         if !roles.iter().all(|roles| roles.contains(Role::Writer)) {
-            // The role may have been granted in a checkpoint that damage has taken.
-            return Err(match storage.lacks_lost_checkpoints() {
+            // The role may have been granted in a checkpoint that the view lacks, or that damage has taken.
+            let may_be_writer = roles[1].contains(Role::Writer) || storage.lacks_lost_checkpoints();
+            return Err(match may_be_writer {
                 true => RequestError::CatchingUp,
                 false => RequestError::NotWriter,
             });
@@ -164,6 +165,9 @@ impl LocalWriter {
 
         let heads = self.compute_write_heads(storage, &guard, head)?;
         let requests = RequestEncoder::new(storage, &guard, &write, self.next_sequence)?;
+        if let Some(reply) = requests.find_reloaded_write(storage, &mut guard, &write)? {
+            return Ok(reply);
+        }
         let timestamp_ms = env.time().compute_timestamp_ms();
         let entries = build_entries(&mut guard, &write, &requests, timestamp_ms, &heads)?;
         let (first, entry_count) = (
@@ -304,8 +308,8 @@ impl LocalWriter {
         !is_closed && usable_length == length && is_in_view && !self.forked_logs.contains(&log)
     }
 
-    pub fn expire_idempotency_records(&mut self, storage: &mut Storage, env: &Environment) {
-        self.idempotency_records.expire_records(storage, env);
+    pub fn idempotency_records_mut(&mut self) -> &mut IdempotencyRecords {
+        &mut self.idempotency_records
     }
 
     /// The heads of the view, the own ends that it lacks and, for an incarnation's first entry, its link to
@@ -347,9 +351,10 @@ impl LocalWriter {
         mut changes: Vec<RecordChange>,
     ) -> Result<(), RequestError> {
         changes.extend(build_receiver_records(storage));
+        let term = storage.chain().find_term(entries.get(0).checkpoint_count);
         let mut writer = self.writers[own_log as usize].clone();
         storage
-            .append_local_batch(Batch::encode(writer.append(entries)), changes)
+            .append_local_batch(Batch::encode(writer.append_in_term(entries, term)), changes)
             .inspect_err(|error| {
                 storage
                     .download_backoff_mut()

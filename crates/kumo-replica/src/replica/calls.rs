@@ -58,6 +58,7 @@ impl Replica {
         match call.method {
             _ if self.is_observer => call.send_failure(env),
             Method::PING => answer_ping(call.decode(env)?, context),
+            Method::REQUEST_TAGS => self.key_reload.answer_request(call.decode(env)?, context),
             Method::APPLICATION_QUERY => self
                 .application_queries
                 .enqueue_query(call.decode(env)?, env),
@@ -114,6 +115,11 @@ impl Replica {
                 .snapshots
                 .legacy_mut()
                 .handle_response(call.decode()?, context),
+            Method::REQUEST_TAGS => (self.key_reload).store_page(
+                call.decode()?,
+                context,
+                self.writer.idempotency_records_mut(),
+            ),
             _ => {}
         }
         Some(())

@@ -167,6 +167,9 @@ impl Replica {
                 link,
                 result,
             ),
+            JobOutput::RequestTags(page) => {
+                (self.key_reload).finish_job(context, self.writer.idempotency_records_mut(), page)
+            }
             JobOutput::Pack(slot, pack) => self.confirmation.finish_pack_job(slot, pack),
             JobOutput::Replication(output) => self.replicator.finish_job(
                 self.confirmation.get_role(&context.env),

@@ -22,16 +22,13 @@ use crate::{
     Input, MessageJob, OpenError, Output, ReplicaConfig, RequestId, SnapshotConfig, Status, Time,
     confirmation::{ConfirmationDriver, anchors::Anchoring, quorum_report_relay::RecoveryRelay},
     context::{
-        Context,
-        environment::Environment,
-        event::Event,
-        group_commit::{GroupCommit, Waiter},
-        records::RecordKind,
-        storage::ChainStorage,
+        Context, environment::Environment, event::Event, group_commit::GroupCommit,
+        records::RecordKind, storage::ChainStorage,
     },
     fleet::{FleetMonitor, MemberProfile, links::LinkMonitor, stall_report::StallMonitor},
     local_log::{
         displaced_entries::{publish_detached_entries, publish_displacements},
+        idempotency::reload::KeyReload,
         maintenance::StorageMaintenance,
         marker::MarkerState,
         readiness::{Origin, Readiness},
@@ -78,6 +75,7 @@ pub struct Replica {
     snapshots: SnapshotManager,
     stalls: StallMonitor,
     writer: LocalWriter,
+    key_reload: KeyReload,
 }
 
 impl Replica {
@@ -124,6 +122,7 @@ impl Replica {
             application_queries: ApplicationQueries::default(),
             stalls: StallMonitor::default(),
             snapshots: SnapshotManager::open(&storage, &view),
+            key_reload: KeyReload::new(view.clone()),
             writer: LocalWriter::new(view.clone(), &mut env),
             fleet: FleetMonitor::open(&storage, &mut env),
             context: Context {
@@ -234,11 +233,10 @@ impl Replica {
             Input::ViewPublished => {}
             Input::JobFinished(result) => self.route_job_output(*result.0),
             Input::Request { id, request } => {
-                // A refusal waits too, since it reveals state, such as the view of a precheck.
-                if let Some(reply) = self.route_request(id, request).transpose() {
-                    self.context
-                        .env
-                        .defer_until_durable(&self.context.storage, Waiter::Reply(id, reply));
+                if let Some(request) =
+                    (self.key_reload).admit_request(&mut self.context, id, request)
+                {
+                    self.answer_request(id, request);
                 }
             }
         }

@@ -7,7 +7,7 @@ use super::Replica;
 use crate::context::calls::RpcCommand;
 use crate::{
     Reply, Request, RequestError, RequestId,
-    context::records::RecordKind,
+    context::{group_commit::Waiter, records::RecordKind},
     local_log::writer::Write,
     membership::ChangeRequest,
     replication::{
@@ -24,6 +24,13 @@ use crate::{
 };
 
 impl Replica {
+    pub(super) fn answer_request(&mut self, id: RequestId, request: Request) {
+        // A refusal waits too, since it reveals state, such as the view of a precheck.
+        if let Some(reply) = self.route_request(id, request).transpose() {
+            (self.context.env).defer_until_durable(&self.context.storage, Waiter::Reply(id, reply));
+        }
+    }
+
     /// Returns the reply to send once storage is durable, or `None` if the request is answered otherwise.
     pub(super) fn route_request(
         &mut self,

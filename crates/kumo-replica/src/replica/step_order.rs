@@ -3,6 +3,7 @@
 /// One call of one component. The events of a step are routed before the next step.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Step {
+    ReloadKeys,
     AdmitBatches,
     DisplaceLeader,
     PaceBacklog,
@@ -45,6 +46,7 @@ pub(crate) enum Step {
 
 pub(crate) const STEP_ORDER: &[Step] = &[
     // 1. Confirm. Admission comes first, so that a proposal has the admitted entries.
+    Step::ReloadKeys,
     Step::AdmitBatches,
     Step::DisplaceLeader,
     Step::PaceBacklog,

@@ -19,7 +19,8 @@ impl Replica {
                 .set_download_paused(context.storage.probe_disk(&mut context.env)),
             Step::ExpireIdempotencyRecords => self
                 .writer
-                .expire_idempotency_records(&mut context.storage, &context.env),
+                .idempotency_records_mut()
+                .expire_records(&mut context.storage, &context.env),
             Step::ReleaseWaiters => self
                 .group_commit
                 .release_waiters(&context.storage, &mut context.env),
@@ -45,6 +46,11 @@ impl Replica {
             | Step::ChangeMembership
                 if self.is_observer => {}
 
+            Step::ReloadKeys => {
+                for (id, request) in self.key_reload.advance(context) {
+                    self.answer_request(id, request);
+                }
+            }
             Step::AdmitBatches => self.replicator.admit_batches(
                 self.confirmation.get_role(&context.env),
                 context,

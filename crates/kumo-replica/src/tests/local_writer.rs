@@ -149,7 +149,9 @@ fn idempotency_keys_expire_by_running_time_and_in_their_order() {
     writer = LocalWriter::new(node.view.clone(), &mut node.context.env);
     for (day, is_oldest_kept) in [(2, true), (3, true), (4, true), (12, false)] {
         set_clocks(&mut node, day * DAY, 1000);
-        writer.expire_idempotency_records(&mut node.context.storage, &node.context.env);
+        writer
+            .idempotency_records_mut()
+            .expire_records(&mut node.context.storage, &node.context.env);
         let are_kept =
             [&oldest_key, &newest_key].map(|key| node.context.storage.get_record(key).is_some());
         assert_eq!(are_kept, [is_oldest_kept, true], "day {day}");
@@ -271,7 +273,9 @@ fn a_future_timestamp_of_an_earlier_release_expires_no_key_early() {
             wall_clock_ms: 0,
         };
         node.context.env.set_time(time, Duration::MAX);
-        writer.expire_idempotency_records(&mut node.context.storage, &node.context.env);
+        writer
+            .idempotency_records_mut()
+            .expire_records(&mut node.context.storage, &node.context.env);
         let prefix = RecordKind::Idempotency.build_key(&[]);
         assert_eq!(
             node.context.storage.iter_records(&prefix).count(),

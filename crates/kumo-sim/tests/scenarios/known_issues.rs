@@ -1,8 +1,7 @@
 //! Promises that do not hold yet. Each `known_issue_*` test fails at its last assertion.
 
 use kumo_chain::{Role, UNPLANNED_CONFIRMER_COUNT};
-use kumo_log::Hash;
-use kumo_replica::{Idempotency, Reply, Request, RequestError};
+use kumo_replica::RequestError;
 use kumo_sim::{Cluster, ClusterConfig, Property, Violation, WriteState};
 
 use crate::history_repair::FIRST_SEGMENT;
@@ -14,31 +13,6 @@ fn run_scenario(
     scenario: impl FnOnce(&mut Cluster) -> TestResult,
 ) {
     scenario(&mut cluster.unwrap()).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the retry is saved again")]
-fn known_issue_a_retry_after_a_wipe_is_saved_again() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        let build_request = || Request::Write {
-            operations: vec![b"delivery".to_vec()],
-            precheck: false,
-            idempotency: Some(Idempotency {
-                key: Hash([1; 32]),
-                body: Hash([2; 32]),
-            }),
-        };
-        cluster.run_command(1, build_request())?.unwrap();
-        cluster.run_until(TIMEOUT, |cluster| cluster.chain().confirmed_length() > 0)?;
-        cluster.wipe_disk(1);
-        restart_node(cluster, 1, true)?;
-        let reply = cluster.run_command(1, build_request())?.unwrap();
-        assert!(
-            matches!(reply, Reply::Written { is_retry: true, .. }),
-            "the retry is saved again"
-        );
-        Ok(())
-    });
 }
 
 #[test]

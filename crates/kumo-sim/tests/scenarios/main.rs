@@ -32,6 +32,7 @@ mod replication;
 mod restart;
 mod restore_detection;
 mod restored_state;
+mod retries;
 mod slow_leader;
 mod snapshot_rows;
 mod snapshots;

@@ -159,18 +159,17 @@ impl Executor {
             }
             Payload::Anchor(_) | Payload::Empty => return Ok(OutcomeCode::APPLIED),
         };
-        let check = request.map(|request| {
-            RequestCheck::new(
-                &*self.application,
-                context.id.log,
-                request,
-                bytes,
-                self.accesses.len(),
-            )
-        });
+        let declared_count = self.accesses.len();
         let (is_revoked, rejection) = self.check_revocation(context);
         let (application, mut transaction, _) = self.begin_transaction(context, base);
         transaction.is_rejected_by_writer = !writer_applied;
+        let check = RequestCheck::new(
+            application,
+            context,
+            (request, bytes),
+            &mut transaction,
+            declared_count,
+        );
         let attempt =
             (check.as_ref()).map(|check| check.classify_attempt(context, &mut transaction));
         let context = &Context {

@@ -31,9 +31,9 @@ impl IssuedRequest {
         &self,
         context: &Context<'_>,
         rows: &mut impl Transaction,
-        declared_count: usize,
+        slot: Slot,
     ) -> Attempt {
-        if let Some(mut block) = rows.get(Slot(declared_count - 1)) {
+        if let Some(mut block) = rows.get(slot) {
             read_integer(&mut block);
             if ranges::contains_value(block, self.sequence % BLOCK_LENGTH) {
                 return Attempt::Duplicate;
@@ -59,7 +59,7 @@ impl IssuedRequest {
         &self,
         context: &Context<'_>,
         rows: &mut impl Transaction,
-        declared_count: usize,
+        slot: Slot,
         value: &mut Vec<u8>,
     ) {
         write_varint(value, context.writer.periods.index());
@@ -67,7 +67,7 @@ impl IssuedRequest {
             let slot = rows.resolve_key(&encode_member_key(LATE_USE_PREFIX, &context.writer.key));
             rows.put(slot, value);
         }
-        let slot = Slot(declared_count - 1);
+
         let mut block = rows.get(slot).unwrap_or_default();
         read_integer(&mut block);
         ranges::insert_value(block, self.sequence % BLOCK_LENGTH, value);

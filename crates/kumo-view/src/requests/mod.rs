@@ -12,10 +12,36 @@ pub(crate) use self::{
     issued::is_block_expired,
     tagged::{decode_request_count, encode_count_key},
 };
-use crate::{Application, Context, KeyList, Transaction};
+use crate::{Application, Context, KeyList, RequestPart, Slot, Transaction};
 
 /// One row, or one fingerprint, covers this many consecutive operations.
 const BLOCK_LENGTH: u64 = 1024;
+
+/// Identifies a write with a client's key among those of its member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Fingerprint([u8; 4], [u8; 2]);
+
+impl Fingerprint {
+    /// Returns `None` unless `operation` with `request` is the first of such a write.
+    pub fn from_first_operation(
+        application: &dyn Application,
+        request: Request,
+        operation: &[u8],
+    ) -> Option<Self> {
+        let hash_operation = || application.hash_client_fields(operation).unwrap_or(0);
+        match Kind::new(LogId::default(), request, hash_operation) {
+            Kind::Tagged(tagged) if !matches!(request, Request::LongTag { index: 1.., .. }) => {
+                Some(tagged.to_fingerprint())
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Whether an entry with `request` adds 1 to [`ViewReader::count_requests`](crate::ViewReader::count_requests).
+pub fn is_counted_request(request: Request) -> bool {
+    matches!(Kind::new(LogId::default(), request, || 0), Kind::Tagged(tagged) if tagged.offset == 0)
+}
 
 /// What a view knows about earlier attempts of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,10 +52,11 @@ pub(crate) enum Attempt {
     Undecidable,
 }
 
-/// The request of one entry. Its keys are the last declared ones of the entry's transaction.
+/// The request of one entry.
 pub(crate) struct RequestCheck {
     kind: Kind,
-    declared_count: usize,
+    /// An issued request uses only the last.
+    slots: [Slot; 2],
 }
 
 enum Kind {
@@ -82,26 +109,61 @@ pub(crate) fn declare_keys(member: &PublicKey, log: LogId, request: Request, key
 }
 
 impl RequestCheck {
+    /// Returns `None` for an entry without a request. The keys of `request` are the last of the `declared_count` ones of `rows`.
     #[inline]
     pub fn new(
         application: &dyn Application,
-        log: LogId,
-        request: Request,
-        operation: &[u8],
+        context: &Context<'_>,
+        (request, operation): (Option<Request>, &[u8]),
+        rows: &mut impl Transaction,
         declared_count: usize,
-    ) -> Self {
+    ) -> Option<Self> {
+        let Some(request) = request else {
+            let part = application.read_earlier_request(operation, context.rules_version())?;
+            return Some(Self::from_attached_request(
+                application,
+                context,
+                part,
+                operation,
+                rows,
+            ));
+        };
         let hash_operation = || application.hash_client_fields(operation).unwrap_or(0);
+        Some(Self {
+            kind: Kind::new(context.id.log, request, hash_operation),
+            slots: [2, 1].map(|offset| Slot(declared_count.wrapping_sub(offset))),
+        })
+    }
+
+    /// Its writer has seen no tagged request.
+    #[cold]
+    fn from_attached_request(
+        application: &dyn Application,
+        context: &Context<'_>,
+        part: RequestPart,
+        operation: &[u8],
+        rows: &mut impl Transaction,
+    ) -> Self {
+        let tag = u128::from_le_bytes(part.request_hash) as u64;
+        let mut request = match application.hash_client_fields(operation) {
+            Some(hash) if part.index == 0 => TaggedRequest::from_short_tag(tag as u32, hash, 0),
+            _ => TaggedRequest::from_long_tag(tag, part.index, 0),
+        };
+        request.is_attached = true;
+        let mut keys = KeyList::default();
+        request.declare_keys(&context.writer.key, &mut keys);
+        let mut keys = keys.iter();
         Self {
-            kind: Kind::new(log, request, hash_operation),
-            declared_count,
+            kind: Kind::Tagged(request),
+            slots: std::array::from_fn(|_| rows.resolve_key(keys.next().unwrap_or_default())),
         }
     }
 
     #[inline]
     pub fn classify_attempt(&self, context: &Context<'_>, rows: &mut impl Transaction) -> Attempt {
         match &self.kind {
-            Kind::Issued(request) => request.classify_attempt(context, rows, self.declared_count),
-            Kind::Tagged(request) => request.classify_attempt(rows, self.declared_count),
+            Kind::Issued(request) => request.classify_attempt(context, rows, self.slots[1]),
+            Kind::Tagged(request) => request.classify_attempt(rows, self.slots),
         }
     }
 
@@ -117,10 +179,8 @@ impl RequestCheck {
         buffer.clear();
         match &self.kind {
             Kind::Issued(_) if !is_counted => {}
-            Kind::Issued(request) => request.record_use(context, rows, self.declared_count, buffer),
-            Kind::Tagged(request) => {
-                request.record_attempt(is_counted, rows, self.declared_count, buffer)
-            }
+            Kind::Issued(request) => request.record_use(context, rows, self.slots[1], buffer),
+            Kind::Tagged(request) => request.record_attempt(is_counted, rows, self.slots, buffer),
         }
     }
 }

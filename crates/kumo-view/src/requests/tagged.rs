@@ -27,12 +27,14 @@ pub(super) struct TaggedRequest {
     /// Its lowest bit says whether the others are from a hash of the operation.
     extension: u16,
     /// The operation's index in its block.
-    offset: u64,
+    pub offset: u64,
     observed_count: u64,
+    /// Whether the operation carries the request, which its writer has then not counted.
+    pub is_attached: bool,
 }
 
 /// One block of a request's operations.
-struct Fingerprint<'a> {
+struct Block<'a> {
     tag: u32,
     extension: u16,
     /// The number of complete requests at its last attempt.
@@ -48,16 +50,23 @@ impl TaggedRequest {
             extension: operation_hash as u16 | 1,
             offset: 0,
             observed_count,
+            is_attached: false,
         }
     }
 
     pub fn from_long_tag(tag: u64, index: u64, observed_count: u64) -> Self {
+        // The first operation is a block of its own, since it may have a short tag.
         Self {
-            tag: tag.wrapping_add(index / BLOCK_LENGTH) as u32,
+            tag: tag.wrapping_add(index.div_ceil(BLOCK_LENGTH)) as u32,
             extension: (tag >> 32) as u16 & !1,
-            offset: index % BLOCK_LENGTH,
+            offset: index.saturating_sub(1) % BLOCK_LENGTH,
+            is_attached: false,
             observed_count,
         }
+    }
+
+    pub fn to_fingerprint(&self) -> super::Fingerprint {
+        super::Fingerprint(self.tag.to_le_bytes(), self.extension.to_le_bytes())
     }
 
     pub fn declare_keys(&self, member: &PublicKey, keys: &mut KeyList) {
@@ -68,13 +77,17 @@ impl TaggedRequest {
         });
     }
 
-    pub fn classify_attempt(&self, rows: &mut impl Transaction, declared_count: usize) -> Attempt {
-        let request_count = decode_request_count(rows.get(Slot(declared_count - 2)));
+    pub fn classify_attempt(
+        &self,
+        rows: &mut impl Transaction,
+        [count_slot, bucket_slot]: [Slot; 2],
+    ) -> Attempt {
+        let request_count = decode_request_count(rows.get(count_slot));
         let mut attempt = match request_count.abs_diff(self.observed_count) {
             ..=REQUEST_WINDOW_LENGTH => Attempt::First,
             _ => Attempt::Undecidable,
         };
-        for other in iter_fingerprints(rows.get(Slot(declared_count - 1))) {
+        for other in iter_blocks(rows.get(bucket_slot)) {
             if self.matches_fingerprint(&other) {
                 if ranges::contains_value(other.offsets, self.offset) {
                     return Attempt::Duplicate;
@@ -91,14 +104,13 @@ impl TaggedRequest {
         &self,
         is_counted: bool,
         rows: &mut impl Transaction,
-        declared_count: usize,
+        [count_slot, bucket_slot]: [Slot; 2],
         value: &mut Vec<u8>,
     ) {
-        let (count_slot, bucket_slot) = (Slot(declared_count - 2), Slot(declared_count - 1));
         let mut counts = rows.get(count_slot).unwrap_or_default();
         let (request_count, mut complete_count) =
             (read_integer(&mut counts), read_integer(&mut counts));
-        if self.offset == 0 {
+        if self.offset == 0 && !self.is_attached {
             complete_count += u64::from(request_count == self.observed_count);
             write_varint(value, request_count + 1);
             write_varint(value, complete_count);
@@ -111,7 +123,7 @@ impl TaggedRequest {
         let (mut old_offsets, mut offsets) = (&[][..], Vec::new());
         let bucket = rows.get(bucket_slot);
         let is_full = bucket.is_some_and(|bucket| bucket.len() > MAX_BUCKET_BYTES);
-        for other in iter_fingerprints(bucket).skip(is_full.into()) {
+        for other in iter_blocks(bucket).skip(is_full.into()) {
             if self.matches_fingerprint(&other) {
                 old_offsets = other.offsets;
             } else if complete_count < other.complete_count + REQUEST_WINDOW_LENGTH {
@@ -119,18 +131,18 @@ impl TaggedRequest {
             }
         }
         ranges::insert_value(old_offsets, self.offset, &mut offsets);
-        let fingerprint = Fingerprint {
+        let block = Block {
             tag: self.tag,
             extension: self.extension,
             complete_count,
             offsets: &offsets,
         };
-        fingerprint.write(value);
+        block.write(value);
         rows.put(bucket_slot, value);
     }
 
     /// A short and a long tag of one request share only `tag`.
-    fn matches_fingerprint(&self, other: &Fingerprint<'_>) -> bool {
+    fn matches_fingerprint(&self, other: &Block<'_>) -> bool {
         let difference = other.extension ^ self.extension;
         other.tag == self.tag && (difference == 0 || difference & 1 == 1)
     }
@@ -139,7 +151,7 @@ impl TaggedRequest {
 /// The offsets of a request with one operation, which a fingerprint omits.
 const SINGLE_OFFSET: &[u8] = &[0, 1];
 
-impl Fingerprint<'_> {
+impl Block<'_> {
     fn write(&self, output: &mut Vec<u8>) {
         let has_offsets = self.offsets != SINGLE_OFFSET;
         output.extend_from_slice(&self.tag.to_le_bytes());
@@ -152,7 +164,7 @@ impl Fingerprint<'_> {
     }
 }
 
-fn iter_fingerprints(bucket: Option<&[u8]>) -> impl Iterator<Item = Fingerprint<'_>> {
+fn iter_blocks(bucket: Option<&[u8]>) -> impl Iterator<Item = Block<'_>> {
     let mut bucket = bucket.unwrap_or_default();
     std::iter::from_fn(move || {
         let input = &mut bucket;
@@ -163,7 +175,7 @@ fn iter_fingerprints(bucket: Option<&[u8]>) -> impl Iterator<Item = Fingerprint<
             Some(length) => codec::read_bytes(input, length).ok()?,
             None => SINGLE_OFFSET,
         };
-        Some(Fingerprint {
+        Some(Block {
             tag,
             extension,
             complete_count: header >> 1,

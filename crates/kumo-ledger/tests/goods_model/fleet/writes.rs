@@ -163,7 +163,13 @@ impl Fleet {
                     request_hash: std::array::from_fn(|index| hash.0[index]),
                     index: 0,
                 };
-                Ledger.attach_request(write.operation, part, context.writer)
+                Ledger
+                    .attach_request(write.operation, part, context.writer)
+                    .or_else(|| {
+                        Ledger
+                            .attach_earlier_request(write.operation, part, context.writer, view)
+                            .unwrap()
+                    })
             }
             _ => None,
         };

@@ -5,17 +5,19 @@
 
 mod issued_key;
 pub(crate) mod records;
+pub(crate) mod reload;
+mod tag_scan;
 
 use std::borrow::Cow;
 
-use kumo_log::{Hash, LogId, PublicKey, Request, codec};
+use kumo_log::{Hash, LogId, PublicKey, Request};
 use kumo_store::RecordChange;
 use kumo_sync::replication::LogRange;
-use kumo_view::{Application, RequestPart, ViewError, WriteGuard};
+use kumo_view::{Application, Fingerprint, Reason, RequestPart, ViewError, WriteGuard};
 
 pub(super) use self::issued_key::IssuedKey;
 use super::writer::Write;
-use crate::{Idempotency, RequestError, context::storage::ChainStorage};
+use crate::{Idempotency, Reply, RequestError, context::storage::ChainStorage};
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -29,8 +31,7 @@ pub(super) enum RequestEncoder {
 pub(super) struct ClientKey {
     /// Covers the member, the key and the body.
     request_hash: Hash,
-    /// Also covers the operations, since one body can ask for others on another view.
-    tag_hash: Hash,
+    /// Whether the application hashes the first operation.
     is_short: bool,
     /// The member's tagged requests in the view of which this disk has no record. The entries do not count them as
     /// observed, since the write may be a retry of one.
@@ -100,14 +101,53 @@ impl RequestEncoder {
                         request_hash,
                         index,
                     },
-                ) {
+                )? {
                     return Ok((bytes.into(), None));
                 }
                 let observed_count = guard.count_requests()? - key.unknown_count;
-                Request::from_client_hash(&key.tag_hash, index, observed_count, key.is_short)
+                Request::from_client_hash(&key.request_hash, index, observed_count, key.is_short)
             }
         };
         Ok((operation.into(), Some(request)))
+    }
+
+    /// Returns the first attempt of `write`, if only its reloaded fingerprint shows that there was one.
+    pub fn find_reloaded_write(
+        &self,
+        storage: &ChainStorage,
+        guard: &mut WriteGuard<'_>,
+        write: &Write<'_>,
+    ) -> Result<Option<Reply>, RequestError> {
+        let (operation, request) = self.encode_request(guard, &write.operations[0], 0)?;
+        let Some(first) = request
+            .and_then(|request| {
+                Fingerprint::from_first_operation(guard.application(), request, &operation)
+            })
+            .and_then(|fingerprint| records::find_reloaded_entry(storage, fingerprint))
+        else {
+            return Ok(None);
+        };
+        let outcome = guard.evaluate_request(&operation, request)?.outcome;
+        guard.discard_evaluations();
+        let (entry_count, length) = (
+            write.operations.len() as u64,
+            guard.get_log_length(&first.log),
+        );
+        match outcome.reason() {
+            Some(Reason::DUPLICATE) => Ok(None),
+            _ if first.index + entry_count <= length => Ok(Some(Reply::Written {
+                first,
+                entry_count,
+                is_retry: true,
+            })),
+            // Only the first entries of that attempt have survived.
+            _ => Err(RequestError::RetryUndecidable {
+                candidates: vec![LogRange {
+                    log: first.log,
+                    indexes: first.index..length,
+                }],
+            }),
+        }
     }
 
     /// Counts the requests that `guard` has evaluated as known to this disk.
@@ -131,18 +171,9 @@ impl ClientKey {
         operations: &[Vec<u8>],
     ) -> Self {
         let request_hash = Hash::compute("kumo request 1", &[&member.0, &key.0, &body.0]);
-        let hashes = Vec::from_iter(
-            operations
-                .iter()
-                .map(|bytes| application.hash_client_fields(bytes)),
-        );
         Self {
             request_hash,
-            tag_hash: Hash::compute(
-                "kumo request tag 1",
-                &[&request_hash.0, &codec::encode(&hashes)],
-            ),
-            is_short: matches!(hashes[..], [Some(_)]),
+            is_short: application.hash_client_fields(&operations[0]).is_some(),
             unknown_count: 0,
         }
     }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use kumo_log::{EntryId, codec};
-use kumo_store::{RecordChange, Storage};
+use kumo_log::{EntryId, Hash, codec};
+use kumo_store::{RecordChange, Storage, StoreError};
+use kumo_view::Fingerprint;
 use serde::{Deserialize, Serialize};
 
+use super::tag_scan::TagPage;
 use crate::{
     Idempotency, Reply, RequestError,
-    context::{environment::Environment, records::RecordKind, storage::ChainStorage},
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
 };
 
 /// The age from which an idempotency key may be forgotten.
@@ -16,8 +18,8 @@ const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
 /// The number of idempotency keys that are kept whatever their age.
 pub(super) const MIN_RECORD_COUNT: usize = 50_000;
 const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
-/// The most deletions in one write to storage.
-const MAX_DELETIONS_PER_WRITE: usize = 16_384;
+/// The most changes in one write to storage.
+const MAX_CHANGES_PER_WRITE: usize = 16_384;
 
 /// Stamps and expires the records.
 #[derive(Default)]
@@ -46,6 +48,36 @@ impl IdempotencyRecords {
             &RecordKind::Idempotency.build_key(&idempotency.encode_record_key()),
             codec::encode(&record),
         )
+    }
+
+    /// Stores the fingerprints of `page`, and then counts `reloaded_count` more requests as known.
+    pub(super) fn store_reloaded_writes(
+        &mut self,
+        context: &mut Context,
+        page: TagPage,
+        reloaded_count: u64,
+    ) -> Result<(), StoreError> {
+        let Context { storage, env, .. } = context;
+        let mut changes = Vec::new();
+        for (log, writes) in page.writes {
+            for (index, fingerprint) in writes {
+                let idempotency = Idempotency {
+                    key: hash_fingerprint(fingerprint),
+                    body: Hash::default(),
+                };
+                changes.push(self.build_record(
+                    storage,
+                    env,
+                    idempotency,
+                    (EntryId { log, index }, 1),
+                ));
+            }
+        }
+        changes.push(build_count_record(
+            count_known_requests(storage) + reloaded_count,
+        ));
+        (changes.chunks(MAX_CHANGES_PER_WRITE))
+            .try_for_each(|changes| storage.change_records(changes.to_vec()))
     }
 
     /// The clock of idempotency records. It continues from the newest record and counts only running time, so no
@@ -89,7 +121,7 @@ impl IdempotencyRecords {
         }
         let oldest_kept_ms = expiry_ms.min(last_kept.timestamp_ms);
         records.retain(|(_, record)| record.timestamp_ms < oldest_kept_ms);
-        for expired in records.chunks(MAX_DELETIONS_PER_WRITE) {
+        for expired in records.chunks(MAX_CHANGES_PER_WRITE) {
             let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));
             if let Err(error) = storage.change_records(changes.collect()) {
                 return tracing::warn!("cannot delete expired idempotency records: {error}");
@@ -136,6 +168,16 @@ pub(crate) fn find_earlier_write(
             is_retry: true,
         })),
     }
+}
+
+/// The first entry of the reloaded write with `fingerprint`.
+pub(super) fn find_reloaded_entry(storage: &Storage, fingerprint: Fingerprint) -> Option<EntryId> {
+    let record = RecordKind::Idempotency.read(storage, &hash_fingerprint(fingerprint).0);
+    record.map(|record: IdempotencyRecord| record.first)
+}
+
+fn hash_fingerprint(fingerprint: Fingerprint) -> Hash {
+    Hash::compute("kumo reloaded key 1", &[&codec::encode(&fingerprint)])
 }
 
 /// The number of this member's tagged requests that this disk has, or has had, a record of.

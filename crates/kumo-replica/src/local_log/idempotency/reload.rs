@@ -1,0 +1,253 @@
+//! Reloads the clients' keys that a wipe or a restore has taken, since a view remembers only the newest.
+//!
+//! Their fingerprints are in the member's entries. The node scans its own history, and asks a confirmer for the rest.
+
+use std::time::Duration;
+
+use kumo_log::PublicKey;
+use kumo_view::{REQUEST_WINDOW_LENGTH, ViewHandle, ViewKind};
+
+use super::{
+    records::{self, IdempotencyRecords},
+    tag_scan::{TagPage, TagRequest, scan_history, scan_tail},
+};
+use crate::{
+    Idempotency, Request, RequestId,
+    context::{Context, jobs::JobOutput},
+    rpc::{Call, Destination, Responder, send_request},
+};
+
+/// How often the view is checked for unknown requests, besides before each write with a client's key.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The delay before a page is requested again.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The longest wait of a write for the reload. It is then saved as one that may be a duplicate.
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(20);
+/// Keys are reloaded from this many confirmed entries: two weeks of 1,200 devices.
+const RELOADED_ENTRY_COUNT: u64 = 1 << 25;
+/// The newest requests that are reloaded. Their records are in memory.
+const MAX_RELOADED_REQUESTS: u64 = 500_000;
+/// The most requests of other members that wait for a job. Further ones fail, and are repeated.
+const MAX_PENDING_ANSWERS: usize = 8;
+
+pub(crate) struct KeyReload {
+    view: ViewHandle,
+    check_at: Duration,
+    scan: Option<Scan>,
+    /// Writes that may repeat a request which only the scan can find, each with the end of its wait.
+    delayed_writes: Vec<(Duration, RequestId, Request)>,
+    pending_answer_count: usize,
+}
+
+struct Scan {
+    /// The requests of which the disk had no record at the start.
+    unknown_count: u64,
+    /// The scan ends after this many more requests.
+    remaining_count: u64,
+    /// The next page. An `end_index` of `u64::MAX` stands for the unconfirmed entries.
+    request: TagRequest,
+    /// `None` while a job reads that page from this node's disk.
+    request_at: Option<Duration>,
+}
+
+/// A page that a job has read, unless that failed.
+pub(crate) struct ScannedPage {
+    request: TagRequest,
+    page: Option<TagPage>,
+    responder: Option<Responder<TagRequest>>,
+}
+
+impl KeyReload {
+    pub fn new(view: ViewHandle) -> Self {
+        Self {
+            view,
+            check_at: Duration::ZERO,
+            scan: None,
+            delayed_writes: Vec::new(),
+            pending_answer_count: 0,
+        }
+    }
+
+    /// Returns `request`, unless it is a write that must wait for [`advance`](Self::advance).
+    pub fn admit_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        request: Request,
+    ) -> Option<Request> {
+        if let Request::Write {
+            idempotency: Some(idempotency),
+            ..
+        } = request
+            && !Idempotency::is_issued_key(&idempotency.key)
+            && context.storage.has_chain()
+        {
+            self.start_scan(context);
+            if self.must_delay_writes(context) {
+                (self.delayed_writes).push((context.env.now() + MAX_WRITE_DELAY, id, request));
+                return None;
+            }
+        }
+        Some(request)
+    }
+
+    /// Returns the writes that wait no longer.
+    pub fn advance(&mut self, context: &mut Context) -> Vec<(RequestId, Request)> {
+        let now = context.env.now();
+        if self.check_at <= now {
+            self.check_at = now + CHECK_INTERVAL;
+            self.start_scan(context);
+        }
+        if let Some(scan) = &mut self.scan
+            && has_confirmer_route(context)
+            && scan.request_at.is_some_and(|time| context.env.is_due(time))
+        {
+            context
+                .env
+                .wake_at(*scan.request_at.insert(now + PAGE_TIMEOUT));
+            let destination = select_confirmer(context);
+            send_request(&mut context.env, destination, &scan.request);
+        }
+        let must_delay = self.must_delay_writes(context);
+        let writes = (self.delayed_writes).extract_if(.., |(deadline, ..)| {
+            !must_delay || context.env.is_due(*deadline)
+        });
+        writes.map(|(_, id, request)| (id, request)).collect()
+    }
+
+    fn must_delay_writes(&self, context: &Context) -> bool {
+        self.scan.as_ref().is_some_and(|scan| {
+            scan.unknown_count > REQUEST_WINDOW_LENGTH
+                && (scan.request_at.is_none() || has_confirmer_route(context))
+        })
+    }
+
+    /// Does nothing during a scan, or if the disk has a record of every request in the view.
+    fn start_scan(&mut self, context: &mut Context) {
+        let Some(view) = self
+            .view
+            .read(ViewKind::Latest)
+            .filter(|_| self.scan.is_none())
+        else {
+            return;
+        };
+        let member = context.env.key();
+        let request_count = view.count_requests(&member).unwrap_or(0);
+        let unknown_count @ 1.. =
+            request_count.saturating_sub(records::count_known_requests(&context.storage))
+        else {
+            return;
+        };
+        let request = TagRequest {
+            end_index: u64::MAX,
+            min_position: view.confirmed_length().saturating_sub(RELOADED_ENTRY_COUNT),
+        };
+        self.scan = Some(Scan {
+            unknown_count,
+            remaining_count: request_count.min(MAX_RELOADED_REQUESTS),
+            request,
+            request_at: None,
+        });
+        context.env.start_job(move || {
+            let page = scan_tail(&view, member).ok();
+            JobOutput::RequestTags(ScannedPage {
+                request,
+                page,
+                responder: None,
+            })
+        });
+    }
+
+    pub fn answer_request(&mut self, call: Call<TagRequest>, context: &mut Context) {
+        if self.pending_answer_count == MAX_PENDING_ANSWERS {
+            return call.responder.send_failure(&mut context.env);
+        }
+        self.pending_answer_count += 1;
+        self.start_page_job(context, call.sender, call.request, Some(call.responder));
+    }
+
+    fn start_page_job(
+        &self,
+        context: &mut Context,
+        member: PublicKey,
+        request: TagRequest,
+        responder: Option<Responder<TagRequest>>,
+    ) {
+        let (view, history) = (
+            self.view.read(ViewKind::Confirmed),
+            context.storage.history().clone(),
+        );
+        context.env.start_job(move || {
+            let page = view.and_then(|view| scan_history(&view, &history, member, request).ok());
+            JobOutput::RequestTags(ScannedPage {
+                request,
+                page,
+                responder,
+            })
+        });
+    }
+
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        records: &mut IdempotencyRecords,
+        output: ScannedPage,
+    ) {
+        match (output.responder, output.page, &mut self.scan) {
+            (Some(responder), page, _) => {
+                self.pending_answer_count -= 1;
+                responder.send_result(&mut context.env, page.as_ref());
+            }
+            (None, Some(page), _) => self.store_page((output.request, page), context, records),
+            (None, None, Some(scan)) if output.request.end_index < u64::MAX => {
+                scan.request_at = Some(context.env.now())
+            }
+            (None, None, _) => self.scan = None,
+        }
+    }
+
+    /// Stores the fingerprints of `page`, and continues the scan. After a failure, the next check starts it again.
+    pub fn store_page(
+        &mut self,
+        (request, page): (TagRequest, TagPage),
+        context: &mut Context,
+        records: &mut IdempotencyRecords,
+    ) {
+        let Some(mut scan) = self.scan.take_if(|scan| scan.request == request) else {
+            return;
+        };
+        scan.remaining_count = scan.remaining_count.saturating_sub(page.request_count);
+        (scan.request.end_index, scan.request_at) = (page.next_end_index, None);
+        let is_finished = scan.remaining_count == 0 || page.next_end_index == 0;
+        let reloaded_count = if is_finished { scan.unknown_count } else { 0 };
+        match records.store_reloaded_writes(context, page, reloaded_count) {
+            Ok(()) if is_finished => self.start_scan(context),
+            Ok(()) => {
+                self.start_page_job(context, context.env.key(), scan.request, None);
+                self.scan = Some(scan);
+            }
+            Err(error) => tracing::warn!("cannot store reloaded idempotency keys: {error}"),
+        }
+    }
+}
+
+fn iter_linked_confirmers(context: &Context) -> impl Iterator<Item = PublicKey> {
+    let peers = context.peers.iter().filter(|(_, peer)| !peer.is_silent);
+    peers
+        .map(|(_, peer)| peer.key)
+        .filter(|key| context.storage.is_confirmer(key))
+}
+
+fn has_confirmer_route(context: &Context) -> bool {
+    context.peers.local_status().quorum_distance.is_some()
+        || iter_linked_confirmers(context).next().is_some()
+}
+
+/// Takes the linked confirmers in turn, since one may lack history, as this node does.
+fn select_confirmer(context: &Context) -> Destination {
+    let keys = Vec::from_iter(iter_linked_confirmers(context));
+    let turn = (context.env.now().as_secs() / PAGE_TIMEOUT.as_secs()) as usize;
+    (turn.checked_rem(keys.len())).map_or(Destination::NearestConfirmer, |index| {
+        Destination::Member(keys[index])
+    })
+}

@@ -1,0 +1,120 @@
+//! Lists a member's tagged requests, from the newest checkpoint backwards.
+
+use kumo_log::{LogId, Payload, PublicKey, Slice};
+use kumo_store::HistoryReader;
+use kumo_view::{Application, CheckpointSource, Fingerprint, ViewError, ViewReader};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::{Method, RpcRequest};
+
+/// A page ends after this many checkpoints, decoded entries or writes.
+const MAX_PAGE_CHECKPOINTS: usize = 16_384;
+const MAX_PAGE_ENTRIES: usize = 1 << 20;
+const MAX_PAGE_REQUESTS: u64 = 4096;
+
+/// Asks for the sender's requests in the checkpoints before `end_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TagRequest {
+    pub end_index: u64,
+    /// Checkpoints that end before this position are omitted.
+    pub min_position: u64,
+}
+
+impl RpcRequest for TagRequest {
+    const METHOD: Method = Method::REQUEST_TAGS;
+    type Response = TagPage;
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TagPage {
+    /// By log, the index and the fingerprint of each write's first entry.
+    pub writes: Vec<(LogId, Vec<(u64, Fingerprint)>)>,
+    /// The number of requests as the view counts them.
+    pub request_count: u64,
+    /// The `end_index` of the next page, or 0.
+    pub next_end_index: u64,
+}
+
+impl TagPage {
+    fn push_slice(&mut self, application: &dyn Application, slice: &Slice) {
+        for (entry, index) in slice.entries.iter().zip(slice.start..) {
+            let Payload::Operation {
+                bytes,
+                request: Some(request),
+                ..
+            } = entry.payload
+            else {
+                continue;
+            };
+            self.request_count += u64::from(kumo_view::is_counted_request(request));
+            let Some(fingerprint) = Fingerprint::from_first_operation(application, request, bytes)
+            else {
+                continue;
+            };
+            match self.writes.last_mut() {
+                Some((log, writes)) if *log == slice.log => writes.push((index, fingerprint)),
+                _ => self.writes.push((slice.log, vec![(index, fingerprint)])),
+            }
+        }
+    }
+}
+
+/// Returns the first page: the unconfirmed requests of `member` in `view`.
+pub(super) fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage, ViewError> {
+    let (tail, chain, mut page) = (view.tail(), view.chain(), TagPage::default());
+    for end in tail.iter_writer_ends(member) {
+        for start in
+            (chain.get_log_length(&end.log)..end.length).step_by(MAX_PAGE_REQUESTS as usize)
+        {
+            let slice =
+                tail.load_slice(&end.log, start..end.length.min(start + MAX_PAGE_REQUESTS))?;
+            if let Some(slice) = slice {
+                page.push_slice(view.application(), &slice);
+            }
+        }
+    }
+    let logs = chain
+        .logs()
+        .values()
+        .filter(|log| log.header.writer == member);
+    page.next_end_index = logs.map(|log| log.checkpoint_index + 1).max().unwrap_or(0);
+    Ok(page)
+}
+
+pub(super) fn scan_history(
+    view: &ViewReader,
+    history: &HistoryReader,
+    member: PublicKey,
+    request: TagRequest,
+) -> Result<TagPage, ViewError> {
+    let chain = view.chain();
+    if chain.checkpoint_count() < request.end_index {
+        return Err(ViewError::Load(format!(
+            "the view lacks checkpoint {}",
+            request.end_index - 1
+        )));
+    }
+    let is_own =
+        |log: &LogId| (chain.logs().get(log)).is_some_and(|log| log.header.writer == member);
+    let (mut page, mut entry_count) = (TagPage::default(), 0);
+    for index in (0..request.end_index).rev().take(MAX_PAGE_CHECKPOINTS) {
+        let (checkpoint, _) = history.read_header(index)?;
+        if checkpoint.confirmed_length < request.min_position {
+            page.next_end_index = 0;
+            break;
+        }
+        page.next_end_index = index;
+        if checkpoint.logs.iter().any(|update| is_own(&update.log)) {
+            for slice in history.load_checkpoint(index)?.1 {
+                entry_count += slice.entries.len();
+                if is_own(&slice.log) {
+                    page.push_slice(view.application(), &slice);
+                }
+            }
+        }
+        if entry_count >= MAX_PAGE_ENTRIES || page.request_count >= MAX_PAGE_REQUESTS {
+            break;
+        }
+    }
+    Ok(page)
+}

@@ -1,0 +1,107 @@
+//! Retries after a wipe, under rules that record no requests themselves.
+
+use kumo_log::{EntryId, Hash};
+use kumo_replica::{Idempotency, Reply, Request};
+use kumo_sim::{Cluster, ClusterConfig, Violation};
+use kumo_view::REQUEST_WINDOW_LENGTH;
+
+use crate::snapshots::{create_config, write_history};
+use crate::support::*;
+
+const DEVICE: usize = 3;
+
+fn build_client_key(number: u64) -> Idempotency {
+    let key = Hash::compute("test key", &[&number.to_le_bytes()]);
+    Idempotency { key, body: key }
+}
+
+/// Receives one unit in each of `line_count` entries, and returns the first.
+fn receive_units(
+    cluster: &mut Cluster,
+    key: Idempotency,
+    line_count: usize,
+) -> Result<EntryId, Violation> {
+    let operation = kumo_ledger::parse_operation(format_stock_operation("receive", 1).as_bytes());
+    let request = Request::Write {
+        operations: vec![operation.unwrap(); line_count],
+        precheck: true,
+        idempotency: Some(key),
+    };
+    match cluster.run_command(DEVICE, request)? {
+        Ok(Reply::Written { first, .. }) => Ok(first),
+        reply => panic!("the write is answered with {reply:?}"),
+    }
+}
+
+fn wipe_device(cluster: &mut Cluster) -> TestResult {
+    cluster.converge()?;
+    cluster.wipe_disk(DEVICE);
+    restart_node(cluster, DEVICE, true)
+}
+
+#[test]
+fn a_retry_after_a_wipe_counts_once_with_either_kind_of_key() -> TestResult {
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        rules_version: Some(2),
+        ..ClusterConfig::new(3, 1)
+    })?;
+    let request = Request::IssueKey {
+        operation_count: 3,
+        body: Hash::default(),
+    };
+    let Ok(Reply::IssuedKey(issued_key)) = cluster.run_command(DEVICE, request)? else {
+        panic!("the device issues no key");
+    };
+    for _ in 0..2 {
+        receive_units(cluster, issued_key, 3)?;
+        receive_units(cluster, build_client_key(0), 2000)?;
+        wipe_device(cluster)?;
+        assert_eq!(sum_stock(cluster, 0, "north"), 2003);
+    }
+    finish_scenario(cluster)
+}
+
+#[test]
+fn a_wiped_device_reloads_the_keys_that_views_have_forgotten() -> TestResult {
+    const WRITE_COUNT: u64 = 2 * REQUEST_WINDOW_LENGTH;
+    for has_snapshots in [false, true] {
+        let config = match has_snapshots {
+            true => create_config(1),
+            false => ClusterConfig::new(3, 1),
+        };
+        let cluster = &mut start_cluster_with(ClusterConfig {
+            rules_version: Some(2),
+            ..config
+        })?;
+        let first_id = receive_units(cluster, build_client_key(0), 3)?;
+        for number in 1..WRITE_COUNT {
+            receive_units(cluster, build_client_key(number), 1)?;
+        }
+        if has_snapshots {
+            write_history(cluster, 40)?;
+        }
+        wipe_device(cluster)?;
+        let first_index = cluster
+            .get_storage(DEVICE)
+            .unwrap()
+            .history()
+            .get_first_index();
+        assert_eq!(first_index > 0, has_snapshots);
+
+        assert_eq!(receive_units(cluster, build_client_key(0), 3)?, first_id);
+        for number in 1..=WRITE_COUNT {
+            receive_units(cluster, build_client_key(number), 1)?;
+        }
+        finish_scenario(cluster)?;
+        assert_eq!(sum_stock(cluster, 0, "north"), 3 + WRITE_COUNT);
+        // The new write has missed no request, so it is not in doubt.
+        let view = read_view(cluster, DEVICE);
+        let last = view.read_history(view.length() - 1, 1).unwrap().remove(0);
+        let request = kumo_log::RequestFields::from(last.entry().payload.request().unwrap());
+        assert_eq!(
+            request.counters[0] + 1,
+            view.count_requests(&last.writer).unwrap()
+        );
+    }
+    Ok(())
+}
