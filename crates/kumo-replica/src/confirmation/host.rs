@@ -119,7 +119,10 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {
-        if std::mem::take(&mut self.driver.has_refused_entries) {
+        // A full disk pauses downloads, so the entries that other confirmers announce would never be proposed.
+        let is_paused =
+            self.context.storage.is_disk_full() && self.chain().confirmers().keys.len() > 1;
+        if std::mem::take(&mut self.driver.has_refused_entries) || is_paused {
             return Proposal::Failed;
         }
         if self.driver.is_awaiting_history()

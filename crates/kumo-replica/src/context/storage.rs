@@ -64,6 +64,8 @@ impl ChainStorage {
         env.wake_at(deadline);
         if download_backoff.is_persistent() != was_persistent {
             env.emit_event(Event::MembersChanged);
+            // A leader resigns at its next proposal.
+            env.emit_event(Event::EntriesChanged);
         }
         download_backoff.is_paused()
     }

@@ -2,8 +2,9 @@
 
 use kumo_log::{Hash, LogWriter};
 use kumo_replica::{ConfirmerState, RequestError};
-use kumo_sim::{Cluster, NodeId};
+use kumo_sim::{Cluster, NodeId, WriteState};
 
+use crate::snapshot_rows::format_large_put;
 use crate::support::*;
 
 const HUB: NodeId = 0;
@@ -178,5 +179,28 @@ fn a_hub_that_found_a_loss_on_a_full_disk_stays_current_after_its_recovery() -> 
         assert_eq!(get_state(&cluster), Some(expected));
         cluster.converge()?;
     }
+    finish_scenario(&mut cluster)
+}
+
+/// The follower announces its entry instead of pushing it, so the leader never refuses a download.
+#[test]
+fn a_leader_whose_full_disk_pauses_downloads_resigns() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    let leader = find_leader(&cluster);
+    let follower = (leader + 1) % 3;
+    cluster.set_free_bytes(leader, Some(100_000));
+    let puts = Vec::from_iter((0..100).map(|key| format_large_put(key, key)));
+    let large_write = cluster.write_operations(leader, &puts, false)?;
+    let state = wait_for_reply(&mut cluster, large_write)?;
+    assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
+
+    cluster.isolate_nodes(&[follower]);
+    run_seconds(&mut cluster, 5)?;
+    let write = save_operations(&mut cluster, follower, &[PUT])?;
+    cluster.heal_network();
+    run_seconds(&mut cluster, 10)?;
+    assert!(cluster.is_confirmed(write));
+    assert_ne!(find_leader(&cluster), leader);
+    cluster.set_free_bytes(leader, None);
     finish_scenario(&mut cluster)
 }

@@ -13,7 +13,16 @@ const DEVICE: NodeId = 3;
 /// The entropy of the rows that never change.
 const UNCHANGED_BYTES: u64 = 128 << 10;
 
-fn measure_snapshot_bytes(cluster: &Cluster, node: NodeId) -> u64 {
+/// A put whose value compresses to 4,096 bytes.
+pub fn format_large_put(key: u64, seed: u64) -> String {
+    let hash_index = |index: u64| Hash::compute("value", &[&(seed << 32 | index).to_le_bytes()]);
+    let value: String = (0..128)
+        .map(|index| hash_index(index).to_string())
+        .collect();
+    format!(r#"{{"type":"kv.put","key":"k{key}","value":"{value}"}}"#)
+}
+
+pub fn measure_snapshot_bytes(cluster: &Cluster, node: NodeId) -> u64 {
     let file_system = cluster.get_storage(node).unwrap().file_system();
     let files = file_system.list_directory("snapshot").unwrap();
     files.iter().map(|file| file.length).sum()
@@ -24,23 +33,15 @@ fn measure_snapshot_bytes(cluster: &Cluster, node: NodeId) -> u64 {
 fn leave_device_behind(mut config: ClusterConfig) -> Result<Cluster, Violation> {
     config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
     let mut cluster = start_cluster_with(config)?;
-    let format_put = |key: u64, seed: u64| {
-        let hash_index =
-            |index: u64| Hash::compute("value", &[&(seed << 32 | index).to_le_bytes()]);
-        let value: String = (0..128)
-            .map(|index| hash_index(index).to_string())
-            .collect();
-        format!(r#"{{"type":"kv.put","key":"k{key}","value":"{value}"}}"#)
-    };
     for key in 0..UNCHANGED_BYTES / 4096 {
-        save_operations(&mut cluster, 0, &[format_put(key + 1, key)])?;
+        save_operations(&mut cluster, 0, &[format_large_put(key + 1, key)])?;
     }
     write_history(&mut cluster, 6)?;
     assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
     cluster.isolate_nodes(&[DEVICE]);
     cluster.reset_links(DEVICE);
     for round in 1..=12 {
-        let puts = [0, 1, 2, 3].map(|index| format_put(0, round * 100 + index));
+        let puts = [0, 1, 2, 3].map(|index| format_large_put(0, round * 100 + index));
         save_operations(&mut cluster, 0, &puts)?;
         write_history(&mut cluster, 3)?;
     }
