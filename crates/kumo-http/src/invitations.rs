@@ -25,6 +25,8 @@ pub struct InvitationRequest {
     /// Any of `admin`, `writer` and `reader`.
     #[schema(value_type = Vec<String>, min_items = 1)]
     roles: Vec<Role>,
+    /// The sites whose stock the member may change. The node saves a `member.set_sites` for its name at once.
+    sites: Option<Vec<String>>,
     /// How long the token is valid, up to 30 days.
     lifetime_seconds: u64,
 }
@@ -57,7 +59,17 @@ pub async fn post_invitation(
     let name = resolve_member_name(&state.node, &request.name);
     let roles = request.roles.into_iter().collect();
     let lifetime = Duration::from_secs(request.lifetime_seconds);
-    match state.node.create_invitation(&name, roles, lifetime) {
+    let result = state.node.create_invitation(&name, roles, lifetime);
+    if let (Ok(_), Some(sites)) = (&result, request.sites) {
+        let json = serde_json::json!({"type": "member.set_sites", "member": name, "sites": sites});
+        let mut operation = kumo_ledger::parse_operation(json.to_string().as_bytes())?;
+        super::operations::adapt_to_view(&state.node, &mut operation)?;
+        state
+            .node
+            .write_operations(vec![operation], kumo_node::WriteOptions::default())
+            .await?;
+    }
+    match result {
         Ok(invitation) => Ok(Json(InvitationItem {
             token: invitation.to_string(),
             name,

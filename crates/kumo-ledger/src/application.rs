@@ -206,6 +206,19 @@ impl Application for Ledger {
         result.ok().map(|()| hash)
     }
 
+    fn plan_automatic_writes(
+        &self,
+        rows: &dyn Rows,
+        membership: &kumo_chain::Membership,
+        writer: &Writer,
+        now_ms: i64,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        match writer.rules_version {
+            ..RULES_VERSION => Ok(Vec::new()),
+            _ => crate::escrow::plan_shares(rows, membership, writer, now_ms),
+        }
+    }
+
     fn list_expiring_prefixes(&self, rules_version: u32) -> &'static [u8] {
         match rules_version {
             ..RULES_VERSION => &[],

@@ -40,6 +40,7 @@
 //! # }
 //! ```
 
+mod automatic_writes;
 mod bundle;
 mod data_format;
 mod directory;

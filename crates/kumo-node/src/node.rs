@@ -112,13 +112,17 @@ impl Node {
     ) -> Result<Self, SetupError> {
         let identity = directory.read_identity()?;
         let settings = options.settings.merge(directory.read_settings()?);
-        Self::start_with(
+        let node = Self::start_with(
             directory,
             identity,
             Arc::new(application),
             settings,
             options.clock_offset_ms,
-        )
+        )?;
+        let weak_inner = Arc::downgrade(&node.inner);
+        let get_node = move || weak_inner.upgrade().map(|inner| Self { inner });
+        tokio::spawn(crate::automatic_writes::save_automatic_writes(get_node));
+        Ok(node)
     }
 
     /// Starts the node without reading `identity.json` or `kumo.toml`.

@@ -148,6 +148,18 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Returns the operations that the node of `writer` saves by itself, given its latest `rows` and its wall clock.
+    /// Every writer's node asks about once a second while its view changes, so this is no part of the rules.
+    fn plan_automatic_writes(
+        &self,
+        _rows: &dyn Rows,
+        _membership: &Membership,
+        _writer: &Writer,
+        _now_ms: i64,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(Vec::new())
+    }
+
     /// The first bytes of the keys for which [`is_expired`](Self::is_expired) may be true.
     fn list_expiring_prefixes(&self, _rules_version: u32) -> &'static [u8] {
         &[]

@@ -26,6 +26,9 @@ pub struct InviteArguments {
     /// admin, writer or reader. Repeat it for several.
     #[arg(long = "role", value_name = "ROLE", default_value = "writer", num_args = 1.., value_delimiter = ',')]
     roles: Vec<Role>,
+    /// Limits the member to the stock of this site. Repeat it for several.
+    #[arg(long = "site", value_name = "SITE")]
+    sites: Option<Vec<String>>,
     /// How long the token is valid, such as 90s, 15m, 12h or 7d. At most 30d.
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_seconds)]
     expires_in: u64,
@@ -62,7 +65,7 @@ pub async fn print_invitation(
     arguments: InviteArguments,
     is_json: bool,
 ) -> Result<()> {
-    let body = json!({"name": arguments.name, "roles": arguments.roles, "lifetime_seconds": arguments.expires_in});
+    let body = json!({"name": arguments.name, "roles": arguments.roles, "sites": arguments.sites, "lifetime_seconds": arguments.expires_in});
     let request = client
         .build_request(Method::POST, "/v1/invitations")
         .json(&body);

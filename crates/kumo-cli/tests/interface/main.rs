@@ -24,6 +24,7 @@ mod mock_peer;
 mod names;
 mod old_admins;
 mod operations;
+mod policies;
 mod preview_tombstones;
 mod reads;
 mod recipes;

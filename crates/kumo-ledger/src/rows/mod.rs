@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decision::DecisionRow;
 pub use self::policy::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
-pub use self::reservation::{Reservation, format_share_name};
+pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
 pub use self::transit::{ReceiptRow, TransitLine, TransitRow};

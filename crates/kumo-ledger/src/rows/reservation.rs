@@ -6,6 +6,9 @@ use kumo_log::{DecodeError, codec};
 use super::StockKey;
 use crate::operation::Instance;
 
+/// The start of [the name of a share](format_share_name).
+pub const SHARE_PREFIX: &str = "share-";
+
 /// Stock that is set aside for one member.
 #[derive(Clone, Copy)]
 pub struct Reservation<'a> {
@@ -68,7 +71,7 @@ impl<'a> Reservation<'a> {
 /// without naming it.
 pub fn format_share_name(holder: &[u8], stock: StockKey<'_>) -> String {
     format!(
-        "share-{:032x}",
+        "{SHARE_PREFIX}{:032x}",
         xxhash_rust::xxh3::xxh3_128(&codec::encode(&(holder, stock.names())))
     )
 }

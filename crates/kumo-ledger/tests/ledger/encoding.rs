@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::fixture::*;
 
 /// Operations that apply in this order, and have every field that the current rules added.
-fn list_examples() -> Vec<Value> {
+pub fn list_examples() -> Vec<Value> {
     let options = json!({"occurred_at": "2027-01-09T08:00:00Z", "reason": "transfer", "requests_recount": false, "note": "n", "operator": "o"});
     let route = merge_objects(
         json!({"shipment": "S-1", "from": "north", "to": "south"}),

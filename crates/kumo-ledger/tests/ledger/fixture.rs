@@ -1,7 +1,7 @@
 //! A view that prepares and applies JSON operations as a node does. A clone of it is an offline device.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use kumo_ledger::rows::{RecountCauses, StockRow, Table, TransitRow, decode_record};
 use kumo_ledger::{
@@ -89,10 +89,11 @@ impl View {
     }
 
     pub fn sign_bytes(&self, writer: &str, mut bytes: Vec<u8>) -> Signed {
-        static NEXT_INDEX: AtomicU64 = AtomicU64::new(0);
+        // Each test has its own thread, so its ids do not depend on other tests.
+        thread_local!(static NEXT_INDEX: Cell<u64> = const { Cell::new(0) });
         let id = EntryId {
             log: LogId([0xab; 16]),
-            index: NEXT_INDEX.fetch_add(1, Ordering::Relaxed),
+            index: NEXT_INDEX.replace(NEXT_INDEX.get() + 1),
         };
         let writer = self.build_writer(writer);
         bytes = self

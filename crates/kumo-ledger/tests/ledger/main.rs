@@ -6,6 +6,7 @@ mod encoding;
 mod fixture;
 mod migration;
 mod periods;
+mod pinned;
 mod policies;
 mod reservations;
 mod shipments;

@@ -8,7 +8,7 @@ use crate::fixture::*;
 use crate::tasks_and_values::build_task;
 
 /// Returns a view with 70 at `north`, 10 of them reserved, 8 at `south`, 20 in transit, a loss, a task and a value.
-fn create_database(version: u32) -> View {
+pub fn create_database(version: u32) -> View {
     let mut view = View::with_version(version).with_stock(100);
     for operation in [
         build_handoff("offer", "WB-0", 10),

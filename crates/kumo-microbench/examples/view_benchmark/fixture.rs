@@ -60,6 +60,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(writer_count: u8) -> Result<Self> {
+        Self::with_rules_version(writer_count, Ledger.default_rules_version())
+    }
+
+    pub fn with_rules_version(writer_count: u8, rules_version: u32) -> Result<Self> {
         let keypairs: Vec<_> = (0..writer_count)
             .map(|index| Keypair::from_seed([index; 32]))
             .collect();
@@ -74,8 +78,8 @@ impl Fixture {
         let chain = ChainState::new(Genesis {
             nonce: [0; 16],
             application: Ledger.name().into(),
-            rules_version: Ledger.rules_version(),
             parameters: Default::default(),
+            rules_version,
             members: members.collect(),
         })?;
         let open_log = |keypair| LogWriter::new(keypair, *chain.database(), [0; 16]);
@@ -89,15 +93,42 @@ impl Fixture {
 
     /// Appends JSON operations with their timestamps. They depend on the confirmed entries only.
     pub fn append_operations(&mut self, writer: usize, operations: &[(i64, String)]) -> Result<()> {
+        let encode = |(timestamp_ms, json): &(i64, String)| {
+            Ok((
+                *timestamp_ms,
+                kumo_ledger::parse_operation(json.as_bytes())?,
+            ))
+        };
+        self.append_encoded(
+            writer,
+            &operations.iter().map(encode).collect::<Result<Vec<_>>>()?,
+        )
+    }
+
+    /// Returns the id and the member of the next entry of `writer`.
+    pub fn describe_next_entry(&self, writer: usize) -> (kumo_log::EntryId, Writer) {
+        let (head, chain) = (self.writers[writer].head(), self.graph.chain());
+        let key = Keypair::from_seed([writer as u8; 32]).public_key();
+        (
+            kumo_log::EntryId {
+                log: head.log,
+                index: head.length,
+            },
+            Writer::from_membership(chain.membership(), key, chain.checkpoint_count()),
+        )
+    }
+
+    /// Like [`Self::append_operations`], for operation bytes.
+    pub fn append_encoded(&mut self, writer: usize, operations: &[(i64, Vec<u8>)]) -> Result<()> {
         for chunk in operations.chunks(MAX_APPEND_ENTRIES) {
             let mut builder = EntriesBuilder::default();
-            for (timestamp_ms, json) in chunk {
+            for (timestamp_ms, bytes) in chunk {
                 builder.push(&EntryFields {
                     timestamp_ms: *timestamp_ms,
                     checkpoint_count: self.graph.chain().checkpoint_count(),
                     heads: &[],
                     payload: Payload::Operation {
-                        bytes: &kumo_ledger::parse_operation(json.as_bytes())?,
+                        bytes,
                         writer_applied: true,
                         request: None,
                     },

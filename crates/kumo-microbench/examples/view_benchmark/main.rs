@@ -5,6 +5,7 @@
 mod fixture;
 mod merge;
 mod rebase;
+mod rules;
 mod tail;
 
 use std::{path::Path, sync::Arc, time::Duration};
@@ -22,6 +23,7 @@ enum Command {
     PrepareMerge(merge::PrepareArguments),
     Merge(merge::MergeArguments),
     Rebase(rebase::RebaseArguments),
+    Rules(rules::RulesArguments),
     Tail(tail::TailArguments),
 }
 
@@ -31,6 +33,7 @@ fn main() -> Result<()> {
         Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
         Command::Merge(arguments) => merge::run_merge(&arguments),
         Command::Rebase(arguments) => rebase::run_rebase(&arguments),
+        Command::Rules(arguments) => rules::compare_rules(&arguments),
         Command::Tail(arguments) => tail::run_tail(&arguments),
     }
 }

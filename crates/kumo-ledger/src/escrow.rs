@@ -1,0 +1,288 @@
+//! Divides protected stock into shares. The escrow owner's node reserves them, and each holder's node returns its own.
+//!
+//! This is no part of the rules. The owner never takes back the share of a member that could still draw on it offline.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use kumo_chain::{Membership, Role};
+use kumo_log::field::{write_bytes, write_integer};
+use kumo_view::{Rows, ViewError, Writer};
+
+use crate::operation::SiteList;
+use crate::rows::{
+    ItemRow, LotRow, PolicyCounts, Reservation, SHARE_PREFIX, SiteRow, StockKey, StockRow, Table,
+    decode_key, decode_record, format_share_name,
+};
+use crate::{SECONDS_PER_DAY, tag};
+
+/// A site to which no member is limited has no shares if more writers than this could use it.
+const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
+/// The next call plans the operations beyond this number.
+const MAX_OPERATION_COUNT: usize = 1000;
+
+/// Returns the reservations and releases that the node of `writer` should save at `now_ms`.
+pub(crate) fn plan_shares(
+    rows: &dyn Rows,
+    membership: &Membership,
+    writer: &Writer,
+    now_ms: i64,
+) -> Result<Vec<Vec<u8>>, ViewError> {
+    let policies = Policies::load(rows)?;
+    let day = u64::try_from(now_ms / 1000).unwrap_or(0) / SECONDS_PER_DAY;
+    let planner = Planner {
+        rows,
+        membership,
+        policies: &policies,
+        writer: &writer.name,
+        day,
+    };
+    let mut operations = planner.plan_releases()?;
+    for (site, owner) in &policies.owners {
+        if *owner == writer.name && policies.is_site_allowed(owner, site) {
+            operations.extend(planner.plan_refills(site)?);
+        }
+    }
+    operations.truncate(MAX_OPERATION_COUNT);
+    Ok(operations)
+}
+
+/// Empty unless an item is protected.
+#[derive(Default)]
+struct Policies {
+    protected_items: BTreeSet<Vec<u8>>,
+    /// The escrow owner of each site that has one.
+    owners: BTreeMap<Vec<u8>, String>,
+    /// The [`SiteList`] of each member that has one.
+    member_sites: BTreeMap<String, Vec<u8>>,
+}
+
+impl Policies {
+    fn load(rows: &dyn Rows) -> Result<Self, ViewError> {
+        let mut policies = Self::default();
+        let counts: Option<PolicyCounts> = rows
+            .get(PolicyCounts::KEY)?
+            .as_deref()
+            .map(decode_record)
+            .transpose()?;
+        if counts.is_none_or(|counts| counts.protected_item_count == 0) {
+            return Ok(policies);
+        }
+        for table in [Table::Item, Table::Site, Table::MemberSites] {
+            scan_prefix(rows, &[table as u8], |key, value| {
+                let [name] = decode_key(key)?;
+                match table {
+                    Table::Item => policies.protected_items.extend(
+                        decode_record::<ItemRow<'_>>(value)?
+                            .is_protected
+                            .then(|| name.into()),
+                    ),
+                    Table::Site => {
+                        let owner = decode_record::<SiteRow<'_>>(value)?.escrow_owner;
+                        policies.owners.extend(
+                            owner.map(|owner| (name.into(), String::from_utf8_lossy(owner).into())),
+                        );
+                    }
+                    _ => drop(policies.member_sites.insert(name, value.to_vec())),
+                }
+                Ok(())
+            })?;
+        }
+        Ok(policies)
+    }
+
+    fn is_site_allowed(&self, member: &str, site: &[u8]) -> bool {
+        self.member_sites
+            .get(member)
+            .is_none_or(|sites| SiteList(sites).contains(site))
+    }
+}
+
+struct Planner<'a> {
+    rows: &'a dyn Rows,
+    membership: &'a Membership,
+    policies: &'a Policies,
+    writer: &'a str,
+    day: u64,
+}
+
+impl Planner<'_> {
+    fn plan_releases(&self) -> Result<Vec<Vec<u8>>, ViewError> {
+        let mut operations = Vec::new();
+        scan_prefix(
+            self.rows,
+            &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
+            |key, value| {
+                let Reservation { holder, stock, .. } = Reservation::decode(value)?;
+                let is_protected = self.policies.protected_items.contains(stock.item);
+                let owner = self
+                    .policies
+                    .owners
+                    .get(stock.site)
+                    .filter(|_| is_protected);
+                let is_owner = owner.is_some_and(|owner| owner == self.writer);
+                let is_obsolete = match holder == self.writer.as_bytes() {
+                    true => owner.is_none() || is_owner || !self.is_usable(stock)?,
+                    false => {
+                        is_owner && !self.can_draw(&String::from_utf8_lossy(holder), stock.site)
+                    }
+                };
+                if is_obsolete
+                    && let [name] = decode_key(key)?
+                    && name == format_share_name(holder, stock)
+                {
+                    operations.push(encode_operation(tag::STOCK_RELEASE, &name));
+                }
+                Ok(())
+            },
+        )?;
+        Ok(operations)
+    }
+
+    /// Refills each share at `site` that has less than half of an equal part of its row.
+    fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        let (holders, mut operations) = (self.list_holders(site), Vec::new());
+        scan_prefix(
+            self.rows,
+            &Table::Stock.encode_key(&[site, b""]),
+            |key, value| {
+                let [_, item, lot] = decode_key(key)?;
+                let stock = StockKey {
+                    site,
+                    item: item.as_bytes(),
+                    lot: lot.as_bytes(),
+                };
+                let mut unreserved = StockRow::decode(value)?.unreserved_quantity();
+                if unreserved == 0
+                    || !self.policies.protected_items.contains(stock.item)
+                    || !self.is_usable(stock)?
+                {
+                    return Ok(());
+                }
+                let shares = holders
+                    .iter()
+                    .map(|holder| self.read_share(holder, stock))
+                    .collect::<Result<Vec<_>, _>>()?;
+                let equal_part =
+                    (unreserved + shares.iter().sum::<u64>()) / (holders.len() as u64 + 1);
+                for (holder, share) in holders.iter().zip(shares) {
+                    // The owner keeps its own part.
+                    let quantity = equal_part
+                        .saturating_sub(share)
+                        .min(unreserved.saturating_sub(equal_part.min(unreserved.div_ceil(2))));
+                    if 2 * share < equal_part && quantity > share {
+                        unreserved -= quantity;
+                        operations.push(encode_refill(holder, stock, quantity));
+                    }
+                }
+                Ok(())
+            },
+        )?;
+        Ok(operations)
+    }
+
+    /// Returns the other writers that are limited to `site`, or else the unlimited devices, or else the hubs.
+    fn list_holders(&self, site: &[u8]) -> Vec<&str> {
+        let mut groups: [Vec<&str>; 3] = Default::default();
+        for member in self
+            .membership
+            .members()
+            .filter(|member| member.name != self.writer && self.can_draw(&member.name, site))
+        {
+            let is_limited = self.policies.member_sites.contains_key(&member.name);
+            groups[if is_limited {
+                0
+            } else {
+                1 + usize::from(member.roles.contains(Role::Confirmer))
+            }]
+            .push(&member.name);
+        }
+        match groups {
+            [limited, ..] if !limited.is_empty() => limited,
+            [_, devices, _] if devices.len() > MAX_UNLIMITED_HOLDER_COUNT => Vec::new(),
+            [_, devices, _] if !devices.is_empty() => devices,
+            [.., hubs] => hubs,
+        }
+    }
+
+    fn can_draw(&self, member: &str, site: &[u8]) -> bool {
+        self.membership
+            .find_member(member)
+            .is_some_and(|member| member.roles.contains(Role::Writer))
+            && self.policies.is_site_allowed(member, site)
+    }
+
+    /// Whether the lot of `stock` is neither held nor expired.
+    fn is_usable(&self, stock: StockKey<'_>) -> Result<bool, ViewError> {
+        let lot: Option<LotRow> = self
+            .rows
+            .get(&Table::Lot.encode_key(&[stock.item, stock.lot]))?
+            .as_deref()
+            .map(decode_record)
+            .transpose()?;
+        Ok(lot.is_none_or(|lot| {
+            lot.hold_count == 0
+                && lot
+                    .expires_on
+                    .is_none_or(|expires_on| expires_on >= self.day)
+        }))
+    }
+
+    fn read_share(&self, holder: &str, stock: StockKey<'_>) -> Result<u64, ViewError> {
+        let value = self.rows.get(
+            &Table::Reservation
+                .encode_key(&[format_share_name(holder.as_bytes(), stock).as_bytes()]),
+        )?;
+        Ok(value
+            .as_deref()
+            .map(Reservation::decode)
+            .transpose()?
+            .map_or(0, |share| share.quantity))
+    }
+}
+
+fn encode_operation(type_tag: u8, reservation: &str) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_integer(&mut bytes, type_tag, 0);
+    write_bytes(&mut bytes, tag::RESERVATION, reservation.as_bytes());
+    bytes
+}
+
+fn encode_refill(holder: &str, stock: StockKey<'_>, quantity: u64) -> Vec<u8> {
+    let mut bytes = encode_operation(
+        tag::STOCK_RESERVE,
+        &format_share_name(holder.as_bytes(), stock),
+    );
+    for (field_tag, name) in [tag::SITE, tag::ITEM, tag::LOT]
+        .into_iter()
+        .zip(stock.names())
+    {
+        write_bytes(&mut bytes, field_tag, name);
+    }
+    write_integer(&mut bytes, tag::QUANTITY, quantity);
+    write_bytes(&mut bytes, tag::MEMBER, holder.as_bytes());
+    bytes
+}
+
+/// Calls `visit` with each row whose key has `prefix`, until it fails.
+fn scan_prefix(
+    rows: &dyn Rows,
+    prefix: &[u8],
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), ViewError>,
+) -> Result<(), ViewError> {
+    let mut result = Ok(());
+    // No key of names contains the byte 0xff.
+    rows.scan(
+        prefix,
+        Some(&[prefix, &[0xff]].concat()),
+        &mut |key, value| {
+            result = visit(key, value);
+            if result.is_ok() {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        },
+    )?;
+    result
+}

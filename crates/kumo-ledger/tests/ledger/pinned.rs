@@ -1,0 +1,68 @@
+//! Pins the bytes of entries and rows. Once these rules are released, a difference needs a new version.
+
+use serde_json::json;
+
+use crate::fixture::*;
+
+/// Returns the hash of the view's rows.
+fn hash_rows(view: &View) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&kumo_log::codec::encode(view.replay.rows()))
+}
+
+/// Runs `test` on a new thread, whose entry ids start at 0.
+fn run_with_new_ids<T: Send + 'static>(test: fn() -> T) -> T {
+    std::thread::spawn(test).join().unwrap()
+}
+
+#[test]
+fn documented_operation_has_its_bytes() {
+    let json = r#"{"type":"stock.issue","site":"a","item":"b","quantity":300,"observed_counts":[2],"observed_period":0}"#;
+    let bytes = kumo_ledger::parse_recorded_operation(json.as_bytes()).unwrap();
+    assert_eq!(hex::encode(bytes), "020140016141016230ac022602");
+}
+
+#[test]
+fn entries_and_rows_of_every_table_are_unchanged() {
+    let hashes = run_with_new_ids(|| {
+        let mut view = crate::migration::create_database(kumo_ledger::RULES_VERSION);
+        let mut entries: Vec<_> = crate::encoding::list_examples()
+            .into_iter()
+            .map(|operation| view.force("admin", operation).0)
+            .collect();
+        view.start_periods(1);
+        let hold = json!({"type": "lot.hold", "hold": "h", "item": "rice"});
+        entries.push(view.write(
+            "admin",
+            build_batch([hold, build_decision("entry.reverse", &entries[2])]),
+        ));
+        assert_eq!(view.list_tables(), "HILLMPRRRSXhhklrsst");
+        let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
+        [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
+    });
+    assert_eq!(hashes, [12058812751956616801, 16078278695062272936]);
+}
+
+#[test]
+fn converted_rows_are_unchanged() {
+    let hashes = run_with_new_ids(|| {
+        [1, 2, 3, 4].map(|version| {
+            let mut view = crate::migration::create_database(version);
+            view.force(
+                "ana",
+                build_stock("count", json!({"counted": 60, "observed_quantity": 65})),
+            );
+            view.force("ana", build_handoff("accept", "WB-2", 4));
+            view.raise_rules();
+            hash_rows(&view)
+        })
+    });
+    assert_eq!(
+        hashes,
+        [
+            17523293487940448425,
+            11051400207850176335,
+            6345353968826237314,
+            15349516530421409405
+        ]
+    );
+}

@@ -1,0 +1,139 @@
+//! Compares the time in which a device applies the truck's confirmed backlog under each version of the rules.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use kumo_cluster::workload::{OperationLines, StandardWorkload, Workload, WorkloadArgs};
+use kumo_ledger::{Ledger, parse_operation};
+use kumo_log::pack::MAX_PACK_ENTRIES;
+use kumo_order::TailSnapshot;
+use kumo_view::reference::Replay;
+use kumo_view::{Context, ViewConfig, ViewKind};
+
+use crate::fixture::{Fixture, read_cpu_ms, verify_view};
+use crate::{open_disk_view, run_until_idle};
+
+const START_TIME_MS: i64 = 1_800_000_000_000;
+const WRITE_INTERVAL_MS: usize = 43_000;
+const CHECKPOINT_ENTRY_COUNT: usize = 6000;
+/// Longer than every timer of the view.
+const IDLE_DURATION: Duration = Duration::from_secs(1000);
+
+/// Times the versions alternately.
+#[derive(clap::Args)]
+pub struct RulesArguments {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    #[arg(long, value_delimiter = ',', default_value = "2,5")]
+    versions: Vec<u32>,
+    #[arg(long, default_value_t = 5)]
+    repeats: usize,
+}
+
+struct Scenario {
+    fixture: Fixture,
+    setup: TailSnapshot,
+    /// One for each checkpoint of the backlog.
+    targets: Vec<TailSnapshot>,
+}
+
+pub fn compare_rules(arguments: &RulesArguments) -> Result<()> {
+    let workload = StandardWorkload::new(&arguments.workload)?;
+    let scenarios = arguments
+        .versions
+        .iter()
+        .map(|&version| build_scenario(&workload, version))
+        .collect::<Result<Vec<_>>>()?;
+    for repeat in 0..arguments.repeats {
+        for (scenario, version) in scenarios.iter().zip(&arguments.versions) {
+            println!(
+                "version {version}: {:.1} ms",
+                time_backlog(scenario, repeat == 0)?
+            );
+        }
+    }
+    Ok(())
+}
+
+fn build_scenario(workload: &StandardWorkload, rules_version: u32) -> Result<Scenario> {
+    let devices = workload.get_scenario().offline_devices;
+    let mut fixture = Fixture::with_rules_version(1 + devices.len() as u8, rules_version)?;
+    let mut replay = Replay::new(&Ledger);
+    write_log(&mut fixture, &mut replay, 0, workload.open_setup()?)?;
+    while fixture.confirm_entries(MAX_PACK_ENTRIES)? {}
+    let setup = fixture.graph.snapshot();
+    for (index, name) in devices.iter().enumerate() {
+        write_log(
+            &mut fixture,
+            &mut replay.clone(),
+            index + 1,
+            workload.open_device(name)?,
+        )?;
+    }
+    let mut targets = Vec::new();
+    while fixture.confirm_entries(CHECKPOINT_ENTRY_COUNT)? {
+        targets.push(fixture.graph.snapshot());
+    }
+    Ok(Scenario {
+        fixture,
+        setup,
+        targets,
+    })
+}
+
+/// Prepares `lines` on `replay`, and appends them as the log of the writer with `writer_index`.
+fn write_log(
+    fixture: &mut Fixture,
+    replay: &mut Replay<'_>,
+    writer_index: usize,
+    lines: OperationLines,
+) -> Result<()> {
+    let (mut id, writer) = fixture.describe_next_entry(writer_index);
+    let mut operations = Vec::new();
+    for (timestamp_ms, line) in (START_TIME_MS..).step_by(WRITE_INTERVAL_MS).zip(lines) {
+        let context = Context {
+            timestamp_ms,
+            ..Context::new(id, &writer)
+        };
+        let bytes = replay.prepare_operation(&context, &parse_operation(line?.as_bytes())?);
+        replay.apply_operation(&context, &bytes, true);
+        operations.push((timestamp_ms, bytes));
+        id.index += 1;
+    }
+    fixture.append_encoded(writer_index, &operations)
+}
+
+#[inline(never)]
+fn time_backlog(scenario: &Scenario, is_verified: bool) -> Result<f64> {
+    let directory = tempfile::tempdir()?;
+    let open_view = || {
+        open_disk_view(
+            directory.path(),
+            ViewConfig::default(),
+            &scenario.fixture.history,
+        )
+    };
+    let (handle, mut worker) = open_view()?;
+    handle.set_target(scenario.setup.clone());
+    run_until_idle(&mut worker, Duration::ZERO);
+    worker.flush()?;
+    run_until_idle(&mut worker, IDLE_DURATION);
+    let start_ms = read_cpu_ms();
+    for target in &scenario.targets {
+        handle.set_target(target.clone());
+        run_until_idle(&mut worker, IDLE_DURATION);
+    }
+    let elapsed_ms = read_cpu_ms() - start_ms;
+    let reader = handle.read(ViewKind::Latest).expect("the worker is idle");
+    anyhow::ensure!(
+        reader.length() == scenario.fixture.graph.chain().confirmed_length(),
+        "the backlog is not applied"
+    );
+    if is_verified {
+        println!(
+            "verified; {} operations are rejected",
+            verify_view(&reader)?
+        );
+    }
+    Ok(elapsed_ms)
+}

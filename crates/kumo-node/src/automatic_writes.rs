@@ -1,0 +1,66 @@
+//! Saves the operations that the application [plans by itself](kumo_view::Application::plan_automatic_writes).
+
+use std::time::{Duration, Instant};
+
+use kumo_view::{ViewKind, Writer};
+
+use crate::{Node, NodeError, WriteOptions};
+
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// An unchanged view is examined again after this time, since a plan may depend on the date.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
+/// The interval is this many times as long as the last planning took.
+const INTERVAL_FACTOR: u32 = 200;
+
+/// Runs until `get_node` returns `None`, or the node has stopped.
+pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
+    let (mut interval, mut last_run) = (MIN_INTERVAL, None::<(_, Instant)>);
+    loop {
+        tokio::time::sleep(interval).await;
+        let Some(node) = get_node() else { return };
+        let reader = match node.read_view(ViewKind::Latest) {
+            Ok(reader) => reader,
+            Err(NodeError::Stopped) => return,
+            Err(_) => continue,
+        };
+        let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
+        let writer = Writer::from_membership(
+            chain.membership(),
+            node.public_key(),
+            chain.checkpoint_count(),
+        );
+        if writer.is_revoked
+            || last_run.is_some_and(|(last_state, time)| {
+                last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
+            })
+        {
+            continue;
+        }
+        let (start, now_ms) = (Instant::now(), node.read_wall_clock_ms());
+        let plan = move || {
+            (reader.application()).plan_automatic_writes(
+                &reader,
+                reader.chain().membership(),
+                &writer,
+                now_ms,
+            )
+        };
+        let Ok(operations) = tokio::task::spawn_blocking(plan).await else {
+            return;
+        };
+        interval = (start.elapsed() * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
+        last_run = Some((state, start));
+        let result = match operations {
+            Ok(operations) if operations.is_empty() => continue,
+            Ok(operations) => node
+                .write_operations(operations, WriteOptions::default())
+                .await
+                .map(drop),
+            Err(error) => Err(error.into()),
+        };
+        // A refusal means that the view has changed, which causes a new plan.
+        if let Err(error) = result {
+            tracing::debug!("cannot save the application's automatic writes: {error}");
+        }
+    }
+}
