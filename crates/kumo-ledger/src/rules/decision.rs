@@ -173,6 +173,10 @@ impl Executor<'_> {
                         is_posted = this.repost_movement(receipt, repost)
                     });
                 }
+                // No row could be flagged instead, so the conflict must stay open.
+                if repost.sign > 0 && !is_posted && end.destination.is_none() {
+                    self.reject(NOT_FOUND, || format!("no handoff named {} is open; correct its offer first, or resolve this conflict", super::quote_name(end.name)));
+                }
                 end.destination
                     .inspect(|&key| self.flag_stock(key, RecountCauses::DECISION));
             }

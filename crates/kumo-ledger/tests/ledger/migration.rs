@@ -157,6 +157,14 @@ fn open_conflicts_are_corrected_after_the_raise() {
         );
         view.raise_rules();
         view = view.with_stock(5);
+        if version == 1 {
+            let message = view.assert_refused(
+                "ana",
+                build_decision("conflict.correct", &conflicts[1]),
+                "not_found",
+            );
+            assert!(message.contains("correct its offer first"), "{message}");
+        }
         view.write(
             "ana",
             build_batch(

@@ -61,7 +61,7 @@ fn build_scenario(workload: &StandardWorkload, rules_version: u32) -> Result<Sce
     let mut replay = Replay::new(&Ledger);
     write_log(&mut fixture, &mut replay, 0, workload.open_setup()?)?;
     while fixture.confirm_entries(MAX_PACK_ENTRIES)? {}
-    let setup = fixture.graph.snapshot();
+    let setup = TailSnapshot::empty(fixture.graph.chain());
     for (index, name) in devices.iter().enumerate() {
         write_log(
             &mut fixture,
@@ -72,7 +72,7 @@ fn build_scenario(workload: &StandardWorkload, rules_version: u32) -> Result<Sce
     }
     let mut targets = Vec::new();
     while fixture.confirm_entries(CHECKPOINT_ENTRY_COUNT)? {
-        targets.push(fixture.graph.snapshot());
+        targets.push(TailSnapshot::empty(fixture.graph.chain()));
     }
     Ok(Scenario {
         fixture,
