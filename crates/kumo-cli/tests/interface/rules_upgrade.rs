@@ -1,6 +1,7 @@
 //! A database of release 0.1.0 is raised to the newest rules.
 
 mod legacy_deliveries;
+mod row_conversion;
 
 use kumo_node::DataDirectory;
 use kumo_sync::replication::{Message, Topic};

@@ -102,7 +102,13 @@ fn backlog_does_not_repeat_a_delivery_that_preceded_the_raise() {
             (view.merge(&second), view.is_conflict(&second)),
             ("not_found", true)
         );
-        view.write("bo", build_decision("conflict.correct", &second));
+        // Version 1 recorded no goods that a correction could flag.
+        let decision = if version == 1 {
+            "conflict.resolve"
+        } else {
+            "conflict.correct"
+        };
+        view.write("bo", build_decision(decision, &second));
         assert_eq!(view.get_state("south").0, 28);
     }
 }

@@ -1,0 +1,126 @@
+//! Stored data of each release is raised to the rules whose rows have another format.
+
+use kumo_ledger::RULES_VERSION;
+use kumo_node::chain::Change;
+use kumo_node::{DataDirectory, Node, NodeOptions};
+use serde_json::{Value, json};
+
+use crate::formats::{copy_fixture, get_fixture_path, start_with_first_rules};
+use crate::support::{TIMEOUT, TestNode, build_issue, build_receive};
+
+/// The lists, and the members of their items that every version has.
+const LISTS: [(&str, &str); 8] = [
+    ("stock", "site item lot quantity reserved needs_recount"),
+    ("handoffs", "handoff from to item lot quantity"),
+    ("early-receipts", "handoff from to item lot quantity"),
+    ("losses", "site item lot quantity"),
+    ("reservations", "reservation holder site item lot quantity"),
+    ("tasks", "task site title owner"),
+    ("kv", "key value"),
+    ("conflicts", "id writer operation reason"),
+];
+
+fn read_lists(node: &TestNode) -> [Vec<Value>; LISTS.len()] {
+    LISTS.map(|(list, members)| {
+        let items = node.get_items(&format!("/v1/{list}?limit=10000"));
+        let select_members =
+            |item: &Value| members.split(' ').map(|name| item[name].clone()).collect();
+        items
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(select_members)
+            .collect()
+    })
+}
+
+/// Raises the rules of the running, only `hub` through the library, and checks that no list changes.
+fn raise_rules(hub: &mut TestNode) {
+    let lists = read_lists(hub);
+    assert!(!lists[0].is_empty());
+    assert!(hub.terminate());
+    let directory =
+        DataDirectory::new(hub.data_directory()).with_runtime_directory(hub.get_path("embedded"));
+    let mut options = NodeOptions::default();
+    options.settings.listen = "127.0.0.1:0".parse().ok();
+    options.settings.discovery = Some(false);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
+        node.wait_for_view(Default::default(), TIMEOUT, |_| true)
+            .await
+            .unwrap();
+        node.accept_data_loss().await.unwrap();
+        let id = node
+            .change_membership(vec![Change::SetRulesVersion(RULES_VERSION)])
+            .await
+            .unwrap();
+        assert!(
+            node.wait_for_confirmation(id, TIMEOUT)
+                .await
+                .unwrap()
+                .is_confirmed
+        );
+        node.shutdown().await.unwrap();
+    });
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    assert_eq!(hub.identity["rules_version"], RULES_VERSION);
+    assert_eq!(read_lists(hub), lists);
+}
+
+#[test]
+fn stored_databases_keep_their_lists_and_a_new_member_gets_the_same_view() {
+    for (name, has_takeover) in [("format-1/hub", false), ("format-2/hub", true)] {
+        let mut hub = copy_fixture(&get_fixture_path("..").join(name));
+        hub.start(&["--site", "hub"]);
+        hub.wait_until_ready();
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+        raise_rules(&mut hub);
+        // A new member would need the code of the takeover.
+        if !has_takeover {
+            hub.start_member("new", &["writer"]);
+        }
+    }
+}
+
+#[test]
+fn backlog_of_the_first_release_merges_after_the_raise() {
+    let mut hub = super::start_hub();
+    raise_rules(&mut hub);
+    let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
+    super::correct_merged_backlog(&hub, &tablet);
+}
+
+#[test]
+fn device_that_was_away_under_version_4_merges_without_flagging_idle_rows() {
+    let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "4"]);
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    let count = json!({"type": "stock.count", "site": "north", "item": "nets", "counted": 9});
+    let route = json!({"type": "handoff.accept", "handoff": "WB-1", "from": "north", "to": "south", "item": "rice", "quantity": 4});
+    hub.write_confirmed(&[build_receive("north", "rice", 10), count, route.clone()]);
+    let mut truck = hub.start_member("truck", &["writer"]);
+    truck.disconnect();
+    let mut offer = route;
+    offer["type"] = "handoff.offer".into();
+    truck.write(offer);
+    truck.write(build_issue("north", "rice", 1));
+    raise_rules(&mut hub);
+    truck.reconnect(&hub);
+    assert_eq!(
+        truck.get_quantities(""),
+        json!({"north/nets/": 9, "north/rice/": 5, "south/rice/": 4})
+    );
+    assert_eq!(truck.get_items("/v1/early-receipts"), json!([]));
+    let stock = truck.get_items("/v1/stock");
+    assert!(
+        stock
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|row| row["needs_recount"] != true),
+        "{stock}"
+    );
+}
