@@ -367,6 +367,7 @@ impl Network {
         Time {
             monotonic: self.now,
             wall_clock_ms: self.now.as_millis() as i64,
+            clock: None,
         }
     }
 }

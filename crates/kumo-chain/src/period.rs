@@ -104,6 +104,11 @@ impl Periods {
         self.position.is_enabled
     }
 
+    /// The checkpoint count from which entries have the current rules version.
+    pub fn rules_start(&self) -> u64 {
+        self.position.rules_start
+    }
+
     /// The number of the current period.
     #[inline]
     pub fn current(&self) -> i64 {

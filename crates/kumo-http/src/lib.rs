@@ -5,6 +5,7 @@ mod audit;
 mod body;
 mod bundle;
 mod client_stream;
+pub mod clock;
 mod conflict_groups;
 mod console;
 mod entry_schema;
@@ -106,7 +107,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(invitations::post_invitation))
         .routes(routes!(rules::upgrade_rules))
         .routes(routes!(status::get_status))
-        .routes(routes!(status::put_clock))
+        .routes(routes!(clock::put_clock))
         .routes(routes!(status::trust_disk))
         .routes(routes!(status::trust_hubs))
         .routes(routes!(recovery::choose_chain))

@@ -280,35 +280,6 @@ pub async fn get_status(
 }
 
 /// The error of the node's wall clock.
-#[derive(Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ClockOffset {
-    /// Added to the system's clock. It may be negative.
-    offset_seconds: f64,
-}
-
-/// Shifts the wall clock that the node stamps on entries, until it restarts. It is for tests.
-#[utoipa::path(put, path = "/v1/clock", request_body = ClockOffset,
-    responses((status = 200, description = "The offset in effect", body = ClockOffset)))]
-pub async fn put_clock(State(state): State<ApiState>, body: Body) -> ApiResult<Json<ClockOffset>> {
-    let offset: ClockOffset = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
-    state.node.set_clock_offset_ms(
-        convert_clock_offset(offset.offset_seconds).map_err(ApiError::bad_request)?,
-    );
-    Ok(Json(offset))
-}
-
-/// Converts an offset to milliseconds. The limit keeps timestamps exact in JavaScript.
-pub fn convert_clock_offset(offset_seconds: f64) -> Result<i64, String> {
-    const MAX_OFFSET_SECONDS: f64 = 1e12;
-    match offset_seconds.abs() <= MAX_OFFSET_SECONDS {
-        true => Ok((offset_seconds * 1000.0).round() as i64),
-        false => Err(format!(
-            "offset_seconds is {offset_seconds}; expected at most {MAX_OFFSET_SECONDS} either way"
-        )),
-    }
-}
-
 /// The hubs whose disks an admin trusts.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -83,16 +83,16 @@ pub use runtime::allocator::release_thread_memory;
 #[cfg(feature = "mimalloc")]
 pub use runtime::allocator::{Allocator, configure_allocator};
 pub use settings::{DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS, Settings, resolve_address};
-pub use {kumo_chain as chain, kumo_log as log};
+pub use {kumo_chain as chain, kumo_clock as clock, kumo_log as log};
 
 pub mod view {
     //! What an application implements, and what a program reads from a view.
 
     pub use kumo_view::{
-        AdditiveHash, Application, ConfirmedOutcome, Conflict, Context, Digest, Displacement,
-        Event, EventPage, FIRST_RESERVED_KEY_BYTE, HistoryItem, HistorySearch, HistoryService,
-        KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Receipt, RequestPart, RowVisitor,
-        Rows, SearchContext, Slot, Transaction, ViewError, ViewKind, ViewReader, ViewStatus,
-        Writer, reference,
+        AdditiveHash, Application, ConfirmedHistory, ConfirmedOutcome, Conflict, Context, Digest,
+        Displacement, Event, EventPage, FIRST_RESERVED_KEY_BYTE, HistoryItem, HistorySearch,
+        HistoryService, HubClocks, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Receipt,
+        Reconciler, RequestPart, RowVisitor, Rows, SearchContext, Slot, Transaction, ViewError,
+        ViewKind, ViewReader, ViewStatus, Writer, reference,
     };
 }

@@ -213,12 +213,17 @@ impl Node {
             precheck,
             idempotency,
         } = options;
-        let save = |operations| {
-            self.save_entries(Request::Write {
-                operations,
-                precheck,
-                idempotency,
-            })
+        let save = |operations| async move {
+            let clock_state = self.read_clock_state();
+            let saved = self
+                .save_entries(Request::Write {
+                    operations,
+                    precheck,
+                    idempotency,
+                })
+                .await?;
+            self.shared().clock.record_write(clock_state);
+            Ok(saved)
         };
         match self.check_write(operations, precheck).await? {
             Ok(operations) => save(operations).await,

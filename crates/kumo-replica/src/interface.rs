@@ -37,6 +37,8 @@ pub struct Time {
     pub monotonic: Duration,
     /// Milliseconds since 1970, which entries are stamped with. It may be wrong by any amount.
     pub wall_clock_ms: i64,
+    /// What verifies `wall_clock_ms`, if the driver has a boot clock.
+    pub clock: Option<kumo_clock::ClockState>,
 }
 
 impl Time {

@@ -38,6 +38,7 @@ pub use local_log::writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPER
 pub use membership::change_guards::ChangeOptions;
 pub use membership::member_updates::collect_members;
 pub use replica::Replica;
+pub use replica::hub_route::HubRoute;
 pub use replica::status::{ConfirmerState, PeerStatus, Status};
 pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::divergence::ChainFault;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use kumo_http::status::convert_clock_offset;
+use kumo_http::clock::convert_clock_offset;
 use kumo_http::{divide_blocking_pool, serve_api};
 use kumo_ledger::Ledger;
 use kumo_node::{DataDirectory, Node, NodeOptions, Settings, resolve_address};

@@ -28,6 +28,7 @@ mod policies;
 mod preview_tombstones;
 mod reads;
 mod recipes;
+mod reconciliation;
 mod replication;
 mod reports;
 mod restores;

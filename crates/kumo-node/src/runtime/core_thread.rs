@@ -208,6 +208,10 @@ impl Core {
             .core_calls
             .track_call(|| self.replica.advance(self.shared.clock.read_time()));
         self.dispatch_outputs();
+        let route = self.replica.get_hub_route();
+        self.shared
+            .hub_route
+            .send_if_modified(|old_route| std::mem::replace(old_route, route) != route);
         if self.replica.storage().is_stopped_by_damage() {
             self.shared.needs_restart.send_replace(true);
         }

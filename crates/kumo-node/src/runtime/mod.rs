@@ -8,14 +8,17 @@
 //! | `kumo-compute` | verifies large batches and encodes large packs; started on demand |
 //! | `kumo-view` | applies entries, at a low priority |
 //! | `kumo-job` | the replica's background jobs, at the lowest priority |
+//! | `kumo-reconcile` | samples the hubs' clocks, and runs the reconciler on the leader, at the lowest priority |
 
 pub(crate) mod allocator;
 mod clock;
+mod clock_sampler;
 mod compute_pool;
 mod core_thread;
 mod disk_watchdog;
 mod inbox;
 mod priority;
+mod reconciliation;
 mod startup;
 
 use std::fs::File;
@@ -49,6 +52,7 @@ pub(crate) enum RunState {
 pub(crate) struct Shared {
     pub inbox: Inbox,
     pub clock: Clock,
+    pub hub_route: watch::Sender<kumo_replica::HubRoute>,
     pub core_calls: CallCounter,
     pub sync_calls: CallCounter,
     pub disk_state: DiskState,

@@ -108,6 +108,9 @@ pub(crate) fn start_runtime(
     record_key_use(&data_path)?;
     record_data_origin(&data_path);
     start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;
+    if directory.run_mode == RunMode::Member {
+        super::reconciliation::start_thread(&runtime, directory, identity.public_key())?;
+    }
     Ok(runtime)
 }
 
@@ -180,7 +183,8 @@ fn open_shared_state(
         core_calls: Default::default(),
         sync_calls: Default::default(),
         disk_state: Default::default(),
-        clock: Clock::new(clock_offset_ms),
+        clock: Clock::open(data_path, clock_offset_ms),
+        hub_route: watch::Sender::default(),
         view,
         history: storage.history().clone(),
         is_readable: false.into(),

@@ -16,6 +16,7 @@ pub(super) fn build_entries(
     requests: &RequestEncoder,
     timestamp_ms: i64,
     mut heads: &[Head],
+    mut attach_evidence: impl FnMut(&[u8]) -> Option<Vec<u8>>,
 ) -> Result<Entries, RequestError> {
     guard.check_memory_budget()?;
     guard.set_timestamp_ms(timestamp_ms);
@@ -37,13 +38,14 @@ pub(super) fn build_entries(
             check_evaluation(guard, &evaluation, bytes, index)?;
         }
         (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;
+        let with_evidence = attach_evidence(bytes);
         let start = builder.byte_count();
         builder.push(&EntryFields {
             timestamp_ms,
             checkpoint_count: guard.checkpoint_count(),
             heads: std::mem::take(&mut heads),
             payload: Payload::Operation {
-                bytes,
+                bytes: with_evidence.as_deref().unwrap_or(bytes),
                 writer_applied: evaluation.outcome.is_applied(),
                 request,
             },

@@ -64,6 +64,7 @@ pub(crate) struct LocalWriter {
     /// Whether the chain or the held entries changed since the view was last given its target.
     is_target_stale: bool,
     writers: [LogWriter; 2],
+    evidence_schedule: kumo_clock::EvidenceSchedule,
     /// The logs of this process that a clone of it has forked.
     forked_logs: BTreeSet<LogId>,
     /// The length of each log after the last write of this process.
@@ -83,6 +84,7 @@ impl LocalWriter {
             local_heads: LocalHeads::default(),
             is_target_stale: false,
             writers: [open_log(env), open_log(env)],
+            evidence_schedule: Default::default(),
             forked_logs: BTreeSet::new(),
             written_lengths: BTreeMap::new(),
             durable_lengths: BTreeMap::new(),
@@ -169,7 +171,21 @@ impl LocalWriter {
             return Ok(reply);
         }
         let timestamp_ms = env.time().compute_timestamp_ms();
-        let entries = build_entries(&mut guard, &write, &requests, timestamp_ms, &heads)?;
+        let (mut evidence_schedule, clock) = (self.evidence_schedule, env.time().clock);
+        let attach_evidence = |operation: &[u8]| {
+            evidence_schedule.attach_if_due(head.log, clock?, |evidence| {
+                view.application()
+                    .attach_clock_evidence(operation, evidence)
+            })
+        };
+        let entries = build_entries(
+            &mut guard,
+            &write,
+            &requests,
+            timestamp_ms,
+            &heads,
+            attach_evidence,
+        )?;
         let (first, entry_count) = (
             EntryId {
                 log: head.log,
@@ -186,6 +202,7 @@ impl LocalWriter {
         }));
         changes.extend(requests.build_count_record(&guard)?);
         self.append_own_entries(storage, env, OwnLog::Operations, &entries, changes)?;
+        self.evidence_schedule = evidence_schedule;
         let length = head.length + entry_count;
         self.local_heads
             .record_operations(Head { length, ..head }, guard.checkpoint_count());

@@ -2,6 +2,7 @@
 
 mod calls;
 mod events;
+pub(crate) mod hub_route;
 mod messages;
 mod requests;
 pub(crate) mod status;

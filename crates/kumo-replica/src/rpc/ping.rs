@@ -16,6 +16,8 @@ pub struct PingResponse {
     pub checkpoint_count: u64,
     /// Whether it has yet to catch up for the first time, or after losing data.
     pub is_catching_up: bool,
+    /// Its clock when it answered.
+    pub clock: Option<kumo_clock::ClockReading>,
 }
 
 impl RpcRequest for PingRequest {
@@ -27,6 +29,7 @@ pub(crate) fn answer_ping(call: Call<PingRequest>, context: &mut Context) {
     let response = PingResponse {
         checkpoint_count: context.storage.checkpoint_count(),
         is_catching_up: context.peers.local_status().is_catching_up,
+        clock: context.env.time().clock.map(|clock| clock.reading),
     };
     call.responder.send_response(&mut context.env, &response);
 }

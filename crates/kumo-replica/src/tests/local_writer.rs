@@ -121,6 +121,7 @@ fn idempotency_keys_expire_by_running_time_and_in_their_order() {
             Time {
                 monotonic,
                 wall_clock_ms,
+                clock: None,
             },
             Duration::MAX,
         );
@@ -271,6 +272,7 @@ fn a_future_timestamp_of_an_earlier_release_expires_no_key_early() {
         let time = Time {
             monotonic: day * DAY,
             wall_clock_ms: 0,
+            clock: None,
         };
         node.context.env.set_time(time, Duration::MAX);
         writer

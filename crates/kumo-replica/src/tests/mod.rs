@@ -122,6 +122,7 @@ impl Fixture {
         let time = Time {
             monotonic: self.context.env.now() + duration,
             wall_clock_ms: 0,
+            clock: None,
         };
         self.context.env.set_time(time, Duration::MAX);
     }

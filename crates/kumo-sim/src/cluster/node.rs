@@ -159,6 +159,7 @@ impl Node {
         Time {
             monotonic: now - started_at,
             wall_clock_ms: START_WALL_CLOCK_MS + self.clock_offset_ms + now.as_millis() as i64,
+            clock: None,
         }
     }
 

@@ -1,0 +1,175 @@
+//! Counts and movements of separate tablets, which the leader orders by physical time.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::{Response, TestNode, build_issue, build_receive, send_request, wait_until};
+
+const HOUR_SECONDS: i64 = 3600;
+
+fn put_clock(node: &TestNode, body: Value) -> Response {
+    send_request(node.build_request(Method::PUT, "/v1/clock").json(&body))
+}
+
+/// A hub, two tablets, and the shelves of their camp.
+struct Camp {
+    hub: TestNode,
+    tablets: [TestNode; 2],
+    shelves: Vec<u64>,
+}
+
+impl Camp {
+    /// Stocks `row_count` shelves, and disconnects the tablets from the hub and from each other.
+    fn start_offline(row_count: usize) -> Self {
+        let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "5"]);
+        hub.start(&["--site", "hub"]);
+        hub.wait_until_ready();
+        let receipts = (0..row_count).map(|row| build_receive("camp", &format_item(row), 500));
+        hub.write_confirmed(&Vec::from_iter(receipts));
+        let tablets = ["first", "second"].map(|name| {
+            let mut tablet = hub.start_member(name, &["writer"]);
+            wait_until("the tablet has a sample", || {
+                put_clock(&tablet, json!({"advance_seconds": 0})).expect_ok()["sample"].is_object()
+            });
+            tablet.disconnect();
+            tablet
+        });
+        Self {
+            hub,
+            tablets,
+            shelves: vec![500; row_count],
+        }
+    }
+
+    fn advance_hours(&self, hour_count: i64) {
+        for node in self.tablets.iter().chain([&self.hub]) {
+            put_clock(node, json!({"advance_seconds": hour_count * HOUR_SECONDS})).expect_ok();
+        }
+    }
+
+    fn write_rows(&mut self, tablet: usize, build_operation: impl Fn(usize, &mut u64) -> Value) {
+        let operations = self
+            .shelves
+            .iter_mut()
+            .enumerate()
+            .map(|(row, shelf)| build_operation(row, shelf));
+        self.tablets[tablet]
+            .post_lines(
+                "",
+                crate::support::format_lines(&Vec::from_iter(operations)),
+            )
+            .expect_ok();
+        self.advance_hours(6);
+    }
+
+    fn issue_goods(&mut self, tablet: usize) {
+        self.write_rows(tablet, |row, shelf| {
+            let quantity = 1 + (7 * row as u64 + *shelf) % 47;
+            *shelf -= quantity;
+            build_issue("camp", &format_item(row), quantity)
+        });
+    }
+
+    fn count_goods(&mut self, tablet: usize) {
+        self.write_rows(tablet, |row, shelf| json!({"type": "stock.count", "site": "camp", "item": format_item(row), "counted": shelf}));
+    }
+
+    fn count_entries(&self, operation_type: &str) -> usize {
+        let items = self.hub.get_items("/v1/history?view=confirmed&limit=10000");
+        items
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|item| item["operation"]["type"] == operation_type)
+            .count()
+    }
+
+    /// Reconnects the tablets, and waits until every row equals its shelf and has `expected_flag`.
+    fn merge_tablets(&mut self, expected_flag: bool) {
+        self.tablets
+            .iter_mut()
+            .for_each(|tablet| tablet.reconnect(&self.hub));
+        wait_until("every row is reconciled", || {
+            let rows = self.tablets[0].get_items("/v1/stock?view=confirmed&limit=1000");
+            let rows = rows.as_array().unwrap().iter();
+            rows.map(|row| {
+                (
+                    row["quantity"].as_u64().unwrap(),
+                    row["needs_recount"] == true,
+                )
+            })
+            .eq(self.shelves.iter().map(|&shelf| (shelf, expected_flag)))
+        });
+    }
+}
+
+fn format_item(row: usize) -> String {
+    format!("item-{row:03}")
+}
+
+#[test]
+fn a_stocktake_beside_a_second_offline_tablet_gives_the_quantities_of_the_shelves() {
+    let mut camp = Camp::start_offline(150);
+    for day in 1..=4 {
+        camp.issue_goods(0);
+        camp.issue_goods(1);
+        if day == 2 {
+            camp.count_goods(0);
+            camp.tablets[1].kill();
+            camp.tablets[1].start(&[]);
+            camp.tablets[1].wait_until_ready();
+        }
+        camp.advance_hours(12);
+    }
+    camp.merge_tablets(false);
+    assert_eq!(camp.count_entries("stock.reconcile"), 1);
+    assert_eq!(camp.count_entries("clock.verify"), 0);
+}
+
+#[test]
+fn a_contact_after_the_writes_corrects_a_clock_that_was_set_offline() {
+    let mut camp = Camp::start_offline(3);
+    put_clock(
+        &camp.tablets[1],
+        json!({"offset_seconds": 48 * HOUR_SECONDS}),
+    )
+    .expect_ok();
+    camp.issue_goods(1);
+    camp.count_goods(0);
+    camp.issue_goods(1);
+    assert!(camp.tablets[1].terminate());
+    let offset = format!("--clock-offset-seconds={}", 48 * HOUR_SECONDS);
+    camp.tablets[1].start(&["--peer", &camp.hub.listen_address, &offset]);
+    wait_until("the evidence is confirmed", || {
+        camp.count_entries("clock.verify") == 1
+    });
+    camp.merge_tablets(false);
+    assert_eq!(camp.count_entries("clock.verify"), 1);
+}
+
+#[test]
+fn entries_between_two_offline_steps_give_an_estimate_that_stays_flagged() {
+    let mut camp = Camp::start_offline(3);
+    put_clock(&camp.tablets[1], json!({"offset_seconds": HOUR_SECONDS})).expect_ok();
+    camp.issue_goods(1);
+    put_clock(&camp.tablets[1], json!({"offset_seconds": 0})).expect_ok();
+    camp.count_goods(0);
+    camp.merge_tablets(true);
+}
+
+#[test]
+fn an_invalid_clock_change_has_no_effect() {
+    let node = TestNode::start_founder();
+    put_clock(&node, json!({})).assert_error(400, "bad_request", "advance_seconds");
+    for seconds in [-1.0, 2e12] {
+        put_clock(
+            &node,
+            json!({"offset_seconds": 5, "advance_seconds": seconds}),
+        )
+        .assert_error(400, "bad_request", "advance_seconds");
+    }
+    assert_eq!(
+        put_clock(&node, json!({"advance_seconds": 0})).expect_ok()["offset_seconds"],
+        0.0
+    );
+}

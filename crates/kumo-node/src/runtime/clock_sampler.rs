@@ -1,0 +1,145 @@
+//! Takes the samples that verify this node's clock. `docs/formats/clocks.md` has the schedule.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kumo_clock::{ClockId, ClockSample};
+use kumo_log::codec;
+use kumo_replica::{Destination, PingRequest, PingResponse, Reply, Request, RpcRequest};
+use kumo_view::ViewKind;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::reconciliation::BackgroundClient;
+
+const DEVICE_INTERVAL: Duration = Duration::from_secs(3600);
+const HUB_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const DEVICE_TIMEOUT: Duration = Duration::from_secs(20);
+/// An unreachable hub delays each reconciliation by this.
+const HUB_TIMEOUT: Duration = Duration::from_secs(3);
+/// A virtual machine sets its wall clock soon after it resumes, which explains a contradiction as a step. A
+/// contradiction therefore counts only after these further attempts.
+const CONTRADICTION_RETRY_COUNT: usize = 3;
+const CONTRADICTION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Samples the hubs' clocks, stores the result, and saves the evidence that earlier entries lack.
+pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
+    let (clock, mut routes) = (&client.shared.clock, client.shared.hub_route.subscribe());
+    let (mut due_at, mut retry_interval, mut last_inputs) =
+        (Instant::now(), MIN_RETRY_INTERVAL, None);
+    loop {
+        let route = *routes.borrow_and_update();
+        let inputs = Some((clock.read_state().reading.clock, route));
+        if std::mem::replace(&mut last_inputs, inputs) != inputs {
+            (due_at, retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
+        }
+        let mut has_succeeded = true;
+        if due_at <= Instant::now() {
+            due_at = Instant::now() + DEVICE_INTERVAL;
+            if route.confirmer_epoch.is_some() {
+                has_succeeded = sample_other_hubs(client).await;
+                due_at = Instant::now() + HUB_INTERVAL;
+            } else if route.is_in_hub_contact {
+                has_succeeded = sample_nearest_hub(client).await;
+            }
+        }
+        if !(save_evidence_entry(client).await && has_succeeded) {
+            due_at = Instant::now() + retry_interval;
+            retry_interval = HUB_INTERVAL.min(2 * retry_interval);
+        }
+        clock.save_file();
+        tokio::select! {
+            () = sleep_until(due_at) => {}
+            () = clock.changed.notified() => {}
+            _ = routes.changed() => {}
+        }
+    }
+}
+
+async fn sample_nearest_hub(client: &BackgroundClient) -> bool {
+    let Some((clock, sample)) =
+        take_sample(client, Destination::NearestConfirmer, DEVICE_TIMEOUT).await
+    else {
+        return false;
+    };
+    client
+        .shared
+        .clock
+        .with_tracker(|tracker| tracker.record_sample(clock, sample));
+    true
+}
+
+/// Returns whether every other hub has answered.
+pub(super) async fn sample_other_hubs(client: &Arc<BackgroundClient>) -> bool {
+    let mut tasks = JoinSet::new();
+    let (reader, epoch) = (
+        client.shared.view.read(ViewKind::Latest),
+        client.shared.hub_route.borrow().confirmer_epoch,
+    );
+    let Some(confirmers) = reader.map(|reader| reader.chain().confirmers().clone()) else {
+        return false;
+    };
+    for &key in confirmers.keys.iter().filter(|&&key| key != client.key) {
+        let client = Arc::clone(client);
+        tasks.spawn(async move {
+            let (clock, sample) =
+                take_sample(&client, Destination::Member(key), HUB_TIMEOUT).await?;
+            client
+                .shared
+                .clock
+                .with_tracker(|tracker| tracker.record_hub_sample(clock, sample));
+            Some(())
+        });
+    }
+    tasks.join_all().await.iter().all(Option::is_some) && epoch == Some(confirmers.epoch)
+}
+
+/// Returns a sample of `destination`, and the local clock that took it.
+async fn take_sample(
+    client: &BackgroundClient,
+    destination: Destination,
+    call_timeout: Duration,
+) -> Option<(ClockId, ClockSample)> {
+    let (clock, mut retry_count) = (&client.shared.clock, 0);
+    loop {
+        let start = clock.read_state().reading;
+        let call = client.send_request(Request::Call(PingRequest.to_call(destination.clone())));
+        let Ok(Ok(Reply::Answer(Some(body)))) = timeout(call_timeout, call).await else {
+            return None;
+        };
+        let response: PingResponse = codec::decode("response", &body).ok()?;
+        let sample =
+            ClockSample::from_round_trip(start, response.clock?, clock.read_state().reading)?;
+        let is_contradiction =
+            clock.with_tracker(|tracker| tracker.is_contradicted_by(start.clock, &sample));
+        if !is_contradiction || retry_count == CONTRADICTION_RETRY_COUNT {
+            return Some((start.clock, sample));
+        }
+        retry_count += 1;
+        sleep(CONTRADICTION_RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns false if an entry is needed, and cannot be saved now.
+async fn save_evidence_entry(client: &BackgroundClient) -> bool {
+    let clock = &client.shared.clock;
+    let state = clock.read_state();
+    if !clock.with_tracker(|tracker| tracker.needs_evidence_entry()) {
+        return true;
+    }
+    let Some(reader) = client.shared.view.read(ViewKind::Latest) else {
+        return false;
+    };
+    let operation = reader
+        .application()
+        .build_clock_operation(reader.rules_version());
+    drop(reader);
+    if let Some(operation) = operation
+        && client.save_operation(operation).await.is_err()
+    {
+        return false;
+    }
+    clock.with_tracker(|tracker| tracker.record_evidence_entry(state));
+    true
+}

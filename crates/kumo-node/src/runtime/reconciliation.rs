@@ -1,0 +1,250 @@
+//! The thread that verifies this node's clock and, on the leader, runs the application's [`Reconciler`].
+
+use std::error::Error;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kumo_chain::Role;
+use kumo_clock::{Timestamp, WriterClock};
+use kumo_log::{DecodeError, EntryId, PublicKey, Slice};
+use kumo_replica::{Reply, Request};
+use kumo_view::{
+    CheckpointSource, ConfirmedHistory, HubClocks, Outcome, Reconciler, Rows, ViewError, ViewKind,
+    ViewReader, Writer,
+};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::clock_sampler::{run_sampler, sample_other_hubs};
+use super::{LocalWork, Priority, RunState, Runtime, Shared, spawn_thread};
+use crate::recovery::UnmergedWrites;
+use crate::{DataDirectory, NodeError, SetupError, is_confirmed};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After observing new entries, the thread sleeps this many times as long as that took.
+const IDLE_RATIO: u32 = 4;
+/// The pause after a failure. The next attempt reads the whole view again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(super) fn start_thread(
+    runtime: &Runtime,
+    directory: &DataDirectory,
+    key: PublicKey,
+) -> Result<(), SetupError> {
+    let client = BackgroundClient {
+        shared: Arc::clone(&runtime.shared),
+        key,
+        directory: directory.clone(),
+    };
+    let thread = spawn_thread(
+        &runtime.shared,
+        "kumo-reconcile",
+        Priority::Background,
+        || client.run(),
+    )?;
+    runtime.resources.lock().threads.push(thread);
+    Ok(())
+}
+
+/// Sends requests to the replica, without keeping the node alive as a [`Node`](crate::Node) would.
+pub(super) struct BackgroundClient {
+    pub shared: Arc<Shared>,
+    pub key: PublicKey,
+    directory: DataDirectory,
+}
+
+impl BackgroundClient {
+    /// Runs until the node stops.
+    fn run(self) {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build();
+        let (mut run_state, client) = (self.shared.run_state.subscribe(), Arc::new(self));
+        runtime
+            .expect("a runtime without I/O opens no file")
+            .block_on(async {
+                tokio::select! {
+                    _ = run_state.wait_for(|state| *state != RunState::Running) => {}
+                    () = run_sampler(&client) => {}
+                    () = run_reconcilers(&client) => {}
+                }
+            });
+        client.shared.clock.save_file();
+    }
+
+    pub async fn send_request(&self, request: Request) -> Result<Reply, NodeError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared
+            .inbox
+            .push_local(LocalWork::Request(request, sender));
+        let result = receiver.await.map_err(|_| NodeError::Stopped)?;
+        Ok(result.map_err(|failure| failure.error)?)
+    }
+
+    pub async fn save_operation(&self, operation: Vec<u8>) -> Result<EntryId, NodeError> {
+        UnmergedWrites::read_file(&self.directory).check_merged(&self.shared.view)?;
+        let request = Request::Write {
+            operations: vec![operation],
+            precheck: true,
+            idempotency: None,
+        };
+        match self.send_request(request).await? {
+            Reply::Written { first, .. } => Ok(first),
+            _ => unreachable!("the reply to a write names its entries"),
+        }
+    }
+
+    /// Returns the confirmed history if this node must reconcile. That is the job of the leader or, if the leader
+    /// lacks the writer role, of the first confirmer that has it.
+    fn open_history(&self) -> Option<StoredHistory<'_>> {
+        let leader = self.shared.hub_route.borrow().leader?;
+        let reader = self.shared.view.read(ViewKind::Confirmed)?;
+        let chain = reader.chain();
+        let mut candidates = std::iter::once(&leader).chain(chain.confirmers().keys.iter());
+        let key =
+            *candidates.find(|key| chain.membership().get_roles(key).contains(Role::Writer))?;
+        let writer = Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+        (key == self.key && writer.is_confirmer).then(|| StoredHistory {
+            shared: &self.shared,
+            reader,
+            writer,
+        })
+    }
+}
+
+async fn run_reconcilers(client: &Arc<BackgroundClient>) {
+    let mut routes = client.shared.hub_route.subscribe();
+    while routes
+        .wait_for(|route| route.confirmer_epoch.and(route.leader).is_some())
+        .await
+        .is_ok()
+    {
+        let reconciler = client.open_history().and_then(|history| {
+            let rules_version = history.writer.rules_version;
+            Some((
+                history
+                    .reader
+                    .application()
+                    .create_reconciler(rules_version)?,
+                rules_version,
+            ))
+        });
+        if let Some((reconciler, rules_version)) = reconciler
+            && let Err(error) = drive_reconciler(client, reconciler, rules_version).await
+            && !client.shared.is_stopped()
+        {
+            tracing::warn!(
+                "cannot reconcile the view, and tries again in {RETRY_INTERVAL:?}: {error}"
+            );
+            sleep(RETRY_INTERVAL).await;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Runs `reconciler` for as long as this node must reconcile under `rules_version`.
+async fn drive_reconciler(
+    client: &Arc<BackgroundClient>,
+    mut reconciler: Box<dyn Reconciler>,
+    rules_version: u32,
+) -> Result<(), Box<dyn Error>> {
+    let (clock, mut changes) = (&client.shared.clock, client.shared.changes.subscribe());
+    let open_history = || {
+        client
+            .open_history()
+            .filter(|history| history.writer.rules_version == rules_version)
+    };
+    while let Some(history) = open_history() {
+        let now = clock.read_monotonic();
+        let due_at = reconciler.observe_history(&history, now)?;
+        let idle_duration = POLL_INTERVAL.max(IDLE_RATIO * (clock.read_monotonic() - now));
+        let mut operations = Vec::new();
+        if due_at.is_some_and(|due_at| due_at <= now) {
+            sample_other_hubs(client).await;
+            operations = reconciler.plan_operations(&history, &read_hub_clocks(client), now)?;
+            let (operation_count, duration) = (operations.len(), clock.read_monotonic() - now);
+            tracing::info!(operation_count, ?duration, "planned a reconciliation");
+        }
+        drop(history);
+        super::allocator::release_thread_memory();
+        // One operation at a time leaves room for other writes in each checkpoint.
+        for operation in operations {
+            let id = client.save_operation(operation).await?;
+            while open_history().is_some_and(|history| !is_confirmed(&history.reader, id)) {
+                // The loss of the leadership publishes no view.
+                let _ = timeout(POLL_INTERVAL, changes.changed()).await;
+            }
+        }
+        sleep(idle_duration).await;
+    }
+    Ok(())
+}
+
+fn read_hub_clocks(client: &BackgroundClient) -> HubClocks {
+    let (timestamp_ms, state) = client.shared.clock.read_system_clocks();
+    let clock = WriterClock {
+        writer: client.key,
+        clock: state.reading.clock,
+    };
+    HubClocks {
+        samples: client
+            .shared
+            .clock
+            .with_tracker(|tracker| tracker.hub_samples().clone()),
+        now: Timestamp {
+            clock,
+            timestamp_ms,
+        },
+    }
+}
+
+struct StoredHistory<'a> {
+    shared: &'a Shared,
+    reader: ViewReader,
+    writer: Writer,
+}
+
+impl ConfirmedHistory for StoredHistory<'_> {
+    fn rows(&self) -> &dyn Rows {
+        &self.reader
+    }
+
+    fn writer(&self) -> &Writer {
+        &self.writer
+    }
+
+    fn checkpoint_indexes(&self) -> Range<u64> {
+        self.shared
+            .history
+            .first_index()
+            .max(self.writer.periods.rules_start())..self.reader.chain().checkpoint_count()
+    }
+
+    fn read_checkpoint(&self, index: u64) -> Result<Vec<(PublicKey, Slice)>, ViewError> {
+        if self.shared.is_stopped() {
+            return Err(ViewError::Load("the node has stopped".into()));
+        }
+        let (_, slices) = self.shared.history.load_checkpoint(index)?;
+        let add_writer = |slice: Slice| {
+            let log = self.reader.chain().logs().get(&slice.log);
+            Ok((
+                log.ok_or(DecodeError::Invalid("log of a confirmed pack"))?
+                    .header
+                    .writer,
+                slice,
+            ))
+        };
+        slices.into_iter().map(add_writer).collect()
+    }
+
+    fn read_outcomes(&self, slice: &Slice) -> Result<Vec<Outcome>, ViewError> {
+        let items = self
+            .reader
+            .read_outcomes(slice.log, slice.start..slice.end())?;
+        Ok(items
+            .iter()
+            .map(|item| item.outcome.decode(self.reader.application()))
+            .collect())
+    }
+}
