@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_clock::WriterClock;
+use kumo_log::EntryId;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, ViewError};
@@ -10,7 +11,8 @@ use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, ViewError};
 use super::RowVersion;
 use super::replay::{Estimate, Timeline};
 use super::scan::{PostingRecord, Scan};
-use crate::rows::{RecountCauses, StockRow, WriterPeriod, decode_key};
+use crate::operation::{Action, decode_operations, get_writer_period};
+use crate::rows::{RecountCauses, StockRow, Table, WriterPeriod, decode_key};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, tag};
 
 /// What one scan of history yields.
@@ -34,6 +36,7 @@ pub(super) fn plan_reconciles(
     let mut scan = Scan::read_history(history, rows.keys().cloned(), &clocks.samples)?;
     let period = history.writer().periods.current();
     let (mut plan, mut lines) = (Plan::default(), Vec::new());
+    let (mut certain_keys, mut count_ids) = (BTreeSet::new(), BTreeSet::new());
     for (key, records) in std::mem::take(&mut scan.complete_rows) {
         let (row, mut changes) = (&rows[&key], Vec::new());
         for posting in records.postings {
@@ -50,6 +53,12 @@ pub(super) fn plan_reconciles(
             });
         plan.unverified_clocks
             .insert(key.clone(), timeline.unverified_clocks);
+        if estimate.is_some_and(|estimate| estimate.is_certain)
+            && row.causes == RecountCauses::CONCURRENT
+        {
+            certain_keys.insert(key.clone());
+            count_ids.extend(records.counts.iter().map(|count| count.origin.id));
+        }
         if let Some((delta, needs_recount)) =
             estimate.and_then(|estimate| choose_effect(row, estimate))
         {
@@ -71,7 +80,42 @@ pub(super) fn plan_reconciles(
         operation.extend(lines.iter().flatten());
         plan.operations.push(operation);
     }
+    for id in count_ids {
+        plan.operations
+            .extend(build_count_correction(history, id, &certain_keys)?);
+    }
     Ok(plan)
+}
+
+/// Returns the operation that closes the conflict `id`, if that has only counts of the rows with `certain_keys`.
+/// Their replays have used those counts, so nothing is left for a clerk to decide.
+fn build_count_correction(
+    history: &dyn ConfirmedHistory,
+    id: EntryId,
+    certain_keys: &BTreeSet<Vec<u8>>,
+) -> Result<Option<Vec<u8>>, ViewError> {
+    let key = Conflict::encode_key(id);
+    let Some(value) = history.rows().get(&key)? else {
+        return Ok(None);
+    };
+    let bytes = Conflict::decode(&key, &value)?.operation;
+    let is_decided = decode_operations(bytes).unwrap_or_default().iter().all(|operation| {
+        matches!(operation.action, Action::Count(count) if certain_keys.contains(&Table::Stock.encode_key(&count.stock.names())))
+    });
+    // The correction of an outdated entry would flag its rows.
+    if !is_decided
+        || history
+            .writer()
+            .periods
+            .is_period_outdated(get_writer_period(bytes))
+    {
+        return Ok(None);
+    }
+    let mut operation = Vec::new();
+    write_integer(&mut operation, tag::CONFLICT_CORRECT, 0);
+    write_bytes(&mut operation, tag::ENTRY_LOG, &id.log.0);
+    write_integer(&mut operation, tag::ENTRY_INDEX, id.index);
+    Ok(Some(operation))
 }
 
 /// Does not use the JSON parser, which would normalize the names of `key`.

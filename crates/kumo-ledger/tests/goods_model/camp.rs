@@ -4,7 +4,7 @@ use rand::RngExt;
 use serde_json::json;
 
 use crate::fleet::{Fleet, HOUR_MS, HUB_COUNT, MINUTE_MS, Precheck, RULES_VERSION, START_MS};
-use crate::world::read_row;
+use crate::world::{list_conflicts, read_row};
 
 const TABLET_COUNT: usize = 4;
 const ROW_COUNT: usize = 150;
@@ -26,10 +26,12 @@ struct Accuracy {
     row_count: usize,
     right_count: usize,
     flagged_count: usize,
+    conflict_count: usize,
 }
 
 impl Accuracy {
     fn add_rows(&mut self, fleet: &Fleet, shelves: &[i64]) {
+        self.conflict_count += list_conflicts(fleet.confirmed_view()).len();
         for (index, &shelf) in shelves.iter().enumerate() {
             let row = read_row(fleet.confirmed_view(), "camp", &format!("item-{index}"));
             assert!(
@@ -129,6 +131,7 @@ fn daily_stocktakes_on_separate_tablets_leave_99_percent_right_and_at_most_2_per
     );
     assert!(100 * reconciled.right_count >= 99 * reconciled.row_count);
     assert!(100 * reconciled.flagged_count <= 2 * reconciled.row_count);
+    assert!(reconciled.conflict_count <= DAY_COUNT as usize * reconciled.flagged_count);
 }
 
 #[test]

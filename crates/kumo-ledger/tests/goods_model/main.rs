@@ -7,6 +7,7 @@
 mod camp;
 mod faults;
 mod fleet;
+mod scenarios;
 mod world;
 
 use std::collections::BTreeSet;

@@ -136,7 +136,7 @@ async fn save_evidence_entry(client: &BackgroundClient) -> bool {
         .build_clock_operation(reader.rules_version());
     drop(reader);
     if let Some(operation) = operation
-        && client.save_operation(operation).await.is_err()
+        && client.save_operations(vec![operation]).await.is_err()
     {
         return false;
     }

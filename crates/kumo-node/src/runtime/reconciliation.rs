@@ -24,6 +24,8 @@ use crate::{DataDirectory, NodeError, SetupError, is_confirmed};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After observing new entries, the thread sleeps this many times as long as that took.
 const IDLE_RATIO: u32 = 4;
+/// Each write waits for the confirmation of the last, so other writes queue behind few bytes on a slow link.
+const WRITE_BYTES: usize = 16 << 10;
 /// The pause after a failure. The next attempt reads the whole view again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -82,15 +84,21 @@ impl BackgroundClient {
         Ok(result.map_err(|failure| failure.error)?)
     }
 
-    pub async fn save_operation(&self, operation: Vec<u8>) -> Result<EntryId, NodeError> {
+    /// Returns the id of the last entry.
+    pub async fn save_operations(&self, operations: Vec<Vec<u8>>) -> Result<EntryId, NodeError> {
         UnmergedWrites::read_file(&self.directory).check_merged(&self.shared.view)?;
         let request = Request::Write {
-            operations: vec![operation],
+            operations,
             precheck: true,
             idempotency: None,
         };
         match self.send_request(request).await? {
-            Reply::Written { first, .. } => Ok(first),
+            Reply::Written {
+                first, entry_count, ..
+            } => Ok(EntryId {
+                index: first.index + entry_count - 1,
+                ..first
+            }),
             _ => unreachable!("the reply to a write names its entries"),
         }
     }
@@ -168,9 +176,8 @@ async fn drive_reconciler(
         }
         drop(history);
         super::allocator::release_thread_memory();
-        // One operation at a time leaves room for other writes in each checkpoint.
-        for operation in operations {
-            let id = client.save_operation(operation).await?;
+        for operations in group_operations(operations) {
+            let id = client.save_operations(operations).await?;
             while open_history().is_some_and(|history| !is_confirmed(&history.reader, id)) {
                 // The loss of the leadership publishes no view.
                 let _ = timeout(POLL_INTERVAL, changes.changed()).await;
@@ -179,6 +186,21 @@ async fn drive_reconciler(
         sleep(idle_duration).await;
     }
     Ok(())
+}
+
+/// Divides `operations` into writes of about [`WRITE_BYTES`].
+fn group_operations(operations: Vec<Vec<u8>>) -> impl Iterator<Item = Vec<Vec<u8>>> {
+    let mut operations = operations.into_iter();
+    std::iter::from_fn(move || {
+        let (mut group, mut byte_count) = (Vec::new(), 0);
+        while byte_count < WRITE_BYTES
+            && let Some(operation) = operations.next()
+        {
+            byte_count += operation.len();
+            group.push(operation);
+        }
+        (!group.is_empty()).then_some(group)
+    })
 }
 
 fn read_hub_clocks(client: &BackgroundClient) -> HubClocks {

@@ -32,6 +32,7 @@ impl ConfirmedHistory for HubHistory<'_> {
     }
 
     fn read_checkpoint(&self, index: u64) -> Result<Vec<(PublicKey, Slice)>, ViewError> {
+        self.fleet.read_checkpoint_count.update(|count| count + 1);
         let entries = self.fleet.checkpoints[index as usize + 1]
             .outcomes
             .iter()
@@ -95,8 +96,9 @@ impl Fleet {
                 key: None,
                 delay_ms: 0,
             };
-            self.write_bytes(hub, write)
-                .expect("the precheck accepts a reconcile");
+            if self.write_bytes(hub, write).is_none() {
+                self.nodes[hub].reconciler = Default::default();
+            }
         }
         operations.len()
     }

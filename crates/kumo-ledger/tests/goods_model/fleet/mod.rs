@@ -4,6 +4,7 @@ mod clocks;
 mod hubs;
 mod writes;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -110,6 +111,8 @@ pub struct Fleet {
     pub fault: Option<Fault>,
     /// The events so far, if they are recorded.
     pub trace: Option<Vec<String>>,
+    /// The checkpoints that reconcilers have read.
+    pub read_checkpoint_count: Cell<usize>,
     logs: Vec<Log>,
     /// The state after each number of checkpoints.
     checkpoints: Vec<Rc<Checkpoint>>,
@@ -148,6 +151,7 @@ impl Fleet {
             max_checkpoint_length: 8,
             fault,
             trace: None,
+            read_checkpoint_count: Cell::default(),
             logs: Vec::new(),
             checkpoints: vec![Rc::new(genesis)],
         };

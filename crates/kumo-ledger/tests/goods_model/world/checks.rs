@@ -36,7 +36,7 @@ pub fn read_row(view: &Replay<'_>, site: &str, item: &str) -> StockRow {
     value.map_or_else(StockRow::default, |value| StockRow::decode(value).unwrap())
 }
 
-pub(super) fn list_conflicts(view: &Replay<'_>) -> Vec<EntryId> {
+pub fn list_conflicts(view: &Replay<'_>) -> Vec<EntryId> {
     let table = Conflict::encode_key(EntryId {
         log: Default::default(),
         index: 0,

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-pub use self::checks::{Statistics, read_row};
+pub use self::checks::{Statistics, list_conflicts, read_row};
 use self::shipments::Truck;
 use crate::faults::Fault;
 use crate::fleet::{Disk, Fleet, HOUR_MS, HUB_COUNT, Key, MINUTE_MS, Precheck, RULES_VERSION};

@@ -1,0 +1,204 @@
+//! Short histories of one row. Most are counterexamples that the random histories have found.
+
+use kumo_log::EntryId;
+use serde_json::{Value, json};
+
+use crate::fleet::{Fleet, HOUR_MS, Key, MINUTE_MS, Precheck, RULES_VERSION};
+use crate::world::{list_conflicts, read_row};
+
+const FIRST: usize = 2;
+const SECOND: usize = 3;
+
+/// Two hubs and two devices, which all see a balance of 100.
+struct Scenario {
+    fleet: Fleet,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        Self::with_clock_errors([0; 4])
+    }
+
+    fn with_clock_errors(error_hours: [i64; 4]) -> Self {
+        let mut fleet = Fleet::new(0, 2, RULES_VERSION, None);
+        let receipt =
+            json!({"type": "stock.receive", "site": "camp", "item": "rice", "quantity": 100});
+        fleet.write_entry(0, &receipt, Precheck::On).unwrap();
+        for (node, hours) in error_hours.into_iter().enumerate() {
+            fleet.set_wall_clock_error(node, hours * HOUR_MS);
+        }
+        (0..4).for_each(|node| fleet.synchronize_with_hub(node));
+        Self { fleet }
+    }
+
+    /// Saves `operation` on `node`, `minutes` after the last write.
+    fn write_after(
+        &mut self,
+        minutes: i64,
+        node: usize,
+        operation: Value,
+        key: Option<Key>,
+    ) -> EntryId {
+        self.fleet.now_ms += minutes * MINUTE_MS;
+        self.fleet
+            .write_request(node, &operation, Precheck::On, key, 0)
+            .unwrap()
+    }
+
+    /// Merges the entries of `nodes` in that order, and reconciles. Returns the balance and the flag.
+    fn reconcile_row(&mut self, nodes: &[usize]) -> (i64, bool) {
+        nodes
+            .iter()
+            .for_each(|&node| self.fleet.synchronize_with_hub(node));
+        self.fleet.reconcile_until_idle().unwrap();
+        let row = read_row(self.fleet.confirmed_view(), "camp", "rice");
+        (row.balance, row.needs_recount())
+    }
+
+    /// Returns an issue of 30 that has the present time as its `occurred_at`.
+    fn build_paper_record(&self) -> Value {
+        let mut issue = build_issue();
+        issue["occurred_at"] = json!(
+            jiff::Timestamp::from_millisecond(self.fleet.now_ms)
+                .unwrap()
+                .to_string()
+        );
+        issue
+    }
+}
+
+fn build_issue() -> Value {
+    json!({"type": "stock.issue", "site": "camp", "item": "rice", "quantity": 30})
+}
+
+fn build_count(counted: i64) -> Value {
+    json!({"type": "stock.count", "site": "camp", "item": "rice", "counted": counted})
+}
+
+#[test]
+fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error() {
+    for (minutes, expected_flag) in [(1, true), (12, true), (13, false)] {
+        let mut scenario = Scenario::with_clock_errors([-7, 900, 30, -2]);
+        scenario.write_after(60, FIRST, build_issue(), None);
+        scenario.write_after(minutes, SECOND, build_count(70), None);
+        scenario.write_after(0, SECOND, build_issue(), None);
+        assert_eq!(
+            scenario.reconcile_row(&[FIRST, SECOND]),
+            (40, expected_flag)
+        );
+    }
+}
+
+#[test]
+fn the_later_of_two_concurrent_counts_wins_and_closes_its_conflict() {
+    for (minutes, is_ambiguous) in [(5, true), (60, false)] {
+        let mut scenario = Scenario::new();
+        scenario.write_after(60, FIRST, build_count(95), None);
+        scenario.write_after(minutes, SECOND, build_count(90), None);
+        assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (90, is_ambiguous));
+        assert_eq!(
+            list_conflicts(scenario.fleet.confirmed_view()).len(),
+            usize::from(is_ambiguous)
+        );
+    }
+}
+
+#[test]
+fn evidence_that_follows_a_bundle_clears_the_flag() {
+    let mut scenario = Scenario::new();
+    scenario.fleet.reboot_machine(FIRST);
+    scenario.write_after(60, FIRST, build_issue(), None);
+    scenario.write_after(60, SECOND, build_count(70), None);
+    assert_eq!(scenario.reconcile_row(&[]), (70, true));
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (70, false));
+}
+
+#[test]
+fn a_retry_whose_first_attempt_preceded_the_count_keeps_the_flag() {
+    for (counting_node, is_removed) in [(FIRST, false), (SECOND, true)] {
+        let mut scenario = Scenario::new();
+        let (backup, key) = (
+            scenario.fleet.nodes[FIRST].disk.clone(),
+            Some(scenario.fleet.generate_key(FIRST)),
+        );
+        scenario.write_after(60, FIRST, build_issue(), key);
+        scenario.write_after(60, counting_node, build_count(70), None);
+        scenario.fleet.replace_disk(FIRST, backup);
+        scenario.fleet.restart_process(FIRST);
+        scenario.write_after(60, FIRST, build_issue(), key);
+        if is_removed {
+            scenario.fleet.remove_member(FIRST);
+        }
+        let (_, needs_recount) = scenario.reconcile_row(&[SECOND, FIRST]);
+        assert!(needs_recount);
+    }
+}
+
+#[test]
+fn a_paper_record_counts_by_its_date_unless_the_wall_clocks_disagree() {
+    for error_hours in [
+        [0; 4],
+        [0, 0, 0, 5],
+        [0, 0, 0, -5],
+        [-4, 0, -6, -8],
+        [4, 0, 6, 8],
+    ] {
+        for (is_before_count, sees_count) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let mut scenario = Scenario::with_clock_errors(error_hours);
+            let earlier_record = scenario.build_paper_record();
+            scenario.write_after(
+                60,
+                SECOND,
+                build_count(if is_before_count { 70 } else { 100 }),
+                None,
+            );
+            scenario.fleet.now_ms += HOUR_MS;
+            let record = if is_before_count {
+                earlier_record
+            } else {
+                scenario.build_paper_record()
+            };
+            if sees_count {
+                scenario.fleet.exchange_entries(FIRST, SECOND);
+            }
+            scenario.write_after(600, FIRST, record, None);
+            let (balance, needs_recount) = scenario.reconcile_row(&[SECOND, FIRST]);
+            assert!(
+                balance == 70 || needs_recount,
+                "{error_hours:?} give {balance}"
+            );
+            assert!(!needs_recount || error_hours != [0; 4]);
+        }
+    }
+}
+
+#[test]
+fn a_movement_with_the_present_time_follows_the_count_that_its_writer_has_just_saved() {
+    let mut scenario = Scenario::new();
+    scenario.write_after(60, FIRST, build_count(100), None);
+    scenario.write_after(0, FIRST, scenario.build_paper_record(), None);
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (70, false));
+}
+
+#[test]
+fn the_checkpoints_that_a_reconciliation_reads_do_not_grow_with_history() {
+    let read_counts = [3, 300].map(|day_count| {
+        let mut scenario = Scenario::new();
+        for node in [FIRST, SECOND].repeat(day_count) {
+            scenario.fleet.download_checkpoints(node);
+            scenario.write_after(12 * 60, node, build_count(100), None);
+            scenario.reconcile_row(&[node, FIRST]);
+        }
+        scenario.write_after(60, FIRST, build_issue(), None);
+        scenario.write_after(60, SECOND, build_count(70), None);
+        scenario.fleet.read_checkpoint_count.set(0);
+        assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (70, false));
+        scenario.fleet.read_checkpoint_count.get()
+    });
+    assert!(
+        read_counts.iter().all(|&count| count <= 8),
+        "{read_counts:?}"
+    );
+}
