@@ -41,7 +41,6 @@ mod resource_usage;
 mod rules;
 mod search;
 mod server;
-mod shortage;
 mod state;
 pub mod status;
 mod storage;

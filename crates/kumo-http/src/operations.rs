@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use bytes::Bytes;
-use kumo_ledger::query::has_content_acceptance;
+use kumo_ledger::query::{describe_shortage, has_content_acceptance};
 use kumo_ledger::reason::{INSUFFICIENT_STOCK, NOT_FOUND};
 use kumo_log::{EntryId, Hash, PublicKey};
 use kumo_node::{
@@ -25,7 +25,6 @@ use super::limits::{
 use super::names::resolve_operation_names;
 use super::read::{Cost, WithLengths, respond_from_view};
 use super::request::{Parameters, PathParameter, ReadQuery, serialize_as_text};
-use super::shortage::describe_shortage;
 use super::state::ApiState;
 
 /// The media type of a body with one operation per line.
@@ -376,6 +375,11 @@ async fn explain_rejection(
             if reason == INSUFFICIENT_STOCK || reason == NOT_FOUND =>
         {
             (index, reason)
+        }
+        NodeError::Request(RequestError::Refused { index, ref refusal })
+            if refusal.reason == INSUFFICIENT_STOCK =>
+        {
+            (index, refusal.reason)
         }
         _ => return None,
     };

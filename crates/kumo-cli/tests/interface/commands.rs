@@ -258,7 +258,7 @@ fn interface_benchmark_verifies_every_case() {
 
 #[test]
 fn a_file_that_fits_only_without_an_idempotency_key_is_saved_unless_a_key_is_given() {
-    let node = TestNode::start_founder();
+    let node = TestNode::start_with_rules(4);
     let put = json!({"type": "kv.put", "key": "k0", "value": "v".repeat(1640)});
     let lines = format!("{put}\n").repeat(10_000);
     node.assert_command_fails(

@@ -4,8 +4,8 @@ use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path, start_with_first_rules};
 use crate::support::{
-    Response, TestNode, build_issue, build_receive, copy_directory, format_lines, send_request,
-    wait_until,
+    Response, TestNode, build_issue, build_receive, copy_directory, format_lines,
+    get_rules_version, send_request, wait_until,
 };
 
 /// Corrects every group of conflicts with the CLI, and returns their number.
@@ -20,7 +20,14 @@ pub fn correct_all_groups(node: &TestNode) -> usize {
 
 /// Starts a hub that confirms `setup`, and devices that have seen it and are offline.
 pub fn start_partitioned<const N: usize>(setup: &[Value]) -> (TestNode, [TestNode; N]) {
-    let hub = TestNode::start_founder();
+    start_partitioned_with_rules(get_rules_version(), setup)
+}
+
+pub fn start_partitioned_with_rules<const N: usize>(
+    version: u32,
+    setup: &[Value],
+) -> (TestNode, [TestNode; N]) {
+    let hub = TestNode::start_with_rules(version);
     hub.write_confirmed(setup);
     let devices = start_offline_devices(&hub);
     (hub, devices)
@@ -213,10 +220,13 @@ fn goods_that_arrive_before_their_offer_are_usable_and_count_once() {
 
 #[test]
 fn an_acceptance_that_lost_to_a_cancellation_names_its_goods_and_is_corrected() {
-    let (hub, [mut device]) = start_partitioned(&[
-        build_receive("north", "rice", 20),
-        build_offer("north", "south", "rice", 20),
-    ]);
+    let (hub, [mut device]) = start_partitioned_with_rules(
+        4,
+        &[
+            build_receive("north", "rice", 20),
+            build_offer("north", "south", "rice", 20),
+        ],
+    );
     hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-2"})]);
     device.write(json!({"type": "handoff.accept", "handoff": "WB-2", "quantity": 18}));
     device.reconnect(&hub);
@@ -277,7 +287,7 @@ fn resolving_a_group_changes_no_stock_and_records_its_note() {
 
 #[test]
 fn an_acceptance_without_the_lot_of_its_offer_is_flagged() {
-    let hub = TestNode::start_founder();
+    let hub = TestNode::start_with_rules(4);
     let mut setup = [
         build_receive("north", "rice", 100),
         build_offer("north", "south", "rice", 30),
@@ -477,7 +487,7 @@ fn a_group_whose_resolution_exceeds_one_write_is_resolved() {
 
 #[test]
 fn the_precheck_refuses_an_acceptance_that_repeats_any_earlier_delivery() {
-    let hub = TestNode::start_founder();
+    let hub = TestNode::start_with_rules(4);
     let build_step = |verb: &str, quantity: u64| {
         json!({"type": format!("handoff.{verb}"), "handoff": "WB-17", "from": "depot", "to": "camp",
             "item": "rice", "quantity": quantity})
@@ -698,7 +708,7 @@ fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rul
 #[test]
 #[should_panic(expected = "the writer's count took the reserved goods")]
 fn known_issue_a_count_takes_reserved_goods_after_a_stale_count_of_its_writer() {
-    let hub = TestNode::start_founder();
+    let hub = TestNode::start_with_rules(4);
     let tablet = hub.start_member("tablet", &["writer"]);
     hub.write_confirmed(&[
         build_receive("north", "rice", 100),
@@ -748,7 +758,7 @@ fn known_issue_a_merge_under_the_first_rules_subtracts_an_issue_twice() {
 
 /// Returns a hub that has confirmed a delivery of 200, an offline device that lacks its offer, and its acceptance.
 fn start_with_delivery() -> (TestNode, TestNode, Value) {
-    let (hub, [device]) = start_partitioned(&[build_receive("depot", "rice", 1000)]);
+    let (hub, [device]) = start_partitioned_with_rules(4, &[build_receive("depot", "rice", 1000)]);
     let offer = build_offer("depot", "camp", "rice", 200);
     let mut acceptance = offer.clone();
     acceptance["type"] = "handoff.accept".into();

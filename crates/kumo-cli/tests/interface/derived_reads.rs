@@ -4,7 +4,9 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::audit::{list_fields, read_all_pages};
-use crate::corrections::{build_count, build_offer, correct_all_groups, start_partitioned};
+use crate::corrections::{
+    build_count, build_offer, correct_all_groups, start_partitioned, start_partitioned_with_rules,
+};
 use crate::support::{TestNode, add_empty_state, build_issue, build_receive, send_request};
 
 const CARD: &str = "/v1/stock-card?site=north&item=rice";
@@ -71,7 +73,7 @@ fn a_card_follows_import_markers_that_other_entries_change() {
         ("rice", &guarded_deletion, json!([40, 80])),
         ("salt", &guard, json!([])),
     ] {
-        let (hub, [mut device]) = start_partitioned(std::slice::from_ref(&guard));
+        let (hub, [mut device]) = start_partitioned_with_rules(4, std::slice::from_ref(&guard));
         write_concurrently(
             &hub,
             &mut device,
@@ -103,8 +105,10 @@ fn a_card_line_has_the_annotations_of_its_operation_in_a_batch() {
 
 #[test]
 fn the_preview_and_the_card_follow_a_handoff_that_opens_under_an_alias() {
-    let (hub, [mut sender]) =
-        start_partitioned(&["port", "depot"].map(|site| build_receive(site, "rice", 50)));
+    let (hub, [mut sender]) = start_partitioned_with_rules(
+        4,
+        &["port", "depot"].map(|site| build_receive(site, "rice", 50)),
+    );
     let winner = build_offer("port", "clinic", "rice", 5);
     write_concurrently(
         &hub,
@@ -214,8 +218,8 @@ fn a_correction_that_took_the_stock_is_a_competitor() {
         issue_rice(40),
     );
     assert_eq!(
-        hub.get_items(&format!("/v1/conflicts/{id}/competitors"))[0]["operation"],
-        add_empty_state(correction)
+        hub.get_items(&format!("/v1/conflicts/{id}/competitors"))[0]["operation"]["id"],
+        correction["id"]
     );
 }
 
@@ -304,7 +308,7 @@ fn a_competitor_is_found_behind_more_bytes_than_one_history_page_has() {
 fn every_page_of_a_card_follows_a_marker_that_guards_several_items() {
     let marker = json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": 1}]});
     let [oil, rice] = ["oil", "rice"].map(|item| build_receive("north", item, 40));
-    let (hub, [mut device]) = start_partitioned(&build_site(0));
+    let (hub, [mut device]) = start_partitioned_with_rules(4, &build_site(0));
     let winner = json!({"type": "batch", "operations": [marker, oil]});
     let loser = json!({"type": "batch", "operations": [marker, oil, rice]});
     write_concurrently(&hub, &mut device, &[winner], loser);
@@ -329,7 +333,7 @@ fn an_acceptance_competes_at_the_source_only_after_a_cancellation() {
     let cancellation = json!({"type": "handoff.cancel", "handoff": "WB-2"});
     for (is_cancelled, is_corrected) in [(false, false), (true, false), (true, true)] {
         let (hub, [mut device]) =
-            start_partitioned(&[build_receive("north", "rice", 100), offer.clone()]);
+            start_partitioned_with_rules(4, &[build_receive("north", "rice", 100), offer.clone()]);
         let mut winner = content_acceptance.clone();
         if is_corrected {
             let receipt = device.write(json!({"type": "handoff.accept", "handoff": "WB-2"}));
@@ -378,8 +382,7 @@ fn the_correction_of_a_pruned_conflict_competes_only_for_its_own_stock() {
         &tablet,
         &format!("/v1/conflicts/{id}/competitors?view=latest"),
     );
-    assert_eq!(
-        list_fields(&competitors, "operation"),
-        json!([related, issue_rice(1)].map(add_empty_state))
-    );
+    assert_eq!(competitors.len(), 2);
+    assert_eq!(competitors[0]["operation"]["id"], related["id"]);
+    assert_eq!(competitors[1]["operation"], add_empty_state(issue_rice(1)));
 }

@@ -264,3 +264,17 @@ fn history_has_times_and_distinguishes_the_keys_of_one_name() {
         assert_eq!(hub.get_quantities(""), json!({"north/rice/": 2}));
     }
 }
+
+#[test]
+fn a_command_uses_a_key_that_its_node_issued() {
+    let hub = TestNode::start_with_rules(5);
+    write_by_command(&hub, build_receive("north", "rice", 1));
+    let entry = &hub.get_items("/v1/history?writer=hub&descending=true")[0];
+    assert!(
+        matches!(
+            serde_json::from_value(entry["request"].clone()),
+            Ok(kumo_log::Request::Issued { .. })
+        ),
+        "{entry}"
+    );
+}

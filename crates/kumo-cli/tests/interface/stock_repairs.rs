@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::audit::{list_fields, read_all_pages};
-use crate::corrections::{build_offer, start_offline_devices};
+use crate::corrections::{build_offer, correct_all_groups, start_offline_devices};
 use crate::ledger_operations::add_fields;
 use crate::support::{TestNode, build_issue, build_receive, send_request, wait_until};
 
@@ -204,4 +204,24 @@ fn an_honest_issue_is_decided_apart_from_those_of_a_thief() {
     hub.run_json(&["conflicts", "resolve", get_id(&theft)]);
     assert_eq!(hub.get_quantities(""), json!({"depot/rice/": 995}));
     assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}
+
+#[test]
+fn an_acceptance_that_lost_to_a_cancellation_counts_once_that_is_reversed() {
+    let hub = start_depot(20);
+    let offer = build_offer("depot", "camp", "rice", 20);
+    hub.write_confirmed(std::slice::from_ref(&offer));
+    let [mut device] = start_offline_devices(&hub);
+    let cancellation = hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-2"})]);
+    device.write(json!({"type": "handoff.accept", "handoff": "WB-2", "quantity": 18}));
+    device.reconnect(&hub);
+    hub.run_json(&["reverse", get_id(&cancellation[0])]);
+    assert_eq!(correct_all_groups(&hub), 1);
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"camp/rice/": 18, "depot/rice/": 0})
+    );
+    let repetition = add_fields(offer, json!({"type": "handoff.accept", "quantity": 18}));
+    hub.post("/v1/operations", &repetition)
+        .assert_error(409, "not_found", "precheck=false");
 }

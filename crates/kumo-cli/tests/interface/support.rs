@@ -411,7 +411,11 @@ pub fn build_issue(site: &str, item: &str, quantity: u64) -> Value {
 
 /// Returns `operation` as history shows it, if its writer had seen no count of its rows.
 pub fn add_empty_state(mut operation: Value) -> Value {
-    operation["observed_state"] = "00".repeat(8).into();
+    if get_rules_version() < 5 {
+        operation["observed_state"] = "00".repeat(8).into();
+    } else {
+        (operation["observed_counts"], operation["observed_period"]) = (json!([0]), json!(0));
+    }
     operation
 }
 

@@ -22,7 +22,7 @@ async function resumeConfirmation(hubs) {
 }
 
 /** @param {Status} status */
-export function showHubAlert({ resumable_hubs: hubs = [], roles }) {
+export function showHubAlert({ resumable_hubs: hubs, roles }) {
   const container = getElement("hub-alert");
   const names = hubs.map((name) => isolateName(name)).join(", ");
   // A tap that was aimed at the page, or at an alert about other hubs, must not vouch for these.

@@ -78,7 +78,7 @@
  * @property {number} own_unconfirmed_count
  * @property {number | null} seconds_since_hub_contact
  * @property {string | null} confirmation_wait
- * @property {string[]} [resumable_hubs]
+ * @property {string[]} resumable_hubs
  * @property {SiteMerge[]} merges
  * @property {string[]} problems
  * @property {string[]} notices

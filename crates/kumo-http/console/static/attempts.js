@@ -11,12 +11,12 @@ import { describeNotes } from "./text.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
- * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length">} NodeState
+ * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length" | "rules_version">} NodeState
  * @typedef {object} WriteKey
  * @property {string} key
  * @property {string} [issuedBody] The JSON for which the node has issued the key.
  * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
- * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState}} Attempt `node` precedes the first request.
+ * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean}} Attempt `node` precedes the first request.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
@@ -28,9 +28,9 @@ const LATE_ATTEMPTS_KEY = "kumo.lateAttempts";
 let currentNode;
 
 /** Returns whether another member has answered than before. @param {Status} status */
-export function recordStatus({ public_key, run_id, name, length }) {
+export function recordStatus({ public_key, run_id, name, length, rules_version }) {
   const isOtherMember = public_key !== currentNode?.public_key;
-  currentNode = { public_key, run_id, name, length };
+  currentNode = { public_key, run_id, name, length, rules_version };
   return isOtherMember;
 }
 
@@ -216,7 +216,8 @@ export function isFinalRefusal(error) {
 async function postAttempt(attempt, dialogId) {
   let response;
   try {
-    const { path, body, key, issuedBody } = attempt;
+    const { body, key, issuedBody } = attempt;
+    const path = attempt.path + (attempt.skipsPrecheck ? "?precheck=false" : "");
     response = await postJson(path, body, issuedBody && issuedBody !== JSON.stringify(body) ? `${key};supersede` : key);
   } catch (error) {
     if (error instanceof ApiError && error.code === "idempotency_mismatch") return false;

@@ -40,6 +40,8 @@ import { describeOperation, describeReason, isolateName } from "./text.js";
  * @property {(values: any) => Promise<string | undefined>} [findWarning] The user must confirm its result.
  */
 
+const OVERRIDABLE_REASONS = ["insufficient_stock", "not_owner", "lot_held", "lot_expired"];
+
 export let refreshPage = async () => {};
 
 /** @param {() => Promise<void>} listener Redraws the page after a write. */
@@ -112,6 +114,8 @@ class WriteDialog {
   #isDismissed = false;
   /** @type {string | undefined} */
   #acceptedWarning;
+  /** Whether the user insists on the present values, which the precheck has refused. */
+  #skipsPrecheck = false;
   /** The unknown names that the user has confirmed. @type {Set<string>} */
   #acceptedNames = new Set();
   #alert = createElement("div", { role: "alert" });
@@ -130,6 +134,7 @@ class WriteDialog {
     this.#form.append(createElement("h2", {}, write.title), ...write.fields.map(createField), this.#alert, actions);
     this.#form.oninput = () => {
       this.#dialog.ariaDisabled = null;
+      this.#skipsPrecheck = false;
       this.#disabledDefaultButton.remove();
       // A question is about the previous values.
       if (this.#attempts.length === 0 || this.#alert.querySelector("button")) this.#alert.replaceChildren();
@@ -192,7 +197,8 @@ class WriteDialog {
       else if (this.#write.fields.length > 0) return this.#offerSecondWrite(attempt);
     } catch (error) {
       const message = this.#recordFailure(error, attempt);
-      if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError) this.showDialog(message);
+      if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError)
+        this.showDialog(message, this.#createOverride(error, attempt));
       return;
     } finally {
       showAttempts();
@@ -209,8 +215,23 @@ class WriteDialog {
       issuedBody,
       generatedName,
       dialogId: this.#id,
+      skipsPrecheck: this.#skipsPrecheck,
       node: getCurrentNode(),
     };
+  }
+
+  /** What really happened can be recorded although the ledger disagrees. @param {unknown} error @param {Attempt} [attempt] */
+  #createOverride(error, attempt) {
+    const isCount = attempt?.body.type === "stock.count" && (attempt.node?.rules_version ?? 0) >= 5;
+    if (!(isRefusal(error) && OVERRIDABLE_REASONS.includes(error.code) && (isCount || attempt?.body.completed)))
+      return "";
+    const saveAnyway = () => {
+      this.#skipsPrecheck = true;
+      this.#form.requestSubmit();
+    };
+    return createActions(
+      createButton(`${isCount ? "The count is right" : "The goods have already left"}: record it`, saveAnyway),
+    );
   }
 
   /** Returns the attempt of another dialog that `values` equal. @param {Record<string, any>} values @param {Attempt[]} unknownAttempts */

@@ -102,6 +102,8 @@ let browser;
 const violations = [];
 /** The nodes whose console the test may open. @type {TestNode[]} */
 let consoleNodes = [];
+/** @type {TestNode[]} */
+const addedHubs = [];
 
 export async function startFixture() {
   root = mkdtempSync(join(tmpdir(), "kumo-console-"));
@@ -132,8 +134,27 @@ export async function startFixture() {
   page.on("request", (request) => isConsoleUrl(request.url()) || violations.push(request.url()));
 }
 
+/** @param {string} name */
+export async function startHub(name) {
+  const node = new TestNode(name, hub.listenAddress.replace(/\d+:\d+$/, String(3 + addedHubs.length)));
+  addedHubs.push(node);
+  const { public_key: publicKey } = node.runCommand(["init", "--database", hub.runCommand(["status"]).database_id]);
+  hub.runCommand(["member", "add", publicKey, "--name", name, "--role", "reader"]);
+  await node.start("--peer", hub.listenAddress);
+  await waitUntil(() => {
+    try {
+      return hub.runCommand(["member", "add", publicKey, "--name", name, "--role", "confirmer"]);
+    } catch (error) {
+      assert.match(String(error), /not_caught_up/);
+      return false;
+    }
+  });
+  await waitUntil(() => [hub, node].every((member) => member.runCommand(["status"]).quorum));
+  return node;
+}
+
 export async function stopFixture() {
-  await Promise.all([browser?.close(), hub.stop(), device.stop()]);
+  await Promise.all([browser?.close(), ...[hub, device, ...addedHubs.splice(0)].map((node) => node.stop())]);
   rmSync(root, { recursive: true });
   assert.deepEqual(violations.splice(0), []);
 }

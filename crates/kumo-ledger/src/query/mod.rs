@@ -9,6 +9,7 @@ mod policies;
 mod preview;
 mod recount_reasons;
 mod reservations;
+mod shortage;
 mod stock;
 mod tasks;
 mod transit;
@@ -38,6 +39,7 @@ pub use self::policies::{
 };
 pub use self::recount_reasons::RecountReason;
 pub use self::reservations::{filter_reservations, list_reservations};
+pub use self::shortage::describe_shortage;
 pub use self::stock::{StockItem, list_losses, list_recounts, list_stock, list_stock_with_emptied};
 pub use self::tasks::{get_task, list_tasks};
 pub use self::transit::{

@@ -32,7 +32,11 @@ impl Executor<'_> {
             Mode::Reject(Reason::DUPLICATE) => causes |= RecountCauses::POSSIBLE_RETRY,
             Mode::Reject(_) => causes |= RecountCauses::REJECTED_ENTRY,
             Mode::Apply | Mode::Precheck => {
-                self.check_count(count, has_missed_count && !writer.is_outdated, row.reserved);
+                self.check_count(
+                    count,
+                    has_missed_count && !writer.is_outdated,
+                    row.reserved.min(row.quantity()),
+                );
                 let mut observed_balance = count.observed_balance.unwrap_or(row.balance);
                 if !causes.intersects(RecountCauses::CONCURRENT | RecountCauses::STALE_COUNT) {
                     observed_balance = row.balance;

@@ -58,7 +58,11 @@ pub async fn import_stock(
     let mut lots = group_rows(items)?;
     if !is_repeat_allowed {
         lots = select_new_lots(client, lots, empty_items).await?;
+        let status: Value = client.get_json("/v1/status").await?;
         for lot in &mut lots {
+            if status["rules_version"].as_u64() >= Some(5) {
+                convert_to_counts(&mut lot.operations);
+            }
             // A correction compares the last marker, which is therefore the lot's own.
             let markers = lot.escaped_markers.last().into_iter().chain([&lot.marker]);
             let transactions = markers.map(|marker| {
@@ -81,6 +85,19 @@ pub async fn import_stock(
     };
     let result = json!({"row_count": items.len(), "skipped_row_count": skipped_count, "already_imported": saved_count == 0});
     Ok((result, text))
+}
+
+/// Replaces the receipts of an empty lot by counts of their running total, which no correction adds twice.
+fn convert_to_counts(receipts: &mut [Value]) {
+    let mut total = 0;
+    for operation in receipts {
+        operation["observed_quantity"] = total.into();
+        total += get_quantity(operation);
+        (operation["type"], operation["counted"]) = ("stock.count".into(), total.into());
+        if let Some(fields) = operation.as_object_mut() {
+            fields.remove("quantity");
+        }
+    }
 }
 
 /// The marker's key for the `site`, `item` and `lot` of an operation or a stock row.

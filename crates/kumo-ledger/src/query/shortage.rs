@@ -1,8 +1,9 @@
 //! Explains an `insufficient_stock` rejection with the stock that there is.
 
-use kumo_ledger::query::{self, PageRequest, StockItem};
 use kumo_view::ViewReader;
 use serde_json::Value;
+
+use super::{PageRequest, StockItem, list_stock};
 
 /// The most lots that are read, and the most that a message lists.
 const MAX_READ_LOTS: usize = 1000;
@@ -10,8 +11,7 @@ const MAX_LISTED_LOTS: usize = 5;
 
 /// Describes the first part of `operation` that takes more than its lot has in `reader`.
 pub fn describe_shortage(reader: &ViewReader, operation: &[u8]) -> Option<String> {
-    let operation: Value =
-        serde_json::from_str(kumo_ledger::format_operation(operation).get()).ok()?;
+    let operation: Value = serde_json::from_str(crate::format_operation(operation).get()).ok()?;
     match operation["operations"].as_array() {
         Some(parts) => parts.iter().find_map(|part| describe_part(reader, part)),
         None => describe_part(reader, &operation),
@@ -36,7 +36,7 @@ fn describe_part(reader: &ViewReader, part: &Value) -> Option<String> {
         after: None,
         limit: MAX_READ_LOTS,
     };
-    let page = query::list_stock(reader, Some(site), Some(item), request).ok()?;
+    let page = list_stock(reader, Some(site), Some(item), request).ok()?;
     let count_unreserved = |row: &StockItem| row.quantity.saturating_sub(row.reserved);
     let available = (page.items.iter().find(|row| row.lot == lot)).map_or(0, count_unreserved);
     if available >= quantity || page.next.is_some() {
