@@ -160,7 +160,8 @@ impl<'a> EffectsBuilder<'a> {
         let log = header.log_id(database);
         let is_closed = (self.base.logs().get(&log)).is_some_and(|state| state.is_closed)
             || (self.effects.iter()).any(|effect| effect.closed_log == Some(header));
-        if !is_closed && branch.head.log == log && branch.verify(&header, database) {
+        let is_waived = self.membership.get_waiver(&log).is_some();
+        if !is_closed && !is_waived && branch.head.log == log && branch.verify(&header, database) {
             let member = self.membership.get_member(&header.writer);
             let member = member.filter(|member| !member.roles.is_empty());
             let removal = member.map(|member| Change::Remove(member.name.clone()));
@@ -170,7 +171,9 @@ impl<'a> EffectsBuilder<'a> {
 
     /// Whether an admin may make the changes of `entry`, and its checks at `checkpoint_count` still hold.
     fn is_applicable(&self, entry: &MembershipEntry, checkpoint_count: u64) -> bool {
+        let is_obsolete_waiver = |change: &Change| matches!(change, Change::WaiveEntries(waiver) if !waiver.is_pending(self.base));
         entry.changes.iter().all(Change::is_permitted_for_admin)
+            && !entry.changes.iter().any(is_obsolete_waiver)
             && !self.has_unseen_member_change(entry, checkpoint_count)
             && !self.has_unseen_confirmer_change(&entry.changes, checkpoint_count)
     }

@@ -1,6 +1,6 @@
 //! Checkpoints after which a writer may have seen other entries than those that precede its own.
 
-use crate::{Checkpoint, Membership, Role};
+use crate::{Change, Checkpoint, Membership, RangeWaiver, Role};
 
 /// The start of the log nonce that marks a recovery checkpoint.
 pub const RECOVERY_MARKER_PREFIX: &[u8; 8] = b"recovery";
@@ -10,7 +10,17 @@ impl Checkpoint {
     pub fn has_gap(&self, membership: &Membership) -> bool {
         let mut effects = self.effects.iter();
         effects.any(|effect| effect.changes.is_empty() || effect.closed_log.is_some())
+            || self.iter_waivers().next().is_some()
             || self.is_merge(membership)
+    }
+
+    /// The waivers of entries that the checkpoint confirms.
+    pub fn iter_waivers(&self) -> impl Iterator<Item = &RangeWaiver> {
+        let changes = self.effects.iter().flat_map(|effect| &effect.changes);
+        changes.filter_map(|change| match change {
+            Change::WaiveEntries(waiver) => Some(waiver),
+            _ => None,
+        })
     }
 
     /// Whether this is a recovery checkpoint that confirms the entries of another chain.

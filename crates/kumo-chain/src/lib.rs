@@ -15,6 +15,7 @@ mod membership;
 mod membership_entry;
 mod parameters;
 mod period;
+mod range_waiver;
 mod role;
 mod snapshot;
 mod state;
@@ -31,6 +32,7 @@ pub use membership::{
 pub use membership_entry::{MembershipEntry, decode_changes, iter_effective_changes};
 pub use parameters::{DEFAULT_PERIOD_LENGTH, FIRST_PROTOCOL_VERSION, PROTOCOL_VERSION, Parameters};
 pub use period::{PeriodHistory, Periods};
+pub use range_waiver::{MAX_KEPT_RANGES, RangeWaiver};
 pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,

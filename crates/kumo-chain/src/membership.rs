@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use imbl::OrdMap;
-use kumo_log::{PublicKey, codec};
+use kumo_log::{LogId, PublicKey, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PROTOCOL_VERSION, Parameters, PeriodHistory, Periods, Role, Roles, parameters::VersionedField,
-    term::TermHistory,
+    PROTOCOL_VERSION, Parameters, PeriodHistory, Periods, RangeWaiver, Role, Roles,
+    parameters::VersionedField, term::TermHistory,
 };
 
 /// The longest member name.
@@ -46,6 +46,8 @@ pub enum Change {
     StartTerm(u64),
     /// The confirmers that result from the checkpoint's other effects. No admin may make this change.
     StartEpoch(Vec<PublicKey>),
+    /// Gives up destroyed entries of a log. It replaces an earlier waiver of that log.
+    WaiveEntries(RangeWaiver),
 }
 
 impl Change {
@@ -118,6 +120,12 @@ pub enum ChangeError {
     /// A period would have no entries.
     #[error("period_length must be at least 1")]
     PeriodLength,
+    /// The ranges of a waiver are malformed.
+    #[error(
+        "kept_ranges must be 1 to {} non-empty ranges in ascending order",
+        crate::MAX_KEPT_RANGES
+    )]
+    KeptRanges,
 }
 
 /// The history of every key's roles. Cloning is O(1).
@@ -137,6 +145,7 @@ struct Settings {
     parameters: Vec<(u64, Parameters)>,
     periods: PeriodHistory,
     terms: TermHistory,
+    waivers: OrdMap<LogId, RangeWaiver>,
 }
 
 /// The encoding of [`Settings`], which under protocol version 1 is that of earlier releases.
@@ -147,6 +156,7 @@ type SettingsRecord = VersionedField<
         Vec<(u64, u32)>,
         PeriodHistory,
         TermHistory,
+        OrdMap<LogId, RangeWaiver>,
     ),
 >;
 
@@ -159,6 +169,7 @@ impl From<Settings> for SettingsRecord {
                 settings.rules_versions,
                 settings.periods,
                 settings.terms,
+                settings.waivers,
             )),
         }
     }
@@ -171,11 +182,12 @@ impl From<SettingsRecord> for Settings {
                 rules_versions,
                 ..Self::default()
             },
-            VersionedField::Later((parameters, rules_versions, periods, terms)) => Self {
+            VersionedField::Later((parameters, rules_versions, periods, terms, waivers)) => Self {
                 rules_versions,
                 parameters,
                 periods,
                 terms,
+                waivers,
             },
         }
     }
@@ -361,6 +373,16 @@ impl Membership {
         item.map(|(count, _)| *count)
     }
 
+    /// The newest waiver of entries of `log`.
+    pub fn get_waiver(&self, log: &LogId) -> Option<&RangeWaiver> {
+        self.settings.waivers.get(log)
+    }
+
+    /// The newest waiver of each log that has one.
+    pub fn iter_waivers(&self) -> impl Iterator<Item = &RangeWaiver> {
+        self.settings.waivers.values()
+    }
+
     pub(crate) fn terms(&self) -> &TermHistory {
         &self.settings.terms
     }
@@ -448,6 +470,11 @@ impl Membership {
                     return Err(ChangeError::RulesVersion(*version));
                 }
                 versions.push((checkpoint_count, *version));
+                return Ok(());
+            }
+            Change::WaiveEntries(waiver) => {
+                waiver.check_ranges()?;
+                self.settings.waivers.insert(waiver.log, waiver.clone());
                 return Ok(());
             }
             Change::StartTerm(_) | Change::StartEpoch(_) => return Ok(()),

@@ -103,6 +103,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::delete_member))
         .routes(routes!(fleet::list_fleet))
         .routes(routes!(waivers::post_waiver))
+        .routes(routes!(waivers::post_range_waiver))
         .routes(routes!(invitations::post_invitation))
         .routes(routes!(rules::upgrade_rules))
         .routes(routes!(status::get_status))

@@ -41,6 +41,17 @@ pub enum Request {
         /// The operation's index in the write.
         index: u64,
     },
+    /// No operation. The entry has the index of one that an admin has waived.
+    Placeholder,
+    /// A copy of a waived operation, which a view lists as a conflict.
+    LateCopy {
+        /// The series of the waived entry's log.
+        series: u64,
+        /// Its index in that log.
+        index: u64,
+        /// Its checkpoint count.
+        checkpoint_count: u64,
+    },
 }
 
 impl Request {
@@ -75,7 +86,7 @@ pub struct RequestFields {
 
 impl RequestFields {
     /// The number of forms.
-    pub(crate) const FORM_COUNT: u8 = 4;
+    pub(crate) const FORM_COUNT: u8 = 6;
 
     /// Empty fields of the form that entries of `kind` have, if they have a request.
     #[inline(always)]
@@ -96,7 +107,7 @@ impl RequestFields {
     /// The number of low bytes of `id` that the form uses.
     #[inline(always)]
     pub fn id_length(&self) -> usize {
-        [0, 6, 4, 6][usize::from(self.form % Self::FORM_COUNT)]
+        [0, 6, 4, 6, 0, 6][usize::from(self.form % Self::FORM_COUNT)]
     }
 
     /// Appends the canonical bytes to `output`.
@@ -145,6 +156,12 @@ impl From<Request> for RequestFields {
                 observed_count,
                 index,
             } => (3, [observed_count, index], tag),
+            Request::Placeholder => (4, [0, 0], 0),
+            Request::LateCopy {
+                series,
+                index,
+                checkpoint_count,
+            } => (5, [index, checkpoint_count], series),
         };
         Self { form, counters, id }
     }
@@ -165,6 +182,12 @@ impl From<RequestFields> for Request {
             2 => Self::ShortTag {
                 tag: id as u32,
                 observed_count: counters[0],
+            },
+            4 => Self::Placeholder,
+            5 => Self::LateCopy {
+                series: id,
+                index: counters[0],
+                checkpoint_count: counters[1],
             },
             _ => Self::LongTag {
                 tag: id,

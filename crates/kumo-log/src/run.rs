@@ -187,6 +187,12 @@ impl LogWriter {
         }
     }
 
+    /// Continues the log at `length`, where its chain has `hash`. That forks the log, unless its entries are waived.
+    pub fn with_end(mut self, length: u64, hash: Hash) -> Self {
+        (self.head.length, self.hash) = (length, hash);
+        self
+    }
+
     /// Identifies the log and its writer.
     pub fn header(&self) -> LogHeader {
         self.header

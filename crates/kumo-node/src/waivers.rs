@@ -7,7 +7,8 @@ use std::{
 
 use kumo_chain::Role;
 use kumo_log::{EntryId, LogId};
-use kumo_replica::{MissingLogsRequest, Request, RequestError, Waiver};
+use kumo_replica::{MissingLogsRequest, Request, RequestError, Waiver, has_released_entries};
+use kumo_view::ViewKind;
 
 use crate::{Node, NodeError};
 
@@ -54,6 +55,17 @@ impl Node {
             }
         }
         Ok(self.save_entries(Request::WaiveLogs(waiver)).await?.first)
+    }
+
+    /// Whether the waiver `id` is confirmed, and has released no entry. That happens if the lost entries arrived first.
+    pub fn is_waiver_without_effect(&self, id: EntryId) -> Result<bool, NodeError> {
+        let receipt = self
+            .read_view(ViewKind::Confirmed)?
+            .get_receipt(id)
+            .map_err(RequestError::from)?;
+        let result =
+            receipt.map(|receipt| has_released_entries(&self.shared().history, receipt.position));
+        Ok(result.transpose().map_err(RequestError::from)? == Some(false))
     }
 
     /// The logs that any admin may waive, according to this node if it is a hub, and else to the nearest hub.

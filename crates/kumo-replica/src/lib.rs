@@ -44,7 +44,9 @@ pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::divergence::ChainFault;
 pub use replication::forks::BranchRequest;
 pub use replication::message_jobs::MessageJob;
-pub use replication::missing_logs::{BlockedWriter, MissingLogsRequest, Waiver};
+pub use replication::missing_logs::{
+    BlockedWriter, MissingLogsRequest, Waiver, has_released_entries,
+};
 pub use rpc::application_queries::ApplicationQuery;
 pub use rpc::message::{RpcMessage, SignedRequest, SignedResponse};
 pub use rpc::ping::{PingRequest, PingResponse};

@@ -100,6 +100,17 @@ impl FrameFile {
         (self.file.write_at(frames.offset, &frames.bytes)).context("write", &self.path)
     }
 
+    /// Writes zeros at `range`, one sector at a time. A larger write can make Linux cache them as one folio, all of
+    /// which each later write makes dirty.
+    pub fn write_zeros(&self, range: Range<u64>) -> Result<(), StoreError> {
+        split_into_sectors(range).try_for_each(|Range { start, end }| {
+            let zeros = &[0; SECTOR_LENGTH as usize][..(end - start) as usize];
+            self.file
+                .write_at(start, zeros)
+                .context("write", &self.path)
+        })
+    }
+
     /// Makes the readable bytes from `offset` on durable, also if an earlier process failed to sync them.
     /// The kernel may have kept those in its cache and marked them clean, so they are written again.
     pub fn rewrite_and_sync(&self, offset: u64) -> Result<(), StoreError> {
@@ -219,11 +230,6 @@ impl FrameBuffer {
     /// Returns the file offset of the next frame.
     pub fn get_end(&self) -> u64 {
         self.offset + self.bytes.len() as u64
-    }
-
-    /// Adds zeros up to the file offset `end`.
-    pub fn pad_to(&mut self, end: u64) {
-        self.bytes.resize((end - self.offset) as usize, 0);
     }
 
     /// Adds a frame whose payload is the concatenation of `parts`, and returns its file offset.

@@ -430,6 +430,16 @@ impl Storage {
         self.apply_change(|storage| storage.wal.change_records(changes))
     }
 
+    /// Like [`change_records`](Self::change_records), but no power loss keeps a later checkpoint without `changes`. It
+    /// blocks on an fsync of the WAL.
+    pub fn change_records_before_history(
+        &mut self,
+        changes: Vec<RecordChange>,
+    ) -> Result<(), StoreError> {
+        self.change_records(changes)?;
+        self.run_write(|storage| storage.wal.sync_files().map_err(StoreError::into_stopped))
+    }
+
     /// Counts the changes since [`open`](Self::open). A change is durable once
     /// [`durable_sequence`](Self::durable_sequence) reaches the value that this had after it.
     pub fn sequence(&self) -> u64 {

@@ -239,9 +239,8 @@ impl SyncedEndFile {
         file.overwrite_frames(&frames)?;
         self.mirror_end = frames.get_end();
         if is_growing {
-            let mut padding = FrameBuffer::new(self.mirror_end);
-            padding.pad_to(self.mirror_end.next_multiple_of(update.allocation_bytes));
-            is_accepted(file.overwrite_frames(&padding))?;
+            let end = self.mirror_end.next_multiple_of(update.allocation_bytes);
+            is_accepted(file.write_zeros(self.mirror_end..end))?;
         }
         Ok(())
     }

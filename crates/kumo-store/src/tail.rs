@@ -21,9 +21,11 @@ pub(crate) struct Tail {
     /// Runs in the WAL whose predecessors were lost, by log, start index and WAL id, with their end
     /// index. They may be the only copy of a saved write, so they wait for a peer to fill the gap.
     detached_runs: BTreeMap<LogId, BTreeMap<(u64, u64), u64>>,
+    /// The writer of each log in `detached_runs`.
+    pub detached_writers: BTreeMap<LogId, PublicKey>,
     /// The batches that have a detached run, by WAL id.
     pins: BTreeMap<u64, Pin>,
-    reattached_ranges: Vec<(LogId, Range<u64>)>,
+    pub reattached_ranges: Vec<(LogId, Range<u64>)>,
     /// The runs that were in the WAL at the start, and contradict the chain.
     losing_runs: Vec<Run>,
     /// The runs of each log that were in the WAL at the start, and begin below its confirmed length.
@@ -103,6 +105,7 @@ impl Tail {
         let mut tail = Self {
             graph: Graph::new(chain),
             detached_runs: BTreeMap::new(),
+            detached_writers: BTreeMap::new(),
             pins: BTreeMap::new(),
             reattached_ranges: Vec::new(),
             losing_runs: Vec::new(),
@@ -137,6 +140,7 @@ impl Tail {
         runs.remove(&(start, id));
         if runs.is_empty() {
             self.detached_runs.remove(&log);
+            self.detached_writers.remove(&log);
         }
         let pin = self.pins.entry(id).or_default();
         pin.detached_run_count -= 1;
@@ -215,8 +219,9 @@ impl Tail {
         loop {
             let mut ready_runs = BTreeMap::<u64, Vec<(LogId, u64)>>::new();
             for (log, runs) in &self.detached_runs {
-                let first = runs.keys().next();
-                if let Some(&(start, id)) = first.filter(|key| !self.is_after_gap(log, key.0)) {
+                if let Some((&(start, id), &end)) = runs.first_key_value()
+                    && !self.is_detached(log, start..end)
+                {
                     ready_runs.entry(id).or_default().push((*log, start));
                 }
             }
@@ -334,7 +339,7 @@ impl Tail {
 
     fn read_detached_runs(&self, stored: &StoredBatch) -> Result<Vec<Run>, StoreError> {
         let (_, mut runs) = Batch::decode(stored.read_content()?.1)?.into_parts();
-        runs.retain(|run| self.is_after_gap(&run.slice.log, run.slice.start));
+        runs.retain(|run| self.is_detached(&run.slice.log, run.slice.start..run.slice.end()));
         Ok(runs)
     }
 
@@ -425,7 +430,8 @@ impl Tail {
         });
         self.losing_runs.extend(forks);
         for run in directory {
-            if self.is_after_gap(&run.log, run.start) {
+            if self.is_detached(&run.log, run.start..run.end) {
+                self.detached_writers.insert(run.log, run.header.writer);
                 let runs = self.detached_runs.entry(run.log).or_default();
                 if runs.insert((run.start, stored.id), run.end).is_none() {
                     self.pins.entry(stored.id).or_default().detached_run_count += 1;
@@ -463,15 +469,17 @@ impl Tail {
         Ok(())
     }
 
-    fn is_after_gap(&self, log: &LogId, start: u64) -> bool {
-        let is_closed = || {
-            self.graph
-                .chain()
-                .logs()
-                .get(log)
-                .is_some_and(|state| state.is_closed)
-        };
-        start > self.graph.get_stored_length(log) && !is_closed()
+    /// Whether the run of `log` at `indexes` must wait outside the graph. After a waiver, its hash chain may never
+    /// attach, so it waits until its writer has signed it again.
+    fn is_detached(&self, log: &LogId, indexes: Range<u64>) -> bool {
+        let (chain, stored_length) = (self.graph.chain(), self.graph.get_stored_length(log));
+        match chain.membership().get_waiver(log) {
+            Some(waiver) => indexes.end > stored_length && waiver.is_pending(chain),
+            None => {
+                indexes.start > stored_length
+                    && !(chain.logs().get(log)).is_some_and(|state| state.is_closed)
+            }
+        }
     }
 
     fn release_batch(&mut self, wal: &mut Wal, id: u64) {

@@ -20,6 +20,8 @@ impl Reason {
     pub const DUPLICATE: Self = Self::from_parts(6, "duplicate");
     /// The operation writes more than [`MAX_WRITTEN_BYTES`](crate::MAX_WRITTEN_BYTES).
     pub const TOO_LARGE: Self = Self::from_parts(7, "too_large");
+    /// An admin has given up the operation as destroyed. The entry is its placeholder, or a copy that turned up later.
+    pub const WAIVED: Self = Self::from_parts(8, "waived");
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
 
@@ -111,6 +113,7 @@ impl OutcomeCode {
             Reason::INVALID_CHANGE,
             Reason::DUPLICATE,
             Reason::TOO_LARGE,
+            Reason::WAIVED,
         ];
         let mut reasons = built_in.iter().chain(application.reasons());
         let reason = reasons.find(|reason| reason.code == self.0).copied();

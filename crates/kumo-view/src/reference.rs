@@ -124,11 +124,12 @@ impl<'a> Replay<'a> {
         let resolved_keys = transaction.keys;
         let context = &Context {
             may_be_duplicate: attempt == Attempt::Undecidable,
+            checkpoint_count: requests::get_seen_checkpoint_count(context, request),
             ..*context
         };
         let duplicate = (attempt == Attempt::Duplicate).then_some(Reason::DUPLICATE);
         let (outcome, is_conflict) =
-            self.execute_operation(context, operation, writer_applied, duplicate);
+            self.execute_operation(context, operation, writer_applied, attempt.rejection());
         let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
         let mut transaction = BufferedTransaction::new(context, &self.rows, &keys);
         (transaction.keys, transaction.may_write_requests) = (resolved_keys, true);
@@ -143,13 +144,14 @@ impl<'a> Replay<'a> {
         context: &Context<'_>,
         operation: &[u8],
         writer_applied: bool,
-        duplicate: Option<Reason>,
+        rejection: Option<Reason>,
     ) -> (Outcome, bool) {
+        let duplicate = rejection.filter(|reason| *reason == Reason::DUPLICATE);
         let mut transaction = self.begin_transaction(context, operation);
         transaction.is_rejected_by_writer = !writer_applied;
         let outcome = if context.writer.is_revoked {
             Outcome::Rejected(Reason::WRITER_REVOKED)
-        } else if let Some(reason) = self.rejections.get(&context.id).copied().or(duplicate) {
+        } else if let Some(reason) = self.rejections.get(&context.id).copied().or(rejection) {
             Outcome::Rejected(reason)
         } else {
             self.application.apply(operation, context, &mut transaction)

@@ -22,6 +22,11 @@ pub enum LogCommand {
         /// A member whose disk is destroyed, so that it cannot report that it lacks the entries. Repeatable.
         #[arg(long = "destroyed", value_name = "MEMBER")]
         destroyed_members: Vec<String>,
+        /// Instead, keep these intact entries of one log, and give up its others. The status of the log's
+        /// writer names the ranges. A copy of another entry that turns up later becomes a conflict.
+        #[arg(long = "keep", value_name = "FIRST-LAST", value_delimiter = ',',
+            value_parser = parse_index_range, conflicts_with = "destroyed_members")]
+        kept_ranges: Vec<[u64; 2]>,
     },
 }
 
@@ -30,17 +35,29 @@ pub async fn run_log_command(
     LogCommand::Waive {
         logs,
         destroyed_members,
+        kept_ranges,
     }: LogCommand,
     is_json: bool,
 ) -> Result<()> {
-    let request = client.build_request(Method::POST, "/v1/waivers");
-    let mut body = json!({"logs": logs});
-    // A node of an earlier release refuses the field.
-    if !destroyed_members.is_empty() {
-        body["destroyed_members"] = json!(destroyed_members);
-    }
-    let request = request.json(&body);
+    let (path, body) = match &logs[..] {
+        _ if kept_ranges.is_empty() => (
+            "/v1/waivers",
+            json!({"logs": logs, "destroyed_members": destroyed_members}),
+        ),
+        [log] => (
+            "/v1/waivers/ranges",
+            json!({"log": log, "kept_ranges": kept_ranges}),
+        ),
+        _ => anyhow::bail!("--keep applies to one log, not to {}", logs.len()),
+    };
+    let request = client.build_request(Method::POST, path).json(&body);
     let response = client.fetch_object(request, is_change_receipt).await?;
     let text = describe_change("The waiver", &response);
     Ok(print_result(is_json, &response, &text)?)
+}
+
+fn parse_index_range(text: &str) -> Result<[u64; 2], String> {
+    (text.split_once('-'))
+        .and_then(|(first, last)| Some([first.parse().ok()?, last.parse().ok()?]))
+        .ok_or_else(|| "expected two indexes, such as 4-17".to_owned())
 }

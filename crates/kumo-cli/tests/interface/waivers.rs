@@ -91,8 +91,7 @@ fn a_write_behind_a_damaged_one_is_detached_until_a_neighbour_supplies_that() {
 }
 
 #[test]
-#[should_panic(expected = "the write counts twice")]
-fn known_issue_a_write_that_is_entered_again_counts_twice_if_a_copy_turns_up() {
+fn a_write_that_is_entered_again_after_a_waiver_counts_once_if_a_copy_turns_up() {
     let mut hub = TestNode::start_founder();
     let [mut neighbour, mut device] =
         ["neighbour", "device"].map(|name| hub.start_member(name, &["writer"]));
@@ -101,8 +100,9 @@ fn known_issue_a_write_that_is_entered_again_counts_twice_if_a_copy_turns_up() {
     assert!(device.terminate());
     device.start(&["--site", "neighbour", "--peer", &neighbour.listen_address]);
     device.wait_until_ready();
-    put_value(&device, "damaged-key").expect_ok();
-    device.write(build_receive("north", "rice", 10));
+    let destroyed_write = build_receive("north", "damaged-key", 7);
+    let destroyed_id = device.write(destroyed_write.clone())["id"].take();
+    let intact_id = device.write(build_receive("north", "rice", 10))["id"].take();
     wait_until("the neighbour has both writes", || {
         neighbour.get_quantities("")["north/rice/"] == 10
     });
@@ -111,17 +111,65 @@ fn known_issue_a_write_that_is_entered_again_counts_twice_if_a_copy_turns_up() {
 
     hub.start(&["--site", "hub"]);
     device.start(&["--site", "device", "--peer", &hub.listen_address]);
-    device.wait_until_ready();
-    device.write(build_receive("north", "rice", 10));
-    device.run_json(&["storage", "acknowledge-loss"]);
-    neighbour.start(&["--site", "neighbour", "--peer", &hub.listen_address]);
-    wait_for_key(&hub, "damaged-key");
-    neighbour.wait_for_same_view(&hub);
+    let (log, _) = intact_id.as_str().unwrap().split_once(':').unwrap();
+    for (ranges, error) in [
+        ("1", "two indexes"),
+        ("2-1", "kept_ranges"),
+        ("3-4,1-1", "kept_ranges"),
+    ] {
+        hub.assert_command_fails(&["log", "waive", log, "--keep", ranges], b"", error);
+    }
+    run_suggested_waiver(&device, &hub);
+    let new_id = device.write_confirmed(&[destroyed_write])[0]["id"].take();
+    let receipt = device.get(&format!(
+        "/v1/operations/{}",
+        destroyed_id.as_str().unwrap()
+    ));
+    assert_eq!(receipt.expect_ok()["reason"], "waived");
     assert_eq!(
-        hub.get_quantities("")["north/rice/"],
-        10,
-        "the write counts twice"
+        list_confirmed_ids(&device),
+        [destroyed_id, intact_id.clone(), new_id]
     );
+    hub.wait_for_same_view(&device);
+    hub.assert_command_fails(&["log", "waive", log, "--keep", "1-1"], b"", "no effect");
+
+    neighbour.start(&["--site", "neighbour", "--peer", &hub.listen_address]);
+    wait_until("the late copy is a conflict", || {
+        hub.get_items("/v1/conflicts?view=confirmed")[0].is_object()
+    });
+    let conflict = hub.get_items("/v1/conflicts")[0].take();
+    assert_eq!(
+        (&conflict["reason"], &conflict["operation"]["quantity"]),
+        (&json!("waived"), &json!(7))
+    );
+    assert!(hub.run_text(&["history"], b"").contains("waived"));
+    hub.write_confirmed(&[json!({"type": "conflict.resolve", "id": conflict["id"]})]);
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"north/damaged-key/": 7, "north/rice/": 10})
+    );
+}
+
+/// Runs the waiver of ranges that the status of `writer` names on `admin`.
+pub fn run_suggested_waiver(writer: &TestNode, admin: &TestNode) {
+    let find_arguments = || {
+        let text = writer.run_text(&["status"], b"");
+        Some(
+            text.split_once("`kumo log waive ")?
+                .1
+                .split_once('`')?
+                .0
+                .to_owned(),
+        )
+    };
+    wait_until("the status suggests a waiver", || {
+        find_arguments().is_some()
+    });
+    wait_until("the admin has a quorum", || {
+        admin.get("/v1/status").body["quorum"] == true
+    });
+    let command = format!("log waive {}", find_arguments().unwrap());
+    admin.run_json(&Vec::from_iter(command.split(' ')));
 }
 
 /// Writes `key`, which is also the idempotency key.

@@ -22,6 +22,7 @@ const REASONS = {
   site_not_allowed: "the device may not change the stock of that site",
   overflow: "the balance would be too large",
   writer_revoked: "the device is no longer a writer",
+  waived: "a copy turned up after the write was given up as lost, so it may have been entered again",
 };
 
 /** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */

@@ -157,6 +157,11 @@ fn describe_change(change: &Change) -> Value {
         }
         Change::Remove(name) => json!({"type": "member.remove", "name": name}),
         Change::SetRulesVersion(version) => json!({"type": "rules.set", "version": version}),
+        Change::WaiveEntries(waiver) => {
+            let ranges =
+                (waiver.kept_ranges.iter()).map(|range| [range.start, range.end.saturating_sub(1)]);
+            json!({"type": "log.waive", "log": waiver.log, "kept_ranges": Vec::from_iter(ranges)})
+        }
         Change::SetPeriodLength(length) => json!({"type": "period.set", "length": length}),
         _ => json!({"type": "invalid"}),
     }

@@ -7,6 +7,7 @@ pub(crate) mod environment;
 pub(crate) mod event;
 pub(crate) mod group_commit;
 pub(crate) mod jobs;
+mod late_copies;
 pub(crate) mod records;
 pub(crate) mod storage;
 

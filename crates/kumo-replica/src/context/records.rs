@@ -69,6 +69,8 @@ pub(crate) enum RecordKind {
     DataLoss = b'w',
     /// The kind of a loss that a start has found, until the node has caught up after it.
     PendingLoss = b'W',
+    /// The id and the bytes of a waived operation that this node stored, by that id, until it is saved as a late copy.
+    LateCopy = b'C',
 }
 
 /// Adds the idempotency keys of `source` to `target`, which replaces it as a node's storage.

@@ -144,7 +144,18 @@ impl ChainStorage {
                 .is_some_and(|last| last.certificate.is_some()),
             "checkpoints are committed without a certificate"
         );
-        let result = self.storage.commit_checkpoints(&records);
+        let new_waivers = records
+            .iter()
+            .flat_map(|record| record.checkpoint.iter_waivers());
+        let waivers = Vec::from_iter(
+            self.chain()
+                .membership()
+                .iter_waivers()
+                .chain(new_waivers)
+                .cloned(),
+        );
+        let result = (self.record_late_copies(&waivers))
+            .and_then(|()| self.storage.commit_checkpoints(&records));
         self.download_backoff.record_download(env.now(), &result);
         report_chain_change(env, result?);
         Ok(())
@@ -156,6 +167,7 @@ impl ChainStorage {
         env: &mut Environment,
         chain: ChainState,
     ) -> Result<(), StoreError> {
+        self.record_late_copies(&Vec::from_iter(chain.membership().iter_waivers().cloned()))?;
         report_chain_change(env, self.storage.install_chain_state(chain)?);
         Ok(())
     }

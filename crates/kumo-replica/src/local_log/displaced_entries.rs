@@ -24,7 +24,18 @@ pub(crate) fn publish_displacements(storage: &Storage, view: &ViewHandle) {
             indexes,
             displacement: Displacement::Detached,
         });
-    let recorded = records.into_iter().map(|(_, range)| range);
+    let recorded = records
+        .into_iter()
+        .map(|(_, mut range): (_, DisplacedRange)| {
+            // Both branches of a waived log have the same entry, or its placeholder, up to the last kept one.
+            let waiver = storage
+                .chain()
+                .and_then(|chain| chain.membership().get_waiver(&range.log));
+            if let Some(kept) = waiver.and_then(|waiver| waiver.kept_ranges.last()) {
+                range.indexes.start = kept.end.clamp(range.indexes.start, range.indexes.end);
+            }
+            range
+        });
     view.set_displaced_ranges(recorded.chain(detached).collect());
 }
 

@@ -50,8 +50,8 @@ pub(crate) fn update_pending_loss(
         let view_count =
             (view.read(ViewKind::Confirmed)).map(|view| view.chain().checkpoint_count());
         context.peers.local_status().quorum_distance.is_some()
-            && (context.peers.iter())
-                .all(|(_, peer)| view_count >= Some(peer.get_known_checkpoint_count()))
+            && readiness.hub_checkpoint_count.is_some()
+            && view_count >= readiness.hub_checkpoint_count
     };
     if kind == LossKind::Damage || has_hub_chain() {
         readiness.pending_loss = None;

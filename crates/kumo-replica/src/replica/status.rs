@@ -23,7 +23,10 @@ use crate::{
         forks::{Forks, describe_unverified_entries},
         history_repair::HistoryRepair,
         lag::{CheckpointLag, get_known_checkpoint_count},
-        missing_logs::{EntrySources, MissingLogs, explain_blocked_entries},
+        missing_logs::{
+            EntrySources, MissingLogs, describe_needed_waiver, explain_blocked_entries,
+            list_needed_waivers,
+        },
     },
     snapshots::SnapshotManager,
 };
@@ -47,6 +50,8 @@ pub struct Status {
     pub confirmation_wait: Option<String>,
     /// The rebooted hubs, if vouching for their disks would resume confirmation.
     pub resumable_hubs: Vec<String>,
+    /// The waivers that would confirm this node's entries behind destroyed ones.
+    pub needed_waivers: Vec<kumo_chain::RangeWaiver>,
     /// Faults that need an operator's attention.
     pub problems: Vec<String>,
     /// Why this node cannot follow the chain of a peer. `problems` describes it.
@@ -187,8 +192,11 @@ impl StatusSources<'_> {
         );
         status.known_checkpoint_count = get_known_checkpoint_count(storage, &self.context.peers);
         let missing_count = status.known_checkpoint_count - storage.checkpoint_count();
+        status.needed_waivers = list_needed_waivers(self.context);
+        (status.needed_waivers).retain(|waiver| !self.forks.is_forked(&waiver.log));
         status.confirmation_wait = (!status.has_quorum)
             .then(|| self.explain_wait(storage))
+            .or_else(|| status.needed_waivers.first().map(describe_needed_waiver))
             .or_else(|| explain_blocked_entries(&status.blocked_writers))
             .or_else(|| {
                 self.lag
@@ -207,6 +215,12 @@ impl StatusSources<'_> {
         }
         let (chain_fault, problem) = self.divergence.describe_fault(storage).unzip();
         status.chain_fault = chain_fault;
+        status
+            .problems
+            .extend(storage.describe_late_copies(&self.context.env));
+        status
+            .problems
+            .extend(status.needed_waivers.iter().map(describe_needed_waiver));
         status.problems.extend(problem);
         status.problems.extend(self.list_chain_problems(storage));
         status.problems.extend(
@@ -387,7 +401,7 @@ impl StatusSources<'_> {
                 (indexes.end - indexes.start, indexes.start, indexes.end - 1);
             problems.push(format!(
                 "{count} saved entries follow a damaged one, and wait for a peer to supply it. \
-                 They are intact, although `kumo history` omits them: do not enter them again while another node may have the damaged one. \
+                 They are intact, although `kumo history` omits them: do not enter them again. \
                  Their ids are {log}:{first} to {log}:{last}"
             ));
         }

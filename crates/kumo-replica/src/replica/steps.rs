@@ -124,11 +124,13 @@ impl Replica {
                 }
             }
             Step::UpdateReadiness => {
-                if !self.readiness.has_view() {
+                let is_restored =
+                    self.readiness.is_writable() && self.readiness.pending_loss.is_some();
+                if !self.readiness.has_view() || is_restored {
                     self.readiness.hub_checkpoint_count = self
                         .snapshots
                         .hub_chain_length
-                        .poll_checkpoint_count(&context.peers, &mut context.env);
+                        .poll_checkpoint_count(&context.peers, &mut context.env, is_restored);
                 }
                 advance_readiness(
                     self.confirmation.get_role(&context.env),

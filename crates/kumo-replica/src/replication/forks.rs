@@ -162,8 +162,10 @@ impl Forks {
         writer: &mut LocalWriter,
     ) {
         let chain = context.storage.chain();
-        self.open
-            .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));
+        self.open.retain(|log, _| {
+            !chain.logs().get(log).is_some_and(|state| state.is_closed)
+                && chain.membership().get_waiver(log).is_none()
+        });
         for (log, mut fork) in std::mem::take(&mut self.open) {
             fork.proof_entry = fork
                 .proof_entry

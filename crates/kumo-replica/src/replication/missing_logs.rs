@@ -1,6 +1,7 @@
 //! Staged entries whose dependency no linked peer offers, and the waivers that confirm them.
 
 mod holders;
+mod range_waivers;
 mod waivers;
 
 use std::{
@@ -15,7 +16,8 @@ pub use self::holders::MissingLogsRequest;
 use self::holders::{
     DependentWriters, HolderAnswer, HolderAnswers, HolderRequest, REPORT_LIFETIME,
 };
-pub use self::waivers::Waiver;
+pub(crate) use self::range_waivers::{describe_needed_waiver, list_needed_waivers};
+pub use self::waivers::{Waiver, has_released_entries};
 use crate::{
     context::{Context, storage::ChainStorage},
     fleet::FleetMonitor,
@@ -70,7 +72,7 @@ impl BlockedWriter {
                 "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on an admin's node"
             ),
             Remedy::Contact(name) => format!(
-                "Member {name:?} may store them; connect it. \
+                "Member {name:?} may store them; connect it, and read its status. \
                  If its device is destroyed, follow \"A lost dependency\" in the manual before you remove it, since a removal rejects its waiting writes"
             ),
             Remedy::Upload(name) => format!(
@@ -127,6 +129,8 @@ pub(crate) struct MissingLogs {
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
     answers: HolderAnswers,
+    /// The checkpoint count at which this node had saved all that the waivers of ranges require of it.
+    recovered_count: u64,
 }
 
 /// What decides the remedy for a missing entry.
@@ -171,7 +175,23 @@ impl MissingLogs {
         (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
     }
 
+    /// Continues this node's waived logs, and saves its copies of waived entries.
+    fn recover_waived_entries(&mut self, context: &mut Context) {
+        let (storage, count) = (&context.storage, context.storage.checkpoint_count());
+        let has_waiver = storage.chain().membership().iter_waivers().next().is_some();
+        if !has_waiver || count == self.recovered_count || storage.is_disk_full() {
+            return;
+        }
+        let result = range_waivers::continue_waived_logs(context)
+            .and_then(|()| context.storage.save_late_copies(&mut context.env));
+        match result {
+            Ok(()) => self.recovered_count = count,
+            Err(error) => tracing::debug!("cannot save the entries of a waived log yet: {error}"),
+        }
+    }
+
     pub fn advance(&mut self, context: &mut Context, sources: &EntrySources<'_>) {
+        self.recover_waived_entries(context);
         let (now, staged_count) = (context.env.now(), context.storage.graph().counts().staged);
         let inputs = [staged_count, sources.fleet.change_count()];
         if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
@@ -238,6 +258,7 @@ impl MissingLogs {
         let find_holder = |id: EntryId| {
             if id.index < context.storage.graph().get_stored_length(&id.log)
                 || sources.is_expected(id)
+                || has_own_detached_entries(context, &id.log)
             {
                 return Some(context.env.key());
             }
@@ -412,6 +433,7 @@ impl MissingLogs {
             };
             let is_own = writer == context.env.key();
             ids.retain(|id| is_own || self.is_reportable(context.env.now(), id));
+            ids.retain(|id| !has_own_detached_entries(context, &id.log));
             let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
             for id in ids {
                 let remedy = match (is_own && has_quorum)
@@ -447,6 +469,11 @@ impl MissingLogs {
         }
         writers
     }
+}
+
+/// A waiver of such a `log` would order later writes before its intact entries, so it needs a waiver of ranges.
+fn has_own_detached_entries(context: &Context, log: &LogId) -> bool {
+    context.storage.find_detached_writer(log) == Some(context.env.key())
 }
 
 fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {

@@ -1,4 +1,4 @@
-//! Asks a hub for its checkpoint count, if this node has no view and its relay is not ready.
+//! Asks a hub for its checkpoint count, if this node has no view and its relay is not ready, or if it was restored.
 //!
 //! A relay that is too old for the rules never becomes ready after a restart, so its count proves nothing.
 
@@ -26,14 +26,19 @@ pub(crate) struct HubChainLength {
 
 impl HubChainLength {
     /// Returns the count that a ready hub has reported to this process, or requests it if that is due.
-    pub fn poll_checkpoint_count(&mut self, peers: &Peers, env: &mut Environment) -> Option<u64> {
+    pub fn poll_checkpoint_count(
+        &mut self,
+        peers: &Peers,
+        env: &mut Environment,
+        is_restored: bool,
+    ) -> Option<u64> {
         let has_unready_relay = peers.iter().any(|(_, peer)| {
             peer.kind == LinkKind::Upstream
                 && (peer.status)
                     .is_some_and(|status| status.is_catching_up && status.quorum_distance > Some(0))
         });
         let next_request_at = env.now() + REQUEST_INTERVAL;
-        if has_unready_relay
+        if (has_unready_relay || (is_restored && peers.local_status().quorum_distance.is_some()))
             && self.checkpoint_count.is_none()
             && env.is_due(*self.request_at.get_or_insert(next_request_at))
         {

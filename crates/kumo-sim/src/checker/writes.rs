@@ -121,6 +121,11 @@ fn parse_tag(bytes: &[u8]) -> Option<Tag> {
 
 fn find_tag(entry: &ModelEntry) -> Option<Tag> {
     match entry.parse().payload {
+        // No view applies a late copy.
+        Payload::Operation {
+            request: Some(kumo_log::Request::LateCopy { .. }),
+            ..
+        } => None,
         Payload::Operation { bytes, .. } => parse_tag(bytes),
         Payload::Membership(body) => {
             decode_changes(body)

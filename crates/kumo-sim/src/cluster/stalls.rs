@@ -118,6 +118,20 @@ impl Cluster {
                 .filter(|node| self.is_member(*node))
                 .filter_map(|node| self.get_status(node))
                 .collect();
+            let waivers = statuses
+                .iter()
+                .flat_map(|status| status.needed_waivers.clone());
+            let changes = Vec::from_iter(waivers.map(kumo_chain::Change::WaiveEntries));
+            // The hubs cannot tell which logs are missing until the writers have continued theirs.
+            if !changes.is_empty() {
+                self.statistics.count_event("waiver of ranges");
+                let request = Request::ChangeMembership(changes, Default::default());
+                let reply = self.run_command(self.list_confirmers()[0], request)?;
+                reply.map_err(|error| violation!(Liveness, "cannot waive ranges: {error}"))?;
+                self.run_for(WAIVER_DELAY)?;
+                self.converge()?;
+                continue;
+            }
             let writers = statuses
                 .into_iter()
                 .flat_map(|status| status.blocked_writers);

@@ -84,8 +84,14 @@ fn no_waiver_ends_a_log_with_a_gap_and_a_late_copy_confirms_all_of_it() -> TestR
         let problems = get_status(&cluster, node).problems.concat();
         assert!(problems.contains("follow a damaged one"), "{problems}");
         // Only a hub has later entries, its anchors, that wait for the lost one.
-        let expected = (node == DEVICE).then_some(RequestError::LogNotMissing(log));
-        assert_eq!(cluster.waive_logs(0, &[log])?.err(), expected);
+        let expected = match node {
+            DEVICE => RequestError::LogNotMissing(log),
+            _ => RequestError::CopyPossible {
+                log,
+                name: format!("node-{node}"),
+            },
+        };
+        assert_eq!(cluster.waive_logs(0, &[log])?, Err(expected));
         run_seconds(&mut cluster, 10)?;
         for index in damaged_indexes {
             assert_eq!(cluster.import_batch(0, &batches[*index])?, Ok(()));
@@ -135,14 +141,22 @@ fn a_fork_proof_with_only_a_header_closes_no_log() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "the intact write is not ordered")]
-fn known_issue_an_intact_write_behind_a_damaged_one_is_never_ordered() {
-    let (cluster, ..) = damage_log(DEVICE, &[0]).unwrap();
-    let history = read_view(&cluster, 0).read_history(0, 1000).unwrap();
-    assert!(
-        (history.iter()).any(|item| item.bytes().ends_with(OPERATIONS[1].as_bytes())),
-        "the intact write is not ordered"
-    );
+fn the_intact_writes_behind_a_destroyed_one_are_ordered_after_a_waiver() -> TestResult {
+    for node in [1, DEVICE] {
+        let (mut cluster, log, _) = damage_log(node, &[0])?;
+        let waivers = get_status(&cluster, node).needed_waivers.into_iter();
+        cluster.change_membership(0, waivers.map(kumo_chain::Change::WaiveEntries).collect())?;
+        run_seconds(&mut cluster, 10)?;
+        let history = read_view(&cluster, 0).read_history(0, 1000).unwrap();
+        for (index, operation) in (0..).zip(OPERATIONS).skip(1) {
+            let item = history
+                .iter()
+                .find(|item| item.id == EntryId { log, index });
+            assert!(item.unwrap().bytes().ends_with(operation.as_bytes()));
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
 }
 
 #[test]

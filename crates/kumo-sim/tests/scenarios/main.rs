@@ -26,6 +26,7 @@ mod mirror;
 mod ordering;
 mod own_writes;
 mod quorum_echo;
+mod range_waivers;
 mod regressions;
 mod removed_members;
 mod replication;

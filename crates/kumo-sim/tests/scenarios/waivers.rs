@@ -385,8 +385,7 @@ fn a_waiver_needs_no_answer_from_exactly_the_members_that_it_declares_destroyed(
 }
 
 #[test]
-#[should_panic(expected = "a waiver without effect is confirmed")]
-fn known_issue_a_waiver_is_confirmed_although_the_lost_entries_arrived_after_its_check() {
+fn a_waiver_is_known_to_have_no_effect_if_the_lost_entries_arrived_after_its_check() {
     let run_scenario = || -> Result<bool, Violation> {
         let mut cluster = start_cluster(HUBS.len(), 1)?;
         confirm_roles(&mut cluster, 0, &[(DEVICE, ADMIN_ROLES)])?;
@@ -401,11 +400,17 @@ fn known_issue_a_waiver_is_confirmed_although_the_lost_entries_arrived_after_its
         }
         cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
         finish_scenario(&mut cluster)?;
-        Ok(cluster.chain().get_log_length(&first.log) > first.index)
+        let position = read_view(&cluster, 0)
+            .get_receipt(first)
+            .unwrap()
+            .unwrap()
+            .position;
+        let history = cluster.get_storage(0).unwrap().history();
+        Ok(kumo_replica::has_released_entries(history, position).unwrap())
     };
     assert!(
         !run_scenario().unwrap(),
-        "a waiver without effect is confirmed"
+        "the waiver is reported as effective"
     );
 }
 

@@ -1,5 +1,6 @@
 //! What an operator must know about the disk: lost data, and a lack of space.
 
+use kumo_log::batch::{Batch, split_runs};
 use kumo_log::{Hash, LogId, PublicKey, Run, codec};
 use serde::{Deserialize, Serialize};
 
@@ -133,6 +134,22 @@ impl Storage {
     ) -> Result<Vec<(Vec<kumo_log::batch::RunInfo>, Run)>, StoreError> {
         let tail = self.tail.as_mut().ok_or(StoreError::NoGenesis)?;
         tail.take_uncompared_runs(writer)
+    }
+
+    /// The writer of `log`, if a stored entry of it follows a lost one.
+    pub fn find_detached_writer(&self, log: &LogId) -> Option<PublicKey> {
+        self.tail.as_ref()?.detached_writers.get(log).copied()
+    }
+
+    /// Stores `runs` that this node has signed for recovered entries.
+    /// [`take_reattached_ranges`](Self::take_reattached_ranges) lists them.
+    pub fn append_recovered_runs(&mut self, runs: &[Run]) -> Result<(), StoreError> {
+        for runs in split_runs(runs) {
+            let insertion = self.append_batch(Batch::encode(runs), Vec::new())?;
+            let tail = self.tail.as_mut().ok_or(StoreError::NoGenesis)?;
+            tail.reattached_ranges.extend(insertion.stored);
+        }
+        Ok(())
     }
 
     /// Whether a stored entry follows a lost entry of its log.

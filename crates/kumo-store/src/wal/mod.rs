@@ -184,6 +184,15 @@ impl Wal {
         point.first_wal_segment = self.watermark.first_segment;
     }
 
+    /// Syncs all that follows the durable position on this thread, and does not advance that.
+    pub fn sync_files(&self) -> Result<(), StoreError> {
+        let mut segments = self
+            .segments
+            .range(self.watermark.durable_position.segment..);
+        segments.try_for_each(|(_, segment)| segment.file.sync())?;
+        SyncTarget::Directory(DIRECTORY).sync(&*self.file_system)
+    }
+
     /// Records a completed sync, and removes the segments that it made obsolete. The caller then writes the watermark.
     pub fn finish_sync(&mut self, point: &SyncPoint) -> Result<(), StoreError> {
         let previous = self.watermark;

@@ -174,12 +174,13 @@ impl Executor {
             (check.as_ref()).map(|check| check.classify_attempt(context, &mut transaction));
         let context = &Context {
             may_be_duplicate: attempt == Some(Attempt::Undecidable),
+            checkpoint_count: requests::get_seen_checkpoint_count(context, request),
             ..*context
         };
         let duplicate = (attempt == Some(Attempt::Duplicate)).then_some(Reason::DUPLICATE);
         let outcome = match (is_revoked.then_some(Reason::WRITER_REVOKED))
             .or(rejection)
-            .or(duplicate)
+            .or(attempt.and_then(Attempt::rejection))
         {
             Some(reason) => Outcome::Rejected(reason),
             None => application.apply(bytes, context, &mut transaction),

@@ -13,7 +13,7 @@ use super::{Access, PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes
 use crate::{
     AdditiveHash, Conflict, KeyList, Rows, ViewError,
     application::is_application_key,
-    rows::{FINGERPRINT_PREFIX, RowStack, SEQUENCE_PREFIX},
+    rows::{RowStack, SEQUENCE_PREFIX, WAIVED_PREFIX},
 };
 
 /// The index of a slot in its [`SlotTable`].
@@ -117,8 +117,7 @@ impl KeyKind {
             Self::Application
         } else if Conflict::is_key(key) {
             Self::Conflict
-        } else if matches!(key, [SEQUENCE_PREFIX..=FINGERPRINT_PREFIX, ..])
-            && key.len() <= MAX_KEY_BYTES
+        } else if matches!(key, [SEQUENCE_PREFIX..=WAIVED_PREFIX, ..]) && key.len() <= MAX_KEY_BYTES
         {
             Self::Request
         } else {

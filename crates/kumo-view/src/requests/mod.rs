@@ -3,16 +3,17 @@
 mod issued;
 mod ranges;
 mod tagged;
+mod waived;
 
 use kumo_log::{LogId, PublicKey, Request, codec};
 
 pub use self::tagged::REQUEST_WINDOW_LENGTH;
-use self::{issued::IssuedRequest, tagged::TaggedRequest};
+use self::{issued::IssuedRequest, tagged::TaggedRequest, waived::WaivedRequest};
 pub(crate) use self::{
     issued::is_block_expired,
     tagged::{decode_request_count, encode_count_key},
 };
-use crate::{Application, Context, KeyList, RequestPart, Slot, Transaction};
+use crate::{Application, Context, KeyList, Reason, RequestPart, Slot, Transaction};
 
 /// One row, or one fingerprint, covers this many consecutive operations.
 const BLOCK_LENGTH: u64 = 1024;
@@ -50,6 +51,31 @@ pub(crate) enum Attempt {
     Duplicate,
     /// The view has no earlier attempt, but may have deleted the record of one.
     Undecidable,
+    /// A placeholder, or the first late copy of its operation.
+    Waived,
+}
+
+impl Attempt {
+    /// The reason for which the engine rejects such an attempt.
+    #[inline]
+    pub fn rejection(self) -> Option<Reason> {
+        match self {
+            Self::First | Self::Undecidable => None,
+            Self::Duplicate => Some(Reason::DUPLICATE),
+            Self::Waived => Some(Reason::WAIVED),
+        }
+    }
+}
+
+/// The number of checkpoints that the writer of an operation with `request` had seen.
+#[inline]
+pub(crate) fn get_seen_checkpoint_count(context: &Context<'_>, request: Option<Request>) -> u64 {
+    match request {
+        Some(Request::LateCopy {
+            checkpoint_count, ..
+        }) => checkpoint_count.min(context.checkpoint_count),
+        _ => context.checkpoint_count,
+    }
 }
 
 /// The request of one entry.
@@ -62,6 +88,7 @@ pub(crate) struct RequestCheck {
 enum Kind {
     Issued(IssuedRequest),
     Tagged(TaggedRequest),
+    Waived(WaivedRequest),
 }
 
 impl Kind {
@@ -81,6 +108,14 @@ impl Kind {
                 series,
                 sequence,
                 issue_count: Some(checkpoint_count),
+            }),
+            Request::Placeholder => Self::Waived(WaivedRequest {
+                series: log.to_series(),
+                copied_index: None,
+            }),
+            Request::LateCopy { series, index, .. } => Self::Waived(WaivedRequest {
+                series,
+                copied_index: Some(index),
             }),
             Request::ShortTag {
                 tag,
@@ -104,6 +139,7 @@ impl Kind {
 pub(crate) fn declare_keys(member: &PublicKey, log: LogId, request: Request, keys: &mut KeyList) {
     match Kind::new(log, request, || 0) {
         Kind::Issued(request) => request.declare_key(member, keys),
+        Kind::Waived(request) => request.declare_key(keys),
         Kind::Tagged(request) => request.declare_keys(member, keys),
     }
 }
@@ -163,6 +199,7 @@ impl RequestCheck {
     pub fn classify_attempt(&self, context: &Context<'_>, rows: &mut impl Transaction) -> Attempt {
         match &self.kind {
             Kind::Issued(request) => request.classify_attempt(context, rows, self.slots[1]),
+            Kind::Waived(request) => request.classify_attempt(rows, self.slots[1]),
             Kind::Tagged(request) => request.classify_attempt(rows, self.slots),
         }
     }
@@ -178,6 +215,9 @@ impl RequestCheck {
     ) {
         buffer.clear();
         match &self.kind {
+            Kind::Waived(request) => {
+                request.record_entry(context.id.index, rows, self.slots[1], buffer)
+            }
             Kind::Issued(_) if !is_counted => {}
             Kind::Issued(request) => request.record_use(context, rows, self.slots[1], buffer),
             Kind::Tagged(request) => request.record_attempt(is_counted, rows, self.slots, buffer),

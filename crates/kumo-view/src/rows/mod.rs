@@ -17,6 +17,7 @@ pub(crate) const SEQUENCE_PREFIX: u8 = 0xf2;
 pub(crate) const LATE_USE_PREFIX: u8 = 0xf3;
 pub(crate) const REQUEST_COUNT_PREFIX: u8 = 0xf4;
 pub(crate) const FINGERPRINT_PREFIX: u8 = 0xf5;
+pub(crate) const WAIVED_PREFIX: u8 = 0xf6;
 /// The keys of a view, conflicts included, sort before this one. The others are local to a node.
 pub(crate) const VIEW_KEY_END: &[u8] = &[RECEIPT_PREFIX];
 /// The first byte of the keys of receipt rows.

@@ -31,7 +31,7 @@ fn the_recipes_for_a_damaged_device_keep_every_intact_write() {
     run_recipes(&[
         reenter_lost_write,
         waive_lost_dependency,
-        reenter_detached_write,
+        waive_destroyed_write,
     ]);
 }
 
@@ -360,22 +360,18 @@ fn reenter_lost_write(fleet: &mut PrunedFleet) {
 }
 
 /// "Writes behind a destroyed one".
-fn reenter_detached_write(fleet: &mut PrunedFleet) {
+fn waive_destroyed_write(fleet: &mut PrunedFleet) {
     let tablet = &mut fleet.devices[0];
     restart_node(tablet, "tablet", &[]);
     tablet.write(json!({"type": "kv.put", "key": "damaged-key", "value": 1}));
-    let receipt = tablet.write(build_receive("north", "rice", 1));
+    tablet.write(build_receive("north", "rice", 1));
     fleet.expected_quantity += 1;
     assert!(tablet.terminate());
     crate::waivers::damage_both_copies(tablet, b"damaged-key");
     (0..2).for_each(|index| fleet.connect_device(index));
     fleet.devices[1].wait_for_same_view(&fleet.hubs[0]);
-    fleet.devices[0].write(build_receive("north", "rice", 1));
-    let log = get_log_id(&receipt);
-    wait_until("the repeated write is confirmed", || {
-        if suggests_waiver(&fleet.hubs[0], log) {
-            fleet.hubs[0].run_json(&["log", "waive", log]);
-        }
+    crate::waivers::run_suggested_waiver(&fleet.devices[0], &fleet.hubs[0]);
+    wait_until("the intact write is confirmed", || {
         fleet.hubs[0].get_quantities("?view=confirmed")["north/rice/"] == fleet.expected_quantity
     });
 }

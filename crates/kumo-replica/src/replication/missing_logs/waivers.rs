@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use kumo_chain::Role;
-use kumo_log::{EntryId, LogId, MAX_HEADS, Payload};
+use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, pack};
 use kumo_order::build_waiver_heads;
+use kumo_store::{HistoryReader, StoreError};
 
 use super::{
     EntrySources, HolderSearch, MissingEntries, MissingLogs, Remedy, find_missing_entries,
@@ -150,4 +151,17 @@ fn check_release(storage: &ChainStorage, logs: &BTreeSet<LogId>) -> Result<(), R
         true => Err(RequestError::WaiverIneffective),
         false => Ok(()),
     }
+}
+
+/// Whether the checkpoint that confirms the waiver at `position` also confirms an entry without one of its dependencies.
+/// It does not if the lost entries arrived first.
+pub fn has_released_entries(history: &HistoryReader, position: u64) -> Result<bool, StoreError> {
+    let Some(index) = history.find_checkpoint_index(position)? else {
+        return Ok(false);
+    };
+    let chain = history.read_chain_state(index + 1)?;
+    let slices = pack::decode(&history.read_record(index)?.pack)?;
+    let mut heads =
+        (slices.iter().flat_map(|slice| slice.entries.iter())).flat_map(|entry| entry.heads);
+    Ok(heads.any(|head| head.length > chain.get_log_length(&head.log)))
 }
