@@ -14,4 +14,5 @@ mod model;
 mod rows;
 
 pub use entries::{EntryDecoder, EntryEncoder};
+pub use model::{Costs, Part};
 pub use rows::{MAX_PIECE_BYTES, MAX_PIECE_ROWS, Row, RowDecoder, RowEncoder, RowList};

@@ -14,7 +14,7 @@ use kumo_log::batch::{MAX_BATCH_BYTES, MAX_BATCH_RUNS, split_runs};
 use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag};
 use kumo_log::{DatabaseId, DecodeError, EntriesBuilder, EntryFields, Payload, Run, Slice};
 
-use crate::model::{Domain, Model, Predictor};
+use crate::model::{Costs, Domain, Model, Part, Predictor};
 use directory::{LogTable, RunHeader, SliceHeader};
 use heads::{HeadModel, RecentEntries};
 use payload::PayloadModel;
@@ -27,6 +27,11 @@ impl EntryEncoder {
     /// Starts with an empty model.
     pub fn new(database: DatabaseId) -> Self {
         Self(EntryCodec::new(database))
+    }
+
+    /// Returns the bytes of each part since the last call. The first call starts recording them.
+    pub fn take_costs(&mut self) -> Costs {
+        self.0.model.costs.replace(Costs::new()).unwrap_or_default()
     }
 
     /// Encodes `runs`, without their end hashes, which the decoder computes.
@@ -170,6 +175,7 @@ impl EntryCodec {
             }
         }
         let crews = schedule::code_crews(predictor, &self.logs, &headers, slices)?;
+        self.model.record_cost(Part::Headers);
         let builders = headers.iter().map(|_| EntriesBuilder::default()).collect();
         let mut batch = PartialBatch {
             headers,
@@ -202,6 +208,7 @@ impl EntryCodec {
         while let Some(turn) =
             schedule.code_turn(&mut model.predictor, logs, &batch.headers, slices)?
         {
+            model.record_cost(Part::Schedule);
             let predictor = &mut model.predictor;
             let input = turn.entry.map_or(0, |entry| entry.checkpoint_count);
             let log = logs.get_log_mut(turn.slot);
@@ -209,8 +216,10 @@ impl EntryCodec {
                 code_checkpoint_count(predictor, log.checkpoint_count, checkpoint_count, input);
             log.checkpoint_count = checkpoint_count;
             let heads = heads.code_heads(predictor, logs, &mut recent, &turn)?;
+            model.record_cost(Part::Dependencies);
             let payload = turn.entry.map_or(Payload::Empty, |entry| entry.payload);
             let payload = payloads.code_payload(model, turn.slot, turn.index, payload)?;
+            model.record_cost(Part::Shapes);
             if !model.is_encoder() {
                 let builder = &mut batch.builders[turn.slice_index];
                 let previous_byte_count = builder.byte_count();

@@ -10,7 +10,7 @@ use super::directory::Slot;
 use super::requests::RequestModel;
 use super::subjects::{SubjectKey, Subjects, Usage};
 use crate::model::{
-    CodedValue, Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, hash_parts,
+    CodedValue, Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, Part, hash_parts,
 };
 
 /// Set in a shape's first byte if the body is opaque.
@@ -145,6 +145,7 @@ impl PayloadModel {
             )?;
             return Payload::from_parts(kind & !OPAQUE_FLAG, &self.body);
         }
+        model.record_cost(Part::Shapes);
         let operation_type = self.shape.get(1).copied().unwrap_or(0);
         let mut state = OperationState {
             usage: Usage {
@@ -170,6 +171,10 @@ impl PayloadModel {
             };
             state.previous_hashes = [hash, state.previous_hashes[0]];
             state.previous_tag = tag;
+            model.record_cost(Part::Field {
+                tag,
+                operation_type,
+            });
         }
         Payload::from_parts(kind, &self.body)
     }

@@ -94,6 +94,11 @@ impl Coder {
             - i64::from(compute_logarithm(self.high - self.low))
     }
 
+    /// Returns the number of bytes that an encoder has written since the last call.
+    pub fn take_new_byte_count(&mut self) -> usize {
+        self.bytes.len() - std::mem::replace(&mut self.read_count, self.bytes.len())
+    }
+
     /// Codes incompressible `bytes`.
     pub fn code_array<const N: usize>(&mut self, bytes: [u8; N]) -> [u8; N] {
         bytes.map(|byte| self.code_uniform(byte.into(), 256) as u8)

@@ -2,6 +2,7 @@
 
 mod alphabet;
 mod coder;
+mod costs;
 mod dictionary;
 mod formats;
 mod literal;
@@ -18,6 +19,7 @@ use kumo_log::codec::{check_limit, read_byte};
 
 pub use alphabet::Alphabet;
 use coder::Coder;
+pub use costs::{Costs, Part};
 use dictionary::Dictionaries;
 pub use dictionary::ValueList;
 pub use literal::MAX_REFERENCE_BYTES;
@@ -102,6 +104,8 @@ enum StreamState {
 pub struct Model {
     pub predictor: Predictor,
     pub dictionaries: Dictionaries,
+    /// Set in an encoder that records its costs.
+    pub costs: Option<Costs>,
     scripts: text::ScopeScripts,
     formats: formats::Formats,
     state: StreamState,
@@ -114,6 +118,7 @@ impl Default for Model {
         Self {
             predictor: Predictor::default(),
             dictionaries: Dictionaries::default(),
+            costs: None,
             scripts: text::ScopeScripts::default(),
             formats: formats::Formats::default(),
             state: StreamState::New,

@@ -7,7 +7,7 @@ mod values;
 use kumo_log::DecodeError;
 use kumo_log::codec::check_limit;
 
-use crate::model::{Alphabet, Contexts, Domain, Model, ValueList, hash_parts};
+use crate::model::{Alphabet, Contexts, Costs, Domain, Model, Part, ValueList, hash_parts};
 use keys::{KeyFeatures, KeyModel};
 use values::ValueModel;
 
@@ -55,6 +55,11 @@ impl RowEncoder {
     /// Starts with an empty model.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Returns the bytes of each part since the last call. The first call starts recording them.
+    pub fn take_costs(&mut self) -> Costs {
+        self.0.model.costs.replace(Costs::new()).unwrap_or_default()
     }
 
     /// Encodes `rows` for a decoder that has `base_rows`.
@@ -163,12 +168,15 @@ impl RowCodec {
         let row_count = model
             .predictor
             .code_count([Domain::Piece.hash_member(0)], rows.len() as u64);
+        model.record_cost(Part::Headers);
         for index in 0..check_limit("row_count", row_count, MAX_PIECE_ROWS)? {
             let (key, value) = rows.get(index).copied().unwrap_or_default();
             let key = self.keys.code_key(model, key)?;
-            let value = self
-                .values
-                .code_value(model, key, KeyFeatures::new(key), None, value)?;
+            let features = KeyFeatures::new(key);
+            model.record_cost(Part::Keys {
+                table: features.table as u8,
+            });
+            let value = self.values.code_value(model, key, features, None, value)?;
             visit((key, value))?;
         }
         Ok(())
@@ -195,6 +203,9 @@ impl RowCodec {
                 features.middle,
             ];
             let contexts = Contexts::new(class, dense, []);
+            let part = Part::Actions {
+                table: features.table as u8,
+            };
             let is_kept = value == Some(base_value);
             let action =
                 if model
@@ -210,6 +221,7 @@ impl RowCodec {
                     .code_flag([class, history & 3], value.is_some())
                 {
                     model.reserve_output(key.len() as u64)?;
+                    model.record_cost(part);
                     let value = value.unwrap_or_default();
                     visit((
                         key,
@@ -220,6 +232,7 @@ impl RowCodec {
                 } else {
                     DELETED
                 };
+            model.record_cost(part);
             history = history << 2 | u64::from(action);
         }
         Ok(())

@@ -6,7 +6,7 @@ use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag, write_varint};
 use super::keys::KeyFeatures;
 use super::layout::{INTEGER, LayoutCache, MAX_SEGMENT_COUNT, STRING, read_segment};
 use crate::model::{
-    Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, count_bits, hash_parts,
+    Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, Part, count_bits, hash_parts,
 };
 
 /// Consecutive keys of equal length that differ only in this many last bytes form a **series**, whose rows
@@ -81,6 +81,8 @@ impl ValueModel {
         model.clear_if_full();
         let mut row = self.start_row(key, features, base_value.is_some());
         self.code_layout(model, &mut row, value)?;
+        let table = features.table as u8;
+        model.record_cost(Part::Layouts { table });
         self.value.clear();
         let leading_count = self
             .layout
@@ -138,6 +140,10 @@ impl ValueModel {
                 string_count += 1;
                 hash
             };
+            model.record_cost(Part::Segment {
+                table,
+                index: index as u8,
+            });
             row.previous_hashes = [hash, row.previous_hashes[0]];
         }
         Ok(&self.value)
