@@ -73,6 +73,19 @@ impl ClientError {
 /// The result of one request.
 pub type ClientResult<T> = Result<T, ClientError>;
 
+/// The kind of idempotency key that a write has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyKind {
+    /// The node issues the key, as for the console.
+    Issued,
+    /// The client chooses a random key.
+    Client,
+    /// Only a write that may be retried has a key, which the client chooses.
+    #[default]
+    None,
+}
+
 /// One page of a list.
 #[derive(Debug, Deserialize)]
 pub struct Page<T> {
@@ -179,6 +192,11 @@ pub struct Checkpoint {
     pub confirmed_length: u64,
     /// The new lengths of the logs that grew, per cut.
     pub cuts: Vec<BTreeMap<String, u64>>,
+}
+
+#[derive(Deserialize)]
+struct IssuedKey {
+    key: String,
 }
 
 /// A client of one node. Clones share a connection pool.
@@ -321,6 +339,31 @@ impl NodeClient {
             .body(operation.to_owned())
     }
 
+    /// Starts a request that saves `body` whatever its tentative outcomes, with a new key of the kind `keys`.
+    pub async fn build_keyed_write(
+        &self,
+        content_type: &str,
+        body: Bytes,
+        keys: KeyKind,
+    ) -> ClientResult<RequestBuilder> {
+        let build_request = |path| {
+            self.build_request(Method::POST, path)
+                .header(CONTENT_TYPE, content_type)
+                .body(body.clone())
+        };
+        let request = build_request("/v1/operations?precheck=false");
+        let key = match keys {
+            KeyKind::None => return Ok(request),
+            KeyKind::Client => hex::encode(rand::random::<[u8; 16]>()),
+            KeyKind::Issued => {
+                let fetch_key =
+                    || self.fetch_json::<IssuedKey>(build_request("/v1/idempotency-keys"));
+                repeat_until(fetch_key, |_| true).await?.key
+            }
+        };
+        Ok(request.header("Idempotency-Key", key))
+    }
+
     /// Saves the JSON `operation` whatever its tentative outcome.
     pub async fn write_operation(&self, operation: &str) -> ClientResult<Receipt> {
         self.fetch_json(self.build_write(operation, "precheck=false"))
@@ -332,11 +375,11 @@ impl NodeClient {
     pub async fn write_batch<T: DeserializeOwned>(
         &self,
         operations: &[String],
+        keys: KeyKind,
     ) -> ClientResult<Vec<T>> {
-        let request = self.build_request(Method::POST, "/v1/operations?precheck=false");
-        let request = request
-            .header(CONTENT_TYPE, "application/x-ndjson")
-            .body(operations.join("\n"));
+        let request = self
+            .build_keyed_write("application/x-ndjson", operations.join("\n").into(), keys)
+            .await?;
         Ok(self.fetch_json::<Page<T>>(request).await?.items)
     }
 

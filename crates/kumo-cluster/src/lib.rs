@@ -9,6 +9,7 @@ mod commands;
 pub mod emulator;
 pub mod launcher;
 pub mod names;
+pub mod offline;
 pub mod output;
 pub mod subnet;
 pub mod tasks;

@@ -1,5 +1,6 @@
 //! Inputs for benchmarks of single components, derived from the standard workload.
 
+pub mod merge;
 mod styles;
 
 use std::collections::BTreeSet;

@@ -119,6 +119,14 @@ fn merge_is_verified_across_hosts() {
 }
 
 #[test]
+fn field_merge_with_keys_and_counts_spans_a_period_start_on_tablets() {
+    let report = Sandbox::new().run_json(&format!("{SMALL_MERGE} --rules-version 5 --data field --backlog 500 --missed-operations 20000 --tablet"));
+    let fields = ["verified", "keys", "missed_period_starts"].map(|name| &report[name]);
+    assert_eq!(json!(fields), json!([true, "issued", 1]));
+    assert_eq!(report["tablet"]["enforced_device_count"], 8);
+}
+
+#[test]
 fn throughput_is_verified() {
     let report = Sandbox::new().run_json(
         "bench throughput --confirmers 3 --devices 2 --operations 20000 --batch 1000 --items 2",

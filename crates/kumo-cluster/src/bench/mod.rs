@@ -120,9 +120,10 @@ fn create_fleet_workload(
 /// that background work of the setup is not measured.
 pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
     let deadline = Instant::now() + QUIET_TIMEOUT;
-    let is_running =
-        |node: &usize| !cluster.get_nodes()[*node].is_local() || cluster.get_pid(*node).is_some();
-    let nodes: Vec<usize> = cluster.list_nodes().filter(is_running).collect();
+    let nodes: Vec<usize> = cluster
+        .list_nodes()
+        .filter(|&node| cluster.is_running(node))
+        .collect();
     let mut previous = cluster.fetch_statuses(nodes.clone()).await?;
     let mut busy_at = Instant::now();
     while busy_at.elapsed() < QUIET_DURATION {

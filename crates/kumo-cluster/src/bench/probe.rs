@@ -15,7 +15,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, interval};
 
 use super::statistics::Samples;
-use crate::client::{NodeClient, Page, Receipt, repeat_until};
+use crate::client::{KeyKind, NodeClient, Page, Receipt, repeat_until};
 use crate::launcher::Cluster;
 use crate::verify::SavedOperations;
 use crate::workload::StandardWorkload;
@@ -160,14 +160,15 @@ pub async fn write_with_retry(
     operation: &str,
     saved: &SavedOperations,
 ) -> anyhow::Result<Receipt> {
-    let key = hex::encode(rand::random::<[u8; 16]>());
-    let send_request = || {
-        client.fetch_json(
-            client
-                .build_write(operation, "precheck=false")
-                .header("Idempotency-Key", &key),
-        )
+    let keys = if saved.keys == KeyKind::None {
+        KeyKind::Client
+    } else {
+        saved.keys
     };
+    let request = client
+        .build_keyed_write("application/json", operation.to_owned().into(), keys)
+        .await?;
+    let send_request = || client.fetch_json(request.try_clone().expect("the body is in memory"));
     let receipt: Receipt = repeat_until(send_request, |_| true).await?;
     saved.record(client.get_name(), &receipt.id, operation)?;
     Ok(receipt)

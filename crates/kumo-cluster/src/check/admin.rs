@@ -49,6 +49,10 @@ impl Admins {
             members.extend(member.cloned());
         }
         members[recorder.hub_count - 1]["roles"] = json!(["admin", "confirmer", "writer"]);
+        let keys = members
+            .iter()
+            .map(|member| serde_json::from_value(member["public_key"].clone()));
+        recorder.record.lock().keys = keys.collect::<Result<_, _>>()?;
         let mut old_admins = BTreeSet::new();
         for admin in [0, recorder.hub_count - 1] {
             let status = recorder.clients[admin]
@@ -193,9 +197,10 @@ impl Admins {
         members.push(probe);
         let is_readmission = (members.iter().filter_map(|member| member["name"].as_str()))
             .any(|name| self.removed_names.lock().contains(name));
-        let path = match is_readmission && !self.is_old_admin(admin).await {
-            true => "/v1/members?readmit=true",
-            false => "/v1/members",
+        let path = match (self.is_old_admin(admin).await, is_readmission) {
+            (true, _) => "/v1/members",
+            (false, true) => "/v1/members?demote=true&readmit=true",
+            (false, false) => "/v1/members?demote=true",
         };
         let http_request = self.recorder.clients[admin]
             .build_request(Method::POST, path)

@@ -67,6 +67,12 @@ pub struct CheckArguments {
     /// rules under load, before the faults.
     #[arg(long, value_name = "PATH", conflicts_with_all = ["nodes", "hub_hosts", "load_record"])]
     upgrade_from: Option<PathBuf>,
+    /// The ledger's rules version of the new database [default: that of `kumo init`].
+    #[arg(long, conflicts_with_all = ["nodes", "upgrade_from", "load_record"], value_parser = clap::value_parser!(u32).range(1..=kumo_ledger::RULES_VERSION as i64))]
+    rules_version: Option<u32>,
+    /// The confirmed entries per period. For --nodes, it must be that of their database [default: 16777216].
+    #[arg(long, conflicts_with_all = ["upgrade_from", "load_record"], value_parser = clap::value_parser!(u64).range(1..))]
+    period_entries: Option<u64>,
     /// Drives the running nodes of these files, in the format of cluster.json, and injects no fault.
     /// Their database must have no operations, and hub-00 must be its only admin.
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "hub_hosts")]
@@ -122,7 +128,10 @@ impl CheckArguments {
             }
             return self.drive_nodes(nodes, None).await;
         }
-        let plan = ClusterPlan::new(self.confirmers, self.camps, self.devices)?;
+        let mut plan = ClusterPlan::new(self.confirmers, self.camps, self.devices)?;
+        plan.rules_version = self.rules_version.unwrap_or(plan.rules_version);
+        plan.parameters.period_length =
+            self.period_entries.unwrap_or(plan.parameters.period_length);
         let mut config = ClusterConfig::new(plan)?;
         config.directory.clone_from(&self.directory);
         let is_local = self.hosts.hub_hosts.is_empty();
@@ -206,6 +215,7 @@ impl CheckArguments {
             None => run_to_end.await,
         };
         let mut record = std::mem::take(&mut *recorder.record.lock());
+        record.period_length = self.period_entries;
         let failure = result.err().map(|error| format!("{error:#}"));
         record.run_failures.extend(failure);
         Ok(record)

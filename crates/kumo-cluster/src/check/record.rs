@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use kumo_log::{EntryId, LogId};
+use kumo_log::{EntryId, LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -159,6 +159,8 @@ pub struct Entry {
     pub kind: EntryKind,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weight: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request: Option<kumo_log::Request>,
     pub operation: Option<Box<RawValue>>,
     pub writer_outcome: Option<Outcome>,
     pub reason: Option<String>,
@@ -223,6 +225,10 @@ pub struct StatusSample {
 pub struct Record {
     /// The names of the nodes.
     pub nodes: Vec<String>,
+    /// Their keys.
+    pub keys: Vec<PublicKey>,
+    /// The period length of the genesis record, or `None` for the default.
+    pub period_length: Option<u64>,
     /// The operations of each write, as JSON. Each has the note `KEY/LINE`.
     pub writes: BTreeMap<u64, Vec<String>>,
     /// In the order in which they ended.
@@ -246,6 +252,8 @@ enum Line {
     Version(u32),
     FirstRulesVersion(u32),
     Node(String),
+    Key(PublicKey),
+    PeriodLength(std::num::NonZeroU64),
     Write((u64, Vec<String>)),
     Event(Event),
     Fault(Fault),
@@ -263,6 +271,8 @@ impl Record {
             write_lines(file, "version", [FORMAT_VERSION])?;
             write_lines(file, "first_rules_version", self.first_rules_version)?;
             write_lines(file, "node", &self.nodes)?;
+            write_lines(file, "key", &self.keys)?;
+            write_lines(file, "period_length", self.period_length)?;
             write_lines(file, "fault", &self.faults)?;
             write_lines(file, "run_failure", &self.run_failures)?;
             write_lines(file, "write", &self.writes)?;
@@ -289,6 +299,8 @@ impl Record {
                 ),
                 Line::FirstRulesVersion(version) => record.first_rules_version = Some(version),
                 Line::Node(name) => record.nodes.push(name),
+                Line::Key(key) => record.keys.push(key),
+                Line::PeriodLength(length) => record.period_length = Some(length.get()),
                 Line::Write(write) => record.writes.extend([write]),
                 Line::Event(event) => record.events.push(event),
                 Line::Fault(fault) => record.faults.push(fault),

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Receipt};
-use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::tasks::run_command;
 use crate::verify::{SavedOperations, read_batch, verify_cluster};
@@ -24,7 +24,10 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Starts a small cluster, runs a truck merge with a contested last pallet, verifies it, and cleans up.
 #[derive(Debug, clap::Args)]
-pub struct DemoArguments {}
+pub struct DemoArguments {
+    #[command(flatten)]
+    program: ProgramArgs,
+}
 
 #[derive(Serialize)]
 struct Issue {
@@ -69,7 +72,8 @@ impl DemoArguments {
         })?;
         let report = run_command(async {
             print_step("starting 3 hubs, two camps and a truck: 12 processes");
-            let cluster = Cluster::launch(ClusterConfig::new(plan)?).await?;
+            let cluster =
+                Cluster::launch(self.program.configure(ClusterConfig::new(plan)?)).await?;
             let demo = Demo {
                 cluster,
                 workload,

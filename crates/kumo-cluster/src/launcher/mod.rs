@@ -253,6 +253,11 @@ impl Cluster {
         self.processes.get_pid(node)
     }
 
+    /// Whether `node` has a process, or is on another host.
+    pub fn is_running(&self, node: usize) -> bool {
+        !self.nodes[node].is_local() || self.get_pid(node).is_some()
+    }
+
     /// Kills `nodes` with SIGKILL, and waits until their processes have exited.
     pub fn stop_nodes(&self, nodes: impl IntoIterator<Item = usize>) {
         self.processes.kill(nodes);

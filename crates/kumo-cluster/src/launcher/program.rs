@@ -10,12 +10,15 @@ pub struct ProgramArgs {
     /// The `kumo` program of the nodes [default: this one].
     #[arg(long, value_name = "PATH")]
     node_binary: Option<PathBuf>,
-    /// The ledger's rules version of a new database. Release 0.1.0 needs 1 [default: the newest].
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    /// The ledger's rules version of a new database. Release 0.1.0 needs 1 [default: that of `kumo init`].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=kumo_ledger::RULES_VERSION as i64))]
     rules_version: Option<u32>,
     /// The chain's protocol version of a new database. Releases up to 0.2.0 need 1 [default: the newest].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=kumo_chain::PROTOCOL_VERSION as i64))]
     protocol_version: Option<u32>,
+    /// The confirmed entries per period of a new database [default: 16777216; for `bench merge`, a period starts during the absence].
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    period_entries: Option<u64>,
 }
 
 impl ProgramArgs {
@@ -23,8 +26,11 @@ impl ProgramArgs {
     pub fn configure(&self, mut config: ClusterConfig) -> ClusterConfig {
         config.executable = self.node_binary.clone().unwrap_or(config.executable);
         config.plan.rules_version = self.rules_version.unwrap_or(config.plan.rules_version);
-        if let Some(version) = self.protocol_version {
-            config.plan.parameters.protocol_version = version;
+        if let Some(length) = self.period_entries {
+            config.plan.parameters.period_length = length;
+        }
+        if self.protocol_version == Some(kumo_chain::FIRST_PROTOCOL_VERSION) {
+            config.plan.parameters = kumo_chain::Parameters::FIRST;
         }
         config
     }

@@ -1,19 +1,20 @@
 //! Checks a stream of history pages against the saved operations and a plain replay.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use anyhow::{Context as _, bail, ensure};
-use kumo_ledger::Ledger;
-use kumo_log::{EntryId, LogId, PublicKey};
-use kumo_view::reference::Replay;
-use kumo_view::{Context, Reason, Writer};
+use kumo_log::{EntryId, LogId, Request};
+use kumo_view::Reason;
 use serde::Deserialize;
+use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::Verification;
+use super::model::{AutomaticOperation, Model, OperationEntry};
 use super::operation::{Fingerprint, parse_recorded};
 use super::saved::FingerprintsByLog;
-use crate::client::Page;
+use crate::client::{Digest, Page};
 
 #[derive(Deserialize)]
 struct JsonItem<'a> {
@@ -21,6 +22,9 @@ struct JsonItem<'a> {
     log: LogId,
     index: u64,
     writer: String,
+    timestamp_ms: i64,
+    checkpoint_count: u64,
+    request: Option<Request>,
     heads: Vec<(LogId, u64)>,
     #[serde(borrow)]
     kind: Cow<'a, str>,
@@ -38,9 +42,14 @@ pub(super) struct HistoryItem {
     writer: String,
     heads: Vec<(LogId, u64)>,
     operation: Option<Operation>,
+    /// Those of an applied membership entry.
+    changes: Vec<Value>,
 }
 
 struct Operation {
+    timestamp_ms: i64,
+    checkpoint_count: u64,
+    request: Option<Request>,
     bytes: Vec<u8>,
     fingerprint: Fingerprint,
     is_applied_by_writer: bool,
@@ -57,6 +66,9 @@ pub(super) fn parse_page(body: &[u8]) -> anyhow::Result<Vec<HistoryItem>> {
             Some(json) => {
                 let (bytes, fingerprint) = parse_recorded(&item.writer, json.get())?;
                 Some(Operation {
+                    timestamp_ms: item.timestamp_ms,
+                    checkpoint_count: item.checkpoint_count,
+                    request: item.request,
                     fingerprint,
                     bytes,
                     is_applied_by_writer: item.writer_outcome == Some("applied"),
@@ -70,7 +82,14 @@ pub(super) fn parse_page(body: &[u8]) -> anyhow::Result<Vec<HistoryItem>> {
             log: item.log,
             index: item.index,
         };
+        let changes = match (item.operation, &*item.kind, item.outcome) {
+            (Some(json), "membership", Some("applied")) => serde_json::from_value(
+                serde_json::from_str::<Value>(json.get())?["changes"].take(),
+            )?,
+            _ => Vec::new(),
+        };
         Ok(HistoryItem {
+            changes,
             position: item.position,
             id,
             writer: item.writer,
@@ -94,33 +113,45 @@ pub struct LogSummary {
 
 /// Consumes the order from position 0 on. Its memory is the view plus 8 bytes per saved operation.
 pub(super) struct HistoryChecker {
-    replay: Replay<'static>,
+    model: Model,
     unseen: FingerprintsByLog,
     logs: HashMap<LogId, LogSummary>,
     length: u64,
-    rules_version: u32,
+    /// The confirmed lengths of the checkpoints that have not ended.
+    checkpoint_lengths: VecDeque<u64>,
+    /// The membership changes of the current checkpoint.
+    changes: Vec<Value>,
+    reconciled_line_count: usize,
 }
 
 impl HistoryChecker {
-    /// `rules_version` must have been in force for the whole order.
-    pub(super) fn new(saved: FingerprintsByLog, rules_version: u32) -> HistoryChecker {
+    pub(super) fn new(
+        saved: FingerprintsByLog,
+        model: Model,
+        checkpoint_lengths: VecDeque<u64>,
+    ) -> HistoryChecker {
         HistoryChecker {
-            rules_version,
-            replay: Replay::new(&Ledger),
+            model,
             unseen: saved,
             logs: HashMap::new(),
             length: 0,
+            checkpoint_lengths,
+            changes: Vec::new(),
+            reconciled_line_count: 0,
         }
     }
 
     pub(super) fn check_item(&mut self, item: HistoryItem) -> anyhow::Result<()> {
+        self.finish_checkpoints();
         let HistoryItem {
             position,
             id,
             writer,
             heads,
             operation,
+            changes,
         } = item;
+        self.changes.extend(changes);
         ensure!(
             position == self.length,
             "history has position {position}; expected {}",
@@ -146,26 +177,46 @@ impl HistoryChecker {
             return Ok(());
         };
         summary.rejected_count += u64::from(operation.reason.is_some());
+        self.check_operation(id, &writer, operation)
+    }
+
+    fn check_operation(
+        &mut self,
+        id: EntryId,
+        writer: &str,
+        operation: Operation,
+    ) -> anyhow::Result<()> {
         let saved = self
             .unseen
             .get_mut(&id.log)
             .and_then(|saved| saved.get_mut(id.index as usize)?.take());
         match saved {
-            None => bail!("{id} of {writer} is in the order, but no node acknowledged it"),
+            None => match AutomaticOperation::classify_entry(
+                writer,
+                operation.request,
+                &operation.bytes,
+            ) {
+                Some(AutomaticOperation::Reconcile { line_count }) => {
+                    self.reconciled_line_count += line_count
+                }
+                Some(_) => {}
+                None => bail!("{id} of {writer} is in the order, but no node acknowledged it"),
+            },
             Some(saved) => ensure!(
                 saved == operation.fingerprint,
                 "{id} of {writer} differs from what was saved"
             ),
         }
-        // The ledger identifies writers by name, and `hub-00` is the only admin of a launched cluster.
-        let writer = Writer {
-            is_admin: writer == "hub-00",
-            ..Writer::new(PublicKey([0; 32]), writer, self.rules_version)
+        let entry = OperationEntry {
+            id,
+            writer,
+            timestamp_ms: operation.timestamp_ms,
+            checkpoint_count: operation.checkpoint_count,
+            request: operation.request,
+            bytes: &operation.bytes,
+            is_applied_by_writer: operation.is_applied_by_writer,
         };
-        let context = Context::new(id, &writer);
-        let outcome =
-            self.replay
-                .apply_operation(&context, &operation.bytes, operation.is_applied_by_writer);
+        let outcome = self.model.apply_operation(&entry, false);
         let (actual, expected) = (
             operation.reason.as_deref(),
             outcome.reason().map(Reason::name),
@@ -174,16 +225,30 @@ impl HistoryChecker {
             actual == expected,
             "{id} has the rejection reason {actual:?}, but a plain replay gives {expected:?}"
         );
+        ensure!(
+            outcome.reason() != Some(Reason::DUPLICATE),
+            "{id} is a duplicate, but its key was used once"
+        );
         Ok(())
     }
 
-    /// Checks that the order had `length` entries, every saved operation among them, and that the
-    /// replay has the rows of `view_hash`. Returns the logs and the replay.
-    pub(super) fn finish(
-        self,
-        length: u64,
-        view_hash: &str,
-    ) -> anyhow::Result<(HashMap<LogId, LogSummary>, Replay<'static>)> {
+    fn finish_checkpoints(&mut self) {
+        while let Some(length) = self
+            .checkpoint_lengths
+            .pop_front_if(|length| *length == self.length)
+        {
+            self.model.finish_checkpoint(length, self.changes.drain(..));
+        }
+    }
+
+    /// Checks that the order had the length of `digest` and every saved operation, and that the replay has its rows.
+    pub(super) fn finish(mut self, digest: Digest) -> anyhow::Result<Verification> {
+        let Digest {
+            length,
+            ref view_hash,
+            ..
+        } = digest;
+        self.finish_checkpoints();
         ensure!(
             self.length == length,
             "history has {} entries; expected {length}",
@@ -194,18 +259,27 @@ impl HistoryChecker {
                 bail!("the saved operation {log}:{index} is not in the order");
             }
         }
-        let replay_hash = self.replay.compute_digest().view_hash.to_string();
+        let replay_hash = self.model.replay.compute_digest().view_hash.to_string();
         ensure!(
-            view_hash == replay_hash,
+            *view_hash == replay_hash,
             "view_hash is {view_hash}, but a plain replay gives {replay_hash}"
         );
-        Ok((self.logs, self.replay))
+        Ok(Verification {
+            digest,
+            row_count: self.model.replay.rows().len(),
+            replay: self.model.replay,
+            periods: self.model.periods,
+            logs: self.logs,
+            reconciled_line_count: self.reconciled_line_count,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
+    use kumo_ledger::Ledger;
+    use kumo_view::reference::Replay;
+    use serde_json::json;
 
     use super::*;
     use crate::verify::SavedOperations;
@@ -216,10 +290,17 @@ mod tests {
     fn create_items() -> Vec<Value> {
         let create_item = |index: u64| {
             json!({"position": index, "log": LOG, "index": index, "writer": "device-0000", "heads": [],
+                "timestamp_ms": 0, "checkpoint_count": 0,
                 "kind": "operation", "operation": {"type": "task.claim", "task": format!("task-{index}")},
                 "writer_outcome": "rejected", "outcome": "rejected", "reason": "not_found"})
         };
         (0..2).map(create_item).collect()
+    }
+
+    fn append_unsent(items: &mut Vec<Value>, operation: Value) {
+        let mut item = items[0].clone();
+        (item["position"], item["index"], item["operation"]) = (json!(2), json!(2), operation);
+        items.push(item);
     }
 
     fn check_history(
@@ -235,11 +316,27 @@ mod tests {
             )?;
         }
         change(&mut items);
-        let mut checker = HistoryChecker::new(saved.copy_fingerprints(), 1);
+        let member = kumo_chain::Member {
+            name: "device-0000".into(),
+            key: kumo_log::PublicKey([0; 32]),
+            roles: [kumo_chain::Role::Writer].into(),
+        };
+        let mut checker = HistoryChecker::new(
+            saved.copy_fingerprints(),
+            Model::new([member], 1, u64::MAX),
+            VecDeque::new(),
+        );
         for item in parse_page(json!({"items": items}).to_string().as_bytes())? {
             checker.check_item(item)?;
         }
-        Ok(checker.finish(items.len() as u64, view_hash)?.0.len())
+        let digest = Digest {
+            confirmed_length: 0,
+            length: items.len() as u64,
+            order_hash: String::new(),
+            view_hash: view_hash.into(),
+            heads_hash: String::new(),
+        };
+        Ok(checker.finish(digest)?.logs.len())
     }
 
     #[test]
@@ -253,7 +350,21 @@ mod tests {
                 .contains("view_hash")
         );
         type Fault = fn(&mut Vec<Value>);
-        let faults: [(Fault, &str); 7] = [
+        let faults: [(Fault, &str); 9] = [
+            (
+                |items| append_unsent(items, json!({"type": "task.claim", "task": "a"})),
+                "no node acknowledged",
+            ),
+            (
+                |items| {
+                    let line = json!({"site": "a", "item": "b", "delta": 1, "counts": 0, "flags": 0, "needs_recount": false});
+                    append_unsent(
+                        items,
+                        json!({"type": "stock.reconcile", "period": 0, "lines": [line]}),
+                    );
+                },
+                "no node acknowledged",
+            ),
             (|items| items.truncate(1), "not in the order"),
             (|items| items[1]["index"] = json!(0), "expected index 1"),
             (

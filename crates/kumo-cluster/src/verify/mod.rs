@@ -4,6 +4,7 @@
 //! must have equal digests; and every outcome and the view must equal those of a plain replay.
 
 mod history;
+pub(crate) mod model;
 pub(crate) mod operation;
 mod saved;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kumo_log::LogId;
+use kumo_view::Periods;
 use kumo_view::reference::Replay;
 use reqwest::Method;
 use tokio::sync::mpsc;
@@ -20,6 +22,7 @@ use tokio::time::sleep;
 
 pub use history::LogSummary;
 use history::{HistoryChecker, HistoryItem};
+use model::Model;
 pub use saved::{SavedOperations, read_batch};
 
 use crate::client::{Digest, MAX_PAGE_SIZE, NodeClient, repeat_until};
@@ -36,6 +39,10 @@ pub struct Verification {
     pub row_count: usize,
     /// The plain replay of the order.
     pub replay: Replay<'static>,
+    /// The periods at its end.
+    pub periods: Periods,
+    /// The lines of the hubs' `stock.reconcile` entries.
+    pub reconciled_line_count: usize,
     /// Counts per log.
     pub logs: HashMap<LogId, LogSummary>,
 }
@@ -59,26 +66,36 @@ pub async fn verify_history(
     saved: &SavedOperations,
 ) -> anyhow::Result<Verification> {
     let (sender, mut receiver) = mpsc::channel::<Vec<HistoryItem>>(MAX_PAGES_IN_FLIGHT);
-    let status = cluster.get_client(sources.start).get_status().await?;
-    let mut checker =
-        HistoryChecker::new(saved.copy_fingerprints(), status.rules_version.unwrap_or(1));
-    let (length, view_hash) = (digest.length, digest.view_hash.clone());
+    #[derive(serde::Deserialize)]
+    struct Checkpoint {
+        confirmed_length: u64,
+    }
+    let checkpoints = cluster
+        .get_client(sources.start)
+        .list_items::<Checkpoint>("/v1/checkpoints")
+        .await?;
+    let lengths = checkpoints
+        .iter()
+        .map(|checkpoint| checkpoint.confirmed_length)
+        .take_while(|&length| length <= digest.confirmed_length);
+    let genesis = cluster.get_genesis().clone();
+    let model = Model::new(
+        genesis.members,
+        genesis.rules_version,
+        genesis.parameters.period_length,
+    );
+    let mut checker = HistoryChecker::new(saved.copy_fingerprints(), model, lengths.collect());
+    let length = digest.length;
     let check = tokio::task::spawn_blocking(move || {
         while let Some(items) = receiver.blocking_recv() {
             items
                 .into_iter()
                 .try_for_each(|item| checker.check_item(item))?;
         }
-        checker.finish(length, &view_hash)
+        checker.finish(digest)
     });
     stream_history(cluster, sources, length, sender).await?;
-    let (logs, replay) = check.await??;
-    Ok(Verification {
-        digest,
-        row_count: replay.rows().len(),
-        replay,
-        logs,
-    })
+    check.await?
 }
 
 /// Waits until every node has confirmed all that it holds, at one length, and then requires both

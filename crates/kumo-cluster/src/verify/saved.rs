@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::operation::{Fingerprint, fingerprint_written};
-use crate::client::{MAX_PAGE_SIZE, NodeClient};
+use crate::client::{KeyKind, MAX_PAGE_SIZE, NodeClient};
 use crate::workload::{OperationLines, is_relative_reversal, resolve_reversal};
 
 /// A batch ends at this size, so that large values stay below the API's limit on a body.
@@ -20,6 +20,8 @@ pub(super) type FingerprintsByLog = HashMap<LogId, Vec<Option<Fingerprint>>>;
 /// The saved operations, as 8 bytes each. Clones share the record.
 #[derive(Clone, Default)]
 pub struct SavedOperations {
+    /// The keys of the writes.
+    pub keys: KeyKind,
     logs: Arc<Mutex<FingerprintsByLog>>,
 }
 
@@ -29,6 +31,14 @@ struct ShortReceipt {
 }
 
 impl SavedOperations {
+    /// Starts an empty record, whose writes have `keys`.
+    pub fn new(keys: KeyKind) -> Self {
+        Self {
+            keys,
+            ..Self::default()
+        }
+    }
+
     /// Records that the node `writer` saved the JSON `operation` under `id`.
     pub fn record(&self, writer: &str, id: &str, operation: &str) -> anyhow::Result<EntryId> {
         let id: EntryId = id.parse()?;
@@ -52,7 +62,7 @@ impl SavedOperations {
         if operations.is_empty() {
             return Ok(Vec::new());
         }
-        let receipts: Vec<ShortReceipt> = client.write_batch(&operations).await?;
+        let receipts: Vec<ShortReceipt> = client.write_batch(&operations, self.keys).await?;
         let (writer, saved) = (client.get_name().to_owned(), self.clone());
         let (receipt_count, line_count) = (receipts.len(), operations.len());
         ensure!(
@@ -118,6 +128,7 @@ impl SavedOperations {
     /// Returns a record that later writes do not change.
     pub fn copy_record(&self) -> SavedOperations {
         SavedOperations {
+            keys: self.keys,
             logs: Arc::new(Mutex::new(self.copy_fingerprints())),
         }
     }

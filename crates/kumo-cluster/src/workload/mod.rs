@@ -9,6 +9,7 @@ mod directory;
 mod field;
 mod reversal;
 mod rich;
+mod size;
 mod standard;
 
 use std::io;
@@ -17,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use directory::{WorkloadDirectory, write_workload};
 pub use reversal::{is_relative_reversal, resolve_reversal};
-pub use standard::{DataKind, StandardWorkload, WorkloadArgs};
+pub use size::WorkloadSize;
+pub use standard::{DataKind, OFFLINE_DAYS, StandardWorkload, WorkloadArgs};
 
 /// A stream of operations as JSON lines, without line terminators.
 pub type OperationLines = Box<dyn Iterator<Item = io::Result<String>> + Send>;
@@ -49,7 +51,7 @@ pub trait Workload: Send + Sync {
 }
 
 /// Returns the length of `lines`, or its first error.
-pub fn count_lines(mut lines: OperationLines) -> io::Result<usize> {
+fn count_lines(mut lines: OperationLines) -> io::Result<usize> {
     lines.try_fold(0, |count, line| line.map(|_| count + 1))
 }
 

@@ -19,7 +19,7 @@ const OPERATIONS_PER_DEVICE: usize = 8_000;
 const ITEM_COUNT: usize = 2_000;
 const MAX_SYNC_GROUP_SIZE: usize = 12;
 /// How long the truck is away.
-const OFFLINE_DAYS: u16 = 4;
+pub const OFFLINE_DAYS: u16 = 4;
 const COUNT_PERCENT: u8 = 2;
 const MAX_SCALE: f64 = 100.0;
 

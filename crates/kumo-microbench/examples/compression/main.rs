@@ -7,29 +7,18 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Parser;
-use kumo_cluster::workload::{StandardWorkload, Workload, WorkloadArgs};
-use kumo_ledger::{Ledger, parse_operation};
+use kumo_compress::{Costs, Part};
 use kumo_log::codec::{encode, read_bytes, read_varint};
-use kumo_log::{DatabaseId, EntryId, Keypair, LogWriter};
-use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, Writer};
-use rand::SeedableRng;
-use rand::seq::IndexedRandom;
-use rand_chacha::ChaCha8Rng;
+use kumo_microbench::merge::{BacklogArgs, Fleet, FleetArgs, generate_batches};
 use rustix::time::{ClockId, clock_gettime};
-
-const DATABASE: DatabaseId = DatabaseId([1; 32]);
 
 #[derive(Parser)]
 struct Args {
     #[command(flatten)]
-    workload: WorkloadArgs,
+    fleet: FleetArgs,
     /// A file that keeps the generated input. If it exists, it is used instead of the options that describe the input.
     #[arg(long)]
     cache: Option<PathBuf>,
-    /// A file whose random lines replace notes, titles and remarks. Each device uses one of the given files.
-    #[arg(long)]
-    text: Vec<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -37,94 +26,43 @@ struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// The truck's upload.
-    Entries(entries::EntryArgs),
+    Entries(BacklogArgs),
     /// The truck's download.
     Rows(rows::RowArgs),
 }
 
-/// A writer that applies its operations to a shared view.
-struct Device {
-    writer: Writer,
-    log: LogWriter,
-    next_id: EntryId,
-}
-
-impl Device {
-    fn new(name: &str) -> Self {
-        let keypair = Keypair::from_seed(kumo_log::Hash::compute("device", &[name.as_bytes()]).0);
-        let writer = Writer::new(keypair.public_key(), name, Ledger.rules_version());
-        let log = LogWriter::new(keypair, DATABASE, writer.key.0.as_chunks().0[0]);
-        Self {
-            writer,
-            next_id: EntryId {
-                log: log.head().log,
-                index: 0,
-            },
-            log,
-        }
-    }
-
-    /// Returns the bytes to sign for the JSON `line`, and whether `view` applied them.
-    fn apply_line(&mut self, view: &mut Replay<'_>, line: &str) -> anyhow::Result<(Vec<u8>, bool)> {
-        let context = Context::new(self.next_id, &self.writer);
-        self.next_id.index += 1;
-        let bytes = view.prepare_operation(&context, &parse_operation(line.as_bytes())?);
-        let is_applied = view.apply_operation(&context, &bytes, false).is_applied();
-        Ok((bytes, is_applied))
-    }
-}
-
-/// A workload with its variations.
-struct Source {
-    workload: StandardWorkload,
+fn load_or_generate(
     cache: Option<PathBuf>,
-    texts: Vec<Vec<String>>,
-    random: ChaCha8Rng,
+    generate: impl FnOnce() -> anyhow::Result<Vec<Vec<u8>>>,
+) -> anyhow::Result<Vec<Vec<u8>>> {
+    let Some(path) = cache else { return generate() };
+    if !path.exists() {
+        std::fs::write(&path, encode(&generate()?))?;
+    }
+    Ok(parse_list(&std::fs::read(path)?)?
+        .into_iter()
+        .map(Vec::from)
+        .collect())
 }
 
-impl Source {
-    fn replay_setup(&self) -> anyhow::Result<Replay<'static>> {
-        let (mut view, mut device) = (Replay::new(&Ledger), Device::new("hub"));
-        for line in self.workload.open_setup()? {
-            device.apply_line(&mut view, &line?)?;
-        }
-        Ok(view)
-    }
-
-    /// Returns the operations of one device, with their text replaced.
-    fn read_lines(
-        &mut self,
-        lines: kumo_cluster::workload::OperationLines,
-    ) -> anyhow::Result<Vec<String>> {
-        let mut lines: Vec<String> = lines.collect::<Result<_, _>>()?;
-        if let Some(text) = self.texts.choose(&mut self.random) {
-            for line in &mut lines {
-                let mut operation: serde_json::Value = serde_json::from_str(line)?;
-                for pointer in ["/note", "/title", "/value/remark"] {
-                    if let Some(value) = operation.pointer_mut(pointer) {
-                        *value = text.choose(&mut self.random).cloned().into();
-                    }
-                }
-                *line = operation.to_string();
+/// Prints each part that is at least 0.1% of the total, divided by `divisor`.
+fn print_costs(costs: Costs, divisor: f64, unit: &str) {
+    let total: usize = costs.values().sum();
+    for (part, byte_count) in costs.into_iter().filter(|(_, count)| count * 1000 >= total) {
+        let label = match part {
+            Part::Field {
+                tag,
+                operation_type,
+            } => format!("field {tag:02x} of type {operation_type:02x}"),
+            Part::Keys { table } => format!("keys of {}", table.escape_ascii()),
+            Part::Actions { table } => format!("actions of {}", table.escape_ascii()),
+            Part::Layouts { table } => format!("layouts of {}", table.escape_ascii()),
+            Part::Segment { table, index } => {
+                format!("segment {index} of {}", table.escape_ascii())
             }
-        }
-        Ok(lines)
-    }
-
-    fn load_or_generate(
-        mut self,
-        generate: impl FnOnce(Self) -> anyhow::Result<Vec<Vec<u8>>>,
-    ) -> anyhow::Result<Vec<Vec<u8>>> {
-        let Some(path) = self.cache.take() else {
-            return generate(self);
+            _ => format!("{part:?}").to_lowercase(),
         };
-        if !path.exists() {
-            std::fs::write(&path, encode(&generate(self)?))?;
-        }
-        Ok(parse_list(&std::fs::read(path)?)?
-            .into_iter()
-            .map(Vec::from)
-            .collect())
+        println!("{:8.3} {unit}  {label}", byte_count as f64 / divisor);
     }
 }
 
@@ -151,25 +89,17 @@ fn measure_memory<T>(value: T) -> f64 {
 }
 
 fn main() -> anyhow::Result<()> {
-    let args = Args::parse();
-    let read_text = |path| {
-        Ok(std::fs::read_to_string(path)?
-            .lines()
-            .map(str::to_owned)
-            .collect())
-    };
-    let source = Source {
-        workload: StandardWorkload::new(&args.workload)?,
-        cache: args.cache,
-        texts: args
-            .text
-            .iter()
-            .map(read_text)
-            .collect::<anyhow::Result<_>>()?,
-        random: ChaCha8Rng::seed_from_u64(args.workload.seed),
-    };
-    match args.command {
-        Command::Entries(args) => entries::measure_entries(source, &args),
-        Command::Rows(args) => rows::measure_rows(source, &args),
+    let Args {
+        fleet,
+        cache,
+        command,
+    } = Args::parse();
+    let input = load_or_generate(cache, || match &command {
+        Command::Entries(args) => generate_batches(&mut Fleet::new(fleet)?, args),
+        Command::Rows(_) => rows::generate_views(&mut Fleet::new(fleet)?),
+    })?;
+    match command {
+        Command::Entries(_) => entries::measure_entries(input),
+        Command::Rows(args) => rows::measure_rows(input, &args),
     }
 }

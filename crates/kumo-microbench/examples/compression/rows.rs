@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use kumo_cluster::workload::Workload;
 use kumo_compress::{Row, RowDecoder, RowEncoder};
 use kumo_log::codec::encode;
+use kumo_microbench::merge::Fleet;
 use kumo_store::snapshot::RowChunker;
 
-use crate::{Device, Source, measure_cpu_time, measure_memory};
+use crate::{measure_cpu_time, measure_memory, print_costs};
 
 #[derive(clap::Args)]
 pub struct RowArgs {
@@ -23,26 +23,19 @@ pub struct RowArgs {
 }
 
 /// Returns the serialized views at the truck's departure and at its return.
-fn generate_views(mut source: Source) -> anyhow::Result<Vec<Vec<u8>>> {
-    let (workload, mut view) = (source.workload.clone(), source.replay_setup()?);
-    let truck = workload.get_scenario().offline_devices;
-    let names = workload
-        .list_writers()
-        .into_iter()
-        .filter(|name| !truck.contains(name));
-    let mut devices = Vec::from_iter(names.map(|name| Device::new(&name)));
-    let mut views = Vec::new();
-    for open_lines in [Workload::open_earlier, Workload::open_device] {
-        for device in &mut devices {
-            for line in source.read_lines(open_lines(&workload, &device.writer.name)?)? {
-                device.apply_line(&mut view, &line)?;
-            }
-        }
-        views.push(encode(&Vec::from_iter(
-            view.rows().iter().flat_map(|(key, value)| [key, value]),
-        )));
-    }
-    Ok(views)
+pub fn generate_views(fleet: &mut Fleet) -> anyhow::Result<Vec<Vec<u8>>> {
+    let encode_view = |fleet: &Fleet| {
+        encode(&Vec::from_iter(
+            fleet
+                .view
+                .rows()
+                .iter()
+                .flat_map(|(key, value)| [key, value]),
+        ))
+    };
+    let base = encode_view(fleet);
+    fleet.write_missed_work()?;
+    Ok(vec![base, encode_view(fleet)])
 }
 
 fn parse_rows(bytes: &[u8]) -> anyhow::Result<Vec<Row<'_>>> {
@@ -78,11 +71,11 @@ impl Totals {
     }
 }
 
-pub fn measure_rows(source: Source, args: &RowArgs) -> anyhow::Result<()> {
-    let views = source.load_or_generate(generate_views)?;
+pub fn measure_rows(views: Vec<Vec<u8>>, args: &RowArgs) -> anyhow::Result<()> {
     let (base_rows, rows) = (parse_rows(&views[0])?, parse_rows(&views[1])?);
     let mut base_rows = if args.full { &[] } else { &base_rows[..] };
     let (mut encoder, mut decoder) = (RowEncoder::new(), RowDecoder::new());
+    let mut costs = kumo_compress::Costs::new();
     let (mut totals, mut piece_count) = (Totals::default(), 0);
     for mut rows in rows.chunk_by(|left, right| left.0.first() == right.0.first()) {
         let (label, mut table) = (rows[0].0[..1].escape_ascii().to_string(), Totals::default());
@@ -91,6 +84,7 @@ pub fn measure_rows(source: Source, args: &RowArgs) -> anyhow::Result<()> {
                 || (args.reset_per_table && table.row_count == 0)
             {
                 (encoder, decoder) = Default::default();
+                encoder.take_costs();
             }
             piece_count += 1;
             let mut chunker = RowChunker::default();
@@ -104,6 +98,9 @@ pub fn measure_rows(source: Source, args: &RowArgs) -> anyhow::Result<()> {
                 .split_at(base_rows.partition_point(|row| row.0 <= piece[piece.len() - 1].0));
             let [mut encoding, mut decoding] = [Duration::ZERO; 2];
             let coded = measure_cpu_time(&mut encoding, || encoder.encode_piece(base, piece));
+            for (part, byte_count) in encoder.take_costs() {
+                *costs.entry(part).or_default() += byte_count;
+            }
             let decoded = measure_cpu_time(&mut decoding, || decoder.decode_piece(base, &coded))?;
             anyhow::ensure!(
                 decoded.iter().eq(piece.iter().copied()),
@@ -122,6 +119,7 @@ pub fn measure_rows(source: Source, args: &RowArgs) -> anyhow::Result<()> {
         }
         table.print_line(&label);
     }
+    print_costs(costs, 1e6, "MB");
     totals.print_line("total");
     println!(
         "encoder {:.1} MiB, decoder {:.1} MiB",

@@ -133,7 +133,7 @@ impl TestCluster {
         for start in positions.clone().step_by(MAX_PAGE_SIZE) {
             let end = positions.end.min(start + MAX_PAGE_SIZE as u64);
             let puts: Vec<_> = (start..end).map(format_put).collect();
-            self.run_task(client.write_batch::<serde::de::IgnoredAny>(&puts));
+            self.run_task(client.write_batch::<serde::de::IgnoredAny>(&puts, Default::default()));
             self.run_task(client.wait_for_confirmed_length(end));
         }
     }

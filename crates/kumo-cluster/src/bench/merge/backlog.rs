@@ -15,21 +15,20 @@ use rand_distr::Exp1;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Benchmark;
+use super::clocks::SimulatedClocks;
 use super::crew::Crew;
 use crate::client::{Digest, NodeClient};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, read_batch, verify_history};
-use crate::workload::{OperationLines, is_relative_reversal, resolve_reversal};
+use crate::workload::{OFFLINE_DAYS, OperationLines};
 
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The entries that are written in turn between two imports.
 const ENTRIES_PER_IMPORT: usize = 1_000;
 
-/// How long ago the truck left.
-const OFFLINE_SECONDS: f64 = 4.0 * 86_400.0;
 /// The mean time between two operations of one device.
-const WRITE_INTERVAL_SECONDS: f64 = OFFLINE_SECONDS / 8_000.0;
+const WRITE_INTERVAL_SECONDS: f64 = OFFLINE_DAYS as f64 * 86_400.0 / 8_000.0;
 
 struct Device {
     client: NodeClient,
@@ -58,6 +57,7 @@ impl GroupClock {
 struct SyncGroup {
     clients: Vec<NodeClient>,
     clock: Mutex<GroupClock>,
+    node_clocks: SimulatedClocks,
     saved: SavedOperations,
     batch_size: usize,
 }
@@ -65,18 +65,34 @@ struct SyncGroup {
 /// The confirmed view with which the truck leaves.
 pub(super) struct Departure {
     digest: Digest,
+    simulated_seconds: f64,
+    /// The verified clocks, by node.
+    pub(super) clocks: HashMap<usize, kumo_clock::ClockState>,
     /// The operations in it.
-    saved: SavedOperations,
-    checkpoint_count: u64,
+    pub(super) saved: SavedOperations,
+    pub(super) checkpoint_count: u64,
 }
 
 impl Benchmark {
     /// Describes the view of a cluster in which nobody writes.
     pub(super) async fn record_departure(&self) -> anyhow::Result<Departure> {
         let device = self.cluster.get_client(self.truck[0]);
+        let mut clocks = HashMap::new();
+        if self.cluster.get_genesis().rules_version >= kumo_ledger::RULES_VERSION {
+            for &node in &self.truck {
+                clocks.insert(
+                    node,
+                    self.clocks
+                        .wait_for_sample(self.cluster.get_client(node))
+                        .await?,
+                );
+            }
+        }
         Ok(Departure {
+            clocks,
             digest: device.get_digest().await?,
             saved: self.saved.copy_record(),
+            simulated_seconds: self.clocks.get_fleet_seconds(),
             checkpoint_count: device.get_status().await?.checkpoint_count,
         })
     }
@@ -101,15 +117,20 @@ impl Benchmark {
         Ok(groups)
     }
 
-    /// Returns the number of operations written, and the length of each log that has them.
+    /// Returns the length of each log that the truck has written, and the simulated seconds at its last write.
     pub(super) async fn write_backlog(
         &self,
         groups: Vec<Vec<usize>>,
         departure: Departure,
-    ) -> anyhow::Result<(u64, HashMap<LogId, u64>)> {
+    ) -> anyhow::Result<(HashMap<LogId, u64>, f64)> {
         let hubs = self.cluster.list_hubs();
-        let verification =
-            verify_history(&self.cluster, hubs, departure.digest, &departure.saved).await?;
+        let verification = verify_history(
+            &self.cluster,
+            hubs,
+            departure.digest.clone(),
+            &departure.saved,
+        )
+        .await?;
         let mut sync_groups = Vec::new();
         for (group_index, nodes) in groups.into_iter().enumerate() {
             let clients: Vec<NodeClient> = nodes
@@ -125,23 +146,24 @@ impl Benchmark {
                 });
             }
             let clock = GroupClock {
-                offset_seconds: -OFFLINE_SECONDS,
+                offset_seconds: departure.simulated_seconds,
                 mean_interval_seconds: WRITE_INTERVAL_SECONDS / clients.len() as f64,
                 generator: ChaCha8Rng::seed_from_u64(group_index as u64),
             };
             let group = SyncGroup {
                 clients,
                 clock: Mutex::new(clock),
+                node_clocks: self.clocks.clone(),
                 saved: self.saved.clone(),
                 batch_size: self.args.backlog_batch.into(),
             };
             sync_groups.push((Arc::new(group), devices, nodes));
         }
+        let groups = Vec::from_iter(sync_groups.iter().map(|(group, ..)| group.clone()));
         let (rate, unit_ms) = (self.args.backlog_rate, self.args.timestamp_unit_ms);
         let database = self.cluster.compute_database_id();
         let write = |(group, devices, nodes): (Arc<SyncGroup>, _, Vec<usize>)| {
-            let view = verification.replay.clone();
-            let crew = Crew::new(&self.cluster, &nodes, view, departure.checkpoint_count);
+            let crew = Crew::new(&self.cluster, &nodes, &departure, &verification);
             async move {
                 let ids = match rate {
                     Some(rate) => group.write_concurrently(devices, rate).await?,
@@ -164,7 +186,8 @@ impl Benchmark {
             *length = (id.index + 1).max(*length);
         }
         print_step(format_args!("the truck has saved {} operations", ids.len()));
-        Ok((ids.len() as u64, lengths))
+        let end_times = groups.iter().map(|group| group.clock.lock().offset_seconds);
+        Ok((lengths, end_times.fold(0.0, f64::max)))
     }
 }
 
@@ -189,15 +212,11 @@ impl SyncGroup {
                     devices.swap_remove(turn);
                     continue;
                 };
-                let line = match is_relative_reversal(&line) {
-                    true => resolve_reversal(&line, device.ids.last().copied())?,
-                    false => line,
-                };
                 let time_ms = ((now_seconds + clock.advance(1)) * 1e3) as i64;
-                let run = crew.write_operation(*index, time_ms - time_ms % unit_ms, &line)?;
+                let (run, line) =
+                    crew.write_operation(*index, time_ms - time_ms % unit_ms, line)?;
                 let id = run.slice.get_id(0).to_string();
                 ids.push(self.saved.record(device.client.get_name(), &id, &line)?);
-                device.ids.push(run.slice.get_id(0));
                 runs.push(run);
             }
             runs.sort_by_key(|run| run.slice.log);
@@ -239,7 +258,6 @@ impl SyncGroup {
         while self.write_next(&mut device).await? {
             timer.tick().await;
         }
-        device.client.set_clock_offset(0.0).await?;
         Ok(device.ids)
     }
 
@@ -249,7 +267,9 @@ impl SyncGroup {
             return Ok(false);
         };
         let offset_seconds = self.clock.lock().advance(batch.len());
-        device.client.set_clock_offset(offset_seconds).await?;
+        self.node_clocks
+            .advance_node(&device.client, offset_seconds)
+            .await?;
         let ids = self.saved.write_batch(&device.client, batch).await?;
         device.ids.extend(ids);
         Ok(true)

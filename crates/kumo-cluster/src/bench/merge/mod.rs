@@ -1,6 +1,7 @@
 //! `kumo bench merge`: the truck returns, and every peer confirms its backlog.
 
 mod backlog;
+mod clocks;
 mod crew;
 mod fault;
 mod measure;
@@ -17,10 +18,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
+use clocks::SimulatedClocks;
 use fault::FaultArgs;
 use report::MergeReport;
 use tablet::TabletArgs;
 
+use crate::client::KeyKind;
 use crate::emulator::{LinkArgs, LinkProfile};
 use crate::launcher::{
     Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs, Victim,
@@ -29,7 +32,7 @@ use crate::names::{SiteKind, parse_device_index};
 use crate::output::{print_result, print_step};
 use crate::tasks::run_command;
 use crate::verify::{SavedOperations, verify_cluster};
-use crate::workload::{StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory};
+use crate::workload::{StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory, WorkloadSize};
 
 const DEVICES_PER_CAMP: usize = 8;
 
@@ -49,6 +52,9 @@ pub struct MergeArgs {
     size: WorkloadArgs,
     #[command(flatten)]
     links: LinkArgs,
+    /// The kind of each operation's idempotency key.
+    #[arg(long, value_enum, default_value = "issued")]
+    keys: KeyKind,
     /// Writes per second of the devices that stay, in total, during the merge.
     #[arg(long, default_value_t = 28)]
     write_rate: u32,
@@ -98,6 +104,8 @@ struct Benchmark {
     workload: Arc<dyn Workload>,
     /// The source of the writes during the merge.
     live_workload: StandardWorkload,
+    size: WorkloadSize,
+    clocks: SimulatedClocks,
     saved: SavedOperations,
     /// The devices that stay.
     fleet: Vec<usize>,
@@ -198,7 +206,11 @@ impl Benchmark {
                     )
                 }
             };
-        let plan = args.build_plan(workload.as_ref(), default_device_count)?;
+        let mut plan = args.build_plan(workload.as_ref(), default_device_count)?;
+        let size = WorkloadSize::measure(workload.as_ref()).context("cannot read the workload")?;
+        if let Some(length) = size.select_period_length() {
+            plan.parameters.period_length = length;
+        }
         args.fault.check_plan(&plan)?;
         let profile = args.links.build_profile();
         let placement = match args.hosts.hub_hosts.is_empty() {
@@ -216,12 +228,14 @@ impl Benchmark {
             |&node: &usize| cluster.get_nodes()[node].get_site_kind() == SiteKind::Truck;
         let (truck, fleet) = cluster.list_devices().partition(is_on_truck);
         Ok(Benchmark {
+            size,
+            clocks: SimulatedClocks::new(&cluster),
+            saved: SavedOperations::new(args.keys),
             args,
             profile,
             cluster,
             workload,
             live_workload,
-            saved: SavedOperations::default(),
             fleet,
             truck,
         })

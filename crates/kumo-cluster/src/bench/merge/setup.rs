@@ -2,6 +2,9 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -19,6 +22,9 @@ use crate::workload::{OperationLines, Workload};
 const WAVE_SIZE: usize = 60;
 const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
 
+/// The fleet's clocks advance this often while it writes.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The result of the setup.
 pub(super) struct Setup {
     pub(super) duration: Duration,
@@ -26,6 +32,8 @@ pub(super) struct Setup {
     pub(super) confirmed_length: u64,
     pub(super) missed_operation_count: u64,
     pub(super) backlog_count: u64,
+    /// The checkpoints with which the truck left.
+    pub(super) departure_checkpoint_count: u64,
     /// The length of each log that the truck wrote.
     pub(super) backlog_lengths: HashMap<LogId, u64>,
 }
@@ -56,15 +64,19 @@ impl Benchmark {
             "the truck leaves and writes its backlog; the fleet writes what the truck misses",
         );
         let departure = self.record_departure().await?;
+        let departure_checkpoint_count = departure.checkpoint_count;
         let groups = self.partition_truck()?;
         let missed_work = self.write_fleet_work(|workload, name| workload.open_device(name));
-        let ((backlog_count, backlog_lengths), missed_operation_count) =
+        let ((backlog_lengths, end_seconds), missed_operation_count) =
             tokio::try_join!(self.write_backlog(groups, departure), missed_work)?;
         print_step(format_args!(
             "waiting for the fleet's {} devices to catch up",
             self.fleet.len()
         ));
         self.start_caught_up(&self.fleet).await?;
+        self.clocks
+            .advance_nodes(cluster, cluster.list_nodes(), end_seconds)
+            .await?;
         print_step("waiting until every node is idle");
         cluster.wait_until_disconnected().await?;
         wait_until_quiet(cluster).await?;
@@ -74,7 +86,8 @@ impl Benchmark {
             duration: start_time.elapsed(),
             confirmed_length,
             missed_operation_count,
-            backlog_count,
+            backlog_count: backlog_lengths.values().sum(),
+            departure_checkpoint_count,
             backlog_lengths,
         })
     }
@@ -110,6 +123,9 @@ impl Benchmark {
         // Starting a thousand devices at once would need the memory of a thousand concurrent catch-ups.
         for batch in nodes.chunks(MAX_FLEET_SIZE_WITHOUT_WAVES) {
             cluster.start_nodes(batch.iter().copied()).await?;
+            self.clocks
+                .advance_nodes(cluster, batch.iter().copied(), 0.0)
+                .await?;
             cluster
                 .wait_for_confirmed_length(batch.iter().copied(), length)
                 .await?;
@@ -143,7 +159,7 @@ impl Benchmark {
                 let client = &nodes[node].client;
                 client.wait_for_confirmed_length(length).await?;
                 let lines = open_lines(&*self.workload, client.get_name())?;
-                operation_count += self.saved.write_confirmed(client, lines).await?;
+                operation_count += self.write_device_work(client, lines).await?;
                 length = client.wait_for_confirmed_length(0).await?.confirmed_length;
                 if self.fleet.len() <= WAVE_SIZE || Some(&node) == wave.last() {
                     print_step(format_args!(
@@ -160,5 +176,30 @@ impl Benchmark {
             }
         }
         Ok(operation_count)
+    }
+
+    /// Writes `lines` at `client`, and meanwhile advances the fleet's clocks by the time that they take in the field.
+    async fn write_device_work(
+        &self,
+        client: &NodeClient,
+        lines: OperationLines,
+    ) -> anyhow::Result<u64> {
+        let (start_seconds, line_count) =
+            (self.clocks.get_fleet_seconds(), Arc::new(AtomicU64::new(0)));
+        let counter = line_count.clone();
+        let lines = lines.inspect(move |_| _ = counter.fetch_add(1, Ordering::Relaxed));
+        let mut write = pin!(self.saved.write_confirmed(client, Box::new(lines)));
+        loop {
+            let result = tokio::time::timeout(CLOCK_INTERVAL, &mut write).await;
+            let seconds =
+                line_count.load(Ordering::Relaxed) as f64 * self.size.compute_interval_seconds();
+            let nodes = self.cluster.list_hubs().chain(self.fleet.iter().copied());
+            self.clocks
+                .advance_nodes(&self.cluster, nodes, start_seconds + seconds)
+                .await?;
+            if let Ok(result) = result {
+                return result;
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ use super::{Exemption, Index, Promise, Report};
 use crate::check::MISMATCHED_OPERATION;
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Entry, EntryKind, Event, Receipt, Request};
+use crate::verify::model::AutomaticOperation;
 use crate::verify::operation::{fingerprint_written, parse_recorded};
 
 /// The fields of an operation that link it to its request and its reservation.
@@ -103,8 +104,8 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
                     &mut counts.entry(key).or_insert_with(|| vec![0; line_count])[line];
                 *copy_count += 1;
                 // From rules version 3 on, an entry records its request, so no disk loss lets it count twice.
-                let is_applied_request =
-                    entry.reason.is_none() && json.contains("\"observed_request\"");
+                let is_applied_request = entry.reason.is_none()
+                    && (entry.request.is_some() || json.contains("\"observed_request\""));
                 if is_applied_request && !applied_lines.insert((key, line)) {
                     report.add_violation(Promise::Idempotency, format!("applied twice: {entry:?}"));
                 } else if *copy_count == 1 && entry.reason.as_deref() == Some("duplicate") {
@@ -113,6 +114,12 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
                         format!("no earlier copy of {entry:?}"),
                     );
                 }
+            }
+            None if recorded.as_ref().is_some_and(|(bytes, _)| {
+                AutomaticOperation::classify_entry(&entry.writer, entry.request, bytes).is_some()
+            }) =>
+            {
+                report.add_count("automatic_operations", 1)
             }
             // `check_later_requests` checks whether the node was allowed to save it.
             None if recorded.map(|(_, fingerprint)| fingerprint)

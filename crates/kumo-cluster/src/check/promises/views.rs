@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use kumo_chain::{DEFAULT_PERIOD_LENGTH, Member, Role};
 use kumo_ledger::Ledger;
 use kumo_ledger::query::{self, PageRequest};
 use kumo_log::PublicKey;
-use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, Reason, Writer};
+use kumo_view::{Application, Reason};
 use serde_json::{Value, json};
 
 use super::{Index, Promise, Report, access, order, revocations};
@@ -16,42 +16,36 @@ use crate::check::record::{
     Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Record, Request,
 };
 use crate::client::{Digest, MAX_PAGE_SIZE};
+use crate::verify::model::{Model, OperationEntry};
 
 /// Hashing or copying the replay visits every row. A run may visit this many, and
 /// [`ROW_VISITS_PER_ENTRY`] more per entry; beyond that, such checks are sampled.
 const INITIAL_ROW_VISITS: usize = 20_000_000;
 const ROW_VISITS_PER_ENTRY: usize = 40;
 
-/// The rows and members after a prefix of the order.
-#[derive(Clone)]
-struct Model {
-    replay: Replay<'static>,
-    roles: HashMap<String, Vec<String>>,
-    rules_version: u32,
-}
-
 impl Model {
     /// The hubs are the first confirmers, and the first of them is the admin.
-    fn new(record: &Record) -> Model {
+    fn from_record(record: &Record) -> Model {
         let hubs = record.nodes.iter().filter(|name| name.starts_with("hub"));
-        let list_roles = |(index, name): (usize, &String)| {
-            let roles = &["admin", "confirmer", "writer"][usize::from(index > 0)..];
-            (
-                name.clone(),
-                roles.iter().map(|&role| role.into()).collect(),
-            )
+        let create_member = |(index, name): (usize, &String)| Member {
+            name: name.clone(),
+            key: record
+                .keys
+                .get(index)
+                .copied()
+                .unwrap_or(PublicKey([0; 32])),
+            roles: [Role::Admin, Role::Confirmer, Role::Writer]
+                .into_iter()
+                .skip(index.min(1))
+                .collect(),
         };
-        Model {
-            replay: Replay::new(&Ledger),
-            roles: hubs.enumerate().map(list_roles).collect(),
-            rules_version: record
+        Model::new(
+            hubs.enumerate().map(create_member),
+            record
                 .first_rules_version
                 .unwrap_or(Ledger.default_rules_version()),
-        }
-    }
-
-    fn has_role(&self, name: &str, role: &str) -> bool {
-        (self.roles.get(name)).is_some_and(|roles| roles.iter().any(|other| other == role))
+            record.period_length.unwrap_or(DEFAULT_PERIOD_LENGTH),
+        )
     }
 
     /// Applies `entry`, and returns whether `reason` is its outcome.
@@ -60,33 +54,20 @@ impl Model {
         let Some(json) = operation.filter(|_| entry.kind == EntryKind::Operation) else {
             return true;
         };
-        let bytes = kumo_ledger::parse_recorded_operation(json.get().as_bytes());
-        // The ledger identifies writers by name.
-        let writer = &Writer {
-            is_admin: self.has_role(&entry.writer, "admin"),
-            is_revoked: is_revoked || !self.has_role(&entry.writer, "writer"),
-            ..Writer::new(PublicKey([0; 32]), entry.writer.clone(), self.rules_version)
+        let entry = OperationEntry {
+            id: entry.id,
+            writer: &entry.writer,
+            timestamp_ms: entry.timestamp_ms,
+            checkpoint_count: entry.checkpoint_count,
+            request: entry.request,
+            bytes: &kumo_ledger::parse_recorded_operation(json.get().as_bytes())
+                .unwrap_or_default(),
+            is_applied_by_writer: entry.writer_outcome == Some(Outcome::Applied),
         };
-        let outcome = self.replay.apply_operation(
-            &Context::new(entry.id, writer),
-            &bytes.unwrap_or_default(),
-            entry.writer_outcome == Some(Outcome::Applied),
-        );
-        outcome.reason().map(Reason::name) == reason
-    }
-
-    fn apply_changes(&mut self, changes: Vec<Value>) {
-        for mut change in changes {
-            if change["type"] == "rules.set" {
-                self.rules_version = change["version"].as_u64().unwrap_or(0) as u32;
-                continue;
-            }
-            let name = change["name"].as_str().unwrap_or_default().to_owned();
-            match serde_json::from_value(change["roles"].take()) {
-                Ok(roles) => self.roles.insert(name, roles),
-                Err(_) => self.roles.remove(&name),
-            };
-        }
+        self.apply_operation(&entry, is_revoked)
+            .reason()
+            .map(Reason::name)
+            == reason
     }
 
     fn read_rows(&self, request: &Request) -> Option<Value> {
@@ -125,7 +106,7 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
     let mut checker = Checker {
         index,
         report,
-        model: Model::new(index.record),
+        model: Model::from_record(index.record),
         remaining_row_visits: INITIAL_ROW_VISITS,
         tails: Vec::new(),
         removals: (0..index.record.nodes.len())
@@ -140,7 +121,7 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
     let (history, mut start) = (&index.record.history, 0);
     let ends = (index.record.checkpoints.iter()).map(|checkpoint| checkpoint.confirmed_length);
     for end in [0].into_iter().chain(ends) {
-        checker.apply_checkpoint(&history[start as usize..end as usize]);
+        checker.apply_checkpoint(&history[start as usize..end as usize], end);
         if end as usize == history.len() {
             checker.remaining_row_visits = usize::MAX;
         }
@@ -183,7 +164,7 @@ fn compare_digests(index: &Index<'_>, report: &mut Report) {
 }
 
 impl Checker<'_, '_> {
-    fn apply_checkpoint(&mut self, entries: &[Entry]) {
+    fn apply_checkpoint(&mut self, entries: &[Entry], confirmed_length: u64) {
         for entry in entries {
             if !self
                 .model
@@ -199,7 +180,7 @@ impl Checker<'_, '_> {
         }
         let applied = entries.iter().filter(|entry| entry.reason.is_none());
         let changes = applied.filter_map(Entry::parse_changes).flatten();
-        self.model.apply_changes(changes.collect());
+        self.model.finish_checkpoint(confirmed_length, changes);
         let is_revoked = |entry: &&Entry| entry.reason.as_deref() == Some("writer_revoked");
         let is_conflict = |entry: &&Entry| {
             entry.reason.is_some() && entry.writer_outcome == Some(Outcome::Applied)
@@ -300,7 +281,7 @@ impl Checker<'_, '_> {
                     .then(|| index.record.nodes[event.node].as_str()),
                 description: index.describe_event(event),
                 start,
-                confirmers: (writers.filter(|name| self.model.has_role(name, "confirmer")))
+                confirmers: (writers.filter(|name| self.model.has_role(name, Role::Confirmer)))
                     .collect(),
                 entries: entries.clone(),
                 cuts: &[],

@@ -2,6 +2,7 @@
 
 mod text;
 
+use kumo_ledger::rows::{StockRow, Table};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -14,6 +15,7 @@ use super::timeline::{Stage, build_timeline};
 use crate::bench::probe::ProbeKind;
 use crate::bench::statistics::Samples;
 use crate::bench::threads::{ThreadUsages, compute_mean_increases};
+use crate::client::KeyKind;
 use crate::emulator::{ByteCounts, PacketCounts, ProfileName};
 use crate::verify::{LogSummary, Verification};
 
@@ -23,6 +25,8 @@ pub(super) struct MergeReport {
     pub(super) verification_error: Option<String>,
     links: ProfileName,
     packets: bool,
+    keys: KeyKind,
+    rules_version: u32,
     tablet: Option<TabletReport>,
     setup_seconds: f64,
     /// The packet-level traffic of the first truck's uplink: up, then down.
@@ -103,6 +107,10 @@ struct TruckLink {
 struct Content {
     verified_entries: u64,
     view_rows: usize,
+    missed_period_starts: i64,
+    reconciled_rows: usize,
+    /// Only counted under rules version 5.
+    flagged_rows: Option<usize>,
     rejected_fraction: f64,
     heads_per_entry: f64,
 }
@@ -216,6 +224,8 @@ impl Benchmark {
                 .err()
                 .map(|error| format!("{error:#}")),
             links: self.args.links.links,
+            keys: self.args.keys,
+            rules_version: self.cluster.get_genesis().rules_version,
             packets: self.args.links.packets,
             tablet: self.args.tablet.build_report(&self.cluster),
             setup_seconds: setup.duration.as_secs_f64(),
@@ -356,7 +366,19 @@ fn summarize_content(setup: &Setup, verification: &Verification) -> Content {
             .filter_map(|log| verification.logs.get(log));
         logs.map(get_count).sum::<u64>() as f64 / setup.backlog_count.max(1) as f64
     };
+    let Verification {
+        periods, replay, ..
+    } = verification;
+    let stock_rows = replay
+        .rows()
+        .range(vec![Table::Stock as u8]..vec![Table::Stock as u8 + 1]);
+    let flagged_rows = stock_rows
+        .filter(|(_, value)| StockRow::decode(value).is_ok_and(|row| row.needs_recount()));
     Content {
+        missed_period_starts: periods.current()
+            - periods.find_period(setup.departure_checkpoint_count),
+        reconciled_rows: verification.reconciled_line_count,
+        flagged_rows: (!kumo_ledger::has_earlier_rules(replay)).then(|| flagged_rows.count()),
         verified_entries: verification.digest.length,
         view_rows: verification.row_count,
         rejected_fraction: compute_fraction(|log| log.rejected_count),

@@ -28,7 +28,12 @@ impl fmt::Display for MergeReport {
             .into_iter()
             .chain(self.costs.format_rows())
             .chain(self.latencies.format_rows())
-            .chain(self.content.as_ref().map(Content::format_row))
+            .chain(
+                self.content
+                    .as_ref()
+                    .into_iter()
+                    .flat_map(Content::format_rows),
+            )
             .chain(self.tablet.as_ref().map(format_tablet_row))
             .chain(self.fault.as_ref().map(format_fault_row));
         rows.filter(|(_, text)| !text.is_empty())
@@ -137,14 +142,20 @@ impl Latencies {
 }
 
 impl Content {
-    fn format_row(&self) -> Row {
+    fn format_rows(&self) -> [Row; 2] {
         let text = format!(
             "{:.1}% rejected, {:.2} heads per entry, into {} rows",
             self.rejected_fraction * 100.0,
             self.heads_per_entry,
             self.view_rows
         );
-        ("Backlog", text)
+        let flags = self.flagged_rows.map(|count| {
+            format!(
+                "{} period starts missed, {} rows reconciled, {count} still flagged",
+                self.missed_period_starts, self.reconciled_rows
+            )
+        });
+        [("Backlog", text), ("Ledger", flags.unwrap_or_default())]
     }
 }
 
