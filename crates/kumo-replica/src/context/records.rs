@@ -16,6 +16,8 @@ pub(crate) enum RecordKind {
     Conflict = b'c',
     /// Present from an operator's choice of this chain until the disk loses data.
     ChosenChain = b'x',
+    /// The certified snapshot that this node is downloading.
+    DownloadTarget = b'S',
     /// A batch with one branch of a forked log, by the log's id.
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.

@@ -75,6 +75,10 @@ impl Catalog {
         &self.store
     }
 
+    pub fn set_reserved_bytes(&mut self, byte_count: u64) {
+        self.store.set_reserved_bytes(byte_count);
+    }
+
     pub fn stored_chunks(&self) -> &BTreeSet<Hash> {
         &self.stored_chunks
     }

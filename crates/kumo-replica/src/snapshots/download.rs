@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kumo_log::Hash;
-use kumo_store::{StoreError, snapshot::Chunk};
+use kumo_log::{Hash, codec};
+use kumo_store::{Storage, StoreError, snapshot::Chunk};
 use kumo_sync::{
     replication::Peers,
     snapshot::{Downloads, RowPiece, SharedSnapshot, SnapshotMessage, Supply, send_message},
@@ -19,24 +19,49 @@ use super::{
 
 use crate::{
     SnapshotProgress,
-    context::{Context, environment::Environment, storage::ChainStorage},
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
     snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
 };
 
-#[derive(Default)]
 pub(crate) struct Downloader {
+    /// The target of the last download, until the node has it or has passed it. Its chunks are kept.
+    stored_target: Option<SharedSnapshot>,
     downloads: Downloads,
     row_receiver: RowReceiver,
 }
 
 impl Downloader {
-    pub fn target(&self) -> Option<&SharedSnapshot> {
-        self.downloads.target()
+    /// Continues the download of an earlier process, once a peer can supply it.
+    pub fn open(storage: &Storage) -> Self {
+        let stored_target: Option<SharedSnapshot> = RecordKind::DownloadTarget.read(storage, &[]);
+        Self {
+            downloads: Downloads::new(stored_target.clone()),
+            stored_target,
+            row_receiver: RowReceiver::default(),
+        }
     }
 
-    /// The target of a download that is in progress or interrupted.
-    pub fn unfinished_target(&self) -> Option<&SharedSnapshot> {
-        self.downloads.unfinished_target()
+    pub fn stored_target(&self) -> Option<&SharedSnapshot> {
+        self.stored_target.as_ref()
+    }
+
+    fn store_target(&mut self, storage: &mut Storage, target: Option<SharedSnapshot>) {
+        if target == self.stored_target {
+            return;
+        }
+        let key = RecordKind::DownloadTarget.build_key(&[]);
+        let result = match &target {
+            Some(target) => storage.put_record(&key, codec::encode(target)),
+            None => storage.delete_record(&key),
+        };
+        if let Err(error) = result {
+            tracing::warn!("cannot store the target of the snapshot download: {error}");
+        }
+        self.stored_target = target;
+    }
+
+    pub fn target(&self) -> Option<&SharedSnapshot> {
+        self.downloads.target()
     }
 
     pub fn is_unfinished(&self) -> bool {
@@ -179,6 +204,8 @@ impl Downloader {
         {
             self.downloads.stop(&mut context.peers);
         }
+        let stored_target = self.stored_target.clone().filter(is_useful);
+        self.store_target(&mut context.storage, stored_target);
         for (link, peer) in context.peers.iter() {
             if peer.kind == LinkKind::Upstream && context.storage.is_confirmer(&peer.key) {
                 self.downloads.presume_offer(link);
@@ -236,7 +263,8 @@ impl Downloader {
                 byte_count = target.byte_count,
                 "downloading a snapshot"
             );
-            downloads.start(target, catalog.stored_chunks());
+            downloads.start(target.clone(), catalog.stored_chunks());
+            self.store_target(&mut context.storage, Some(target));
         } else if min_count.is_some() {
             deadline = deadline.min(now + super::RETRY_DELAY);
         }

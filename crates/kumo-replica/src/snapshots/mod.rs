@@ -72,6 +72,8 @@ pub struct SnapshotConfig {
     pub retained_entry_count: u64,
     /// When a peer is told to fast-forward.
     pub replay_limits: ReplayLimits,
+    /// The disk space that chunks leave free for local writes.
+    pub reserved_bytes: u64,
 }
 
 impl Default for SnapshotConfig {
@@ -81,6 +83,7 @@ impl Default for SnapshotConfig {
             debounce_delay: Duration::from_secs(1),
             device_delay: Duration::from_secs(300),
             retained_entry_count: 100_000,
+            reserved_bytes: 4 << 20,
             replay_limits: ReplayLimits {
                 margin_bytes: 512 << 10,
                 streaming_margin_bytes: 16 << 20,
@@ -141,7 +144,8 @@ pub(crate) struct SnapshotManager {
 impl SnapshotManager {
     /// Reads the committed snapshot, and has `view` capture candidates.
     pub fn open(storage: &Storage, view: &ViewHandle) -> Self {
-        let (config, catalog) = (SnapshotConfig::default(), Catalog::open(storage));
+        let (config, mut catalog) = (SnapshotConfig::default(), Catalog::open(storage));
+        catalog.set_reserved_bytes(config.reserved_bytes);
         let mut candidates = Candidates::observe(view, config.interval);
         candidates.select_copy_target(&catalog);
         Self {
@@ -151,7 +155,7 @@ impl SnapshotManager {
             candidates,
             builder: Builder::new(config),
             certification: Certification::default(),
-            downloader: Downloader::default(),
+            downloader: Downloader::open(storage),
             uploader: Uploader::open(&catalog, config.replay_limits),
             installation: Installation::new(view.clone()),
             outcome_repair: OutcomeRepair::new(view.clone()),
@@ -166,6 +170,7 @@ impl SnapshotManager {
     pub fn set_config(&mut self, config: SnapshotConfig) {
         self.candidates.set_interval(config.interval);
         self.uploader.set_limits(config.replay_limits);
+        self.catalog.set_reserved_bytes(config.reserved_bytes);
         (self.builder, self.config) = (Builder::new(config), config);
     }
 
@@ -561,7 +566,7 @@ impl SnapshotManager {
             .chain(self.certification.iter_manifests());
         let upcoming = [
             self.candidates.copy_target(),
-            self.downloader.unfinished_target(),
+            self.downloader.stored_target(),
         ];
         self.pruning
             .remove_chunks(&mut self.catalog, env, needed.collect(), upcoming)

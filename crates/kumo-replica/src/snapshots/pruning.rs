@@ -21,8 +21,10 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Pruning {
-    /// The snapshots whose chunks the last removal of unused ones kept, by checkpoint count.
+    /// The snapshots that were needed at the last check for unused chunks, by checkpoint count.
     retained_counts: BTreeSet<u64>,
+    /// The checkpoint count of the download target at that check, or 0. `None` before the first one.
+    target_count: Option<u64>,
     /// The position before which outcomes were last pruned.
     pruned_length: u64,
     /// The checkpoints in the view's store when history was last pruned.
@@ -30,16 +32,14 @@ pub(crate) struct Pruning {
 }
 
 impl Pruning {
-    /// Runs when a snapshot ceases to be needed. The chunks of an interrupted download stay until a
-    /// snapshot is committed, so that the next download reuses them.
-    ///
-    /// The chunks of the committed snapshot stay with those of `needed`, and of the newest with `upcoming`.
+    /// Keeps only the chunks of `needed`, of the two targets, and of the committed and the newest snapshot. It does
+    /// so at the start, when a snapshot ceases to be needed, and when `download_target` changes.
     pub fn remove_chunks(
         &mut self,
         catalog: &mut Catalog,
         env: &mut Environment,
         needed: Vec<&Manifest>,
-        upcoming: [Option<&SharedSnapshot>; 2],
+        [copy_target, download_target]: [Option<&SharedSnapshot>; 2],
     ) -> Result<(), StoreError> {
         let (committed, newest) = (catalog.committed().cloned(), catalog.newest().cloned());
         let committed = committed.iter().map(|snapshot| &snapshot.manifest);
@@ -48,20 +48,27 @@ impl Pruning {
             .iter()
             .map(|manifest| manifest.checkpoint_count)
             .collect();
-        let has_released = !self.retained_counts.is_subset(&counts);
-        self.retained_counts = counts;
+        let target_count = Some(download_target.map_or(0, get_count));
+        let has_released =
+            !self.retained_counts.is_subset(&counts) || self.target_count != target_count;
+        (self.retained_counts, self.target_count) = (counts, target_count);
         if !has_released {
             return Ok(());
         }
-        let upcoming = upcoming.into_iter().flatten().chain(&newest);
+        let upcoming = copy_target
+            .into_iter()
+            .chain(download_target)
+            .chain(&newest);
         let manifests = needed
             .into_iter()
             .chain(upcoming.map(|snapshot| &snapshot.manifest));
         let used: BTreeSet<_> = manifests
             .flat_map(|manifest| manifest.iter_chunks())
             .collect();
-        let files = catalog.retain_chunks(&used)?;
-        env.close_removed_files(files);
+        // If the manifest is unreadable, the next download reuses the chunks.
+        if !used.is_empty() {
+            env.close_removed_files(catalog.retain_chunks(&used)?);
+        }
         Ok(())
     }
 

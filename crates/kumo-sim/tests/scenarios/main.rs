@@ -13,6 +13,7 @@ mod full_disk;
 mod history_repair;
 mod hub_changes;
 mod identity;
+mod interrupted_downloads;
 mod known_issues;
 mod large_headers;
 mod ledger;

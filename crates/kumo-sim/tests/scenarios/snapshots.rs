@@ -18,6 +18,7 @@ pub fn create_config(device_count: usize) -> ClusterConfig {
     config.snapshots = SnapshotConfig {
         interval: INTERVAL,
         retained_entry_count: INTERVAL,
+        reserved_bytes: 0,
         replay_limits: ReplayLimits {
             margin_bytes: 0,
             streaming_margin_bytes: 0,

@@ -36,6 +36,10 @@ impl DiskFileSystem {
 }
 
 impl FileSystem for DiskFileSystem {
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        fs4::available_space(&self.root)
+    }
+
     fn create_directory(&self, directory: &str) -> io::Result<()> {
         let path = self.root.join(directory);
         create_durable_directory(&path)?;

@@ -302,6 +302,10 @@ impl NameChange {
 }
 
 impl FileSystem for MemoryFileSystem {
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        Ok(self.disk.lock().free_bytes.unwrap_or(u64::MAX))
+    }
+
     fn create_directory(&self, _directory: &str) -> io::Result<()> {
         self.disk.lock().check_running()
     }

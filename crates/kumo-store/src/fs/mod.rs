@@ -46,6 +46,9 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Removes a file. Open handles stay readable. A missing file is not an error.
     fn remove_file(&self, path: &str) -> io::Result<()>;
+
+    /// Returns how many more bytes this process can write.
+    fn get_free_bytes(&self) -> io::Result<u64>;
 }
 
 /// An open file. All access is positional, so threads can share a handle.

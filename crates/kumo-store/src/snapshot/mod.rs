@@ -44,6 +44,7 @@ const STABLE_STATE_CHUNKS_RULES_VERSION: u32 = 2;
 pub struct SnapshotStore {
     file_system: Arc<dyn FileSystem>,
     sync_states: Arc<Mutex<SyncStates>>,
+    reserved_bytes: u64,
 }
 
 /// A cell is set once its chunk is synced. Writing the chunk again removes the cell.
@@ -55,7 +56,13 @@ impl SnapshotStore {
         Self {
             file_system,
             sync_states: Arc::default(),
+            reserved_bytes: 0,
         }
+    }
+
+    /// Refuses a chunk that would leave fewer than `byte_count` bytes free, as if the disk were full.
+    pub fn set_reserved_bytes(&mut self, byte_count: u64) {
+        self.reserved_bytes = byte_count;
     }
 
     /// The last committed snapshot, if there is one.
@@ -142,6 +149,14 @@ impl SnapshotStore {
     pub fn write_compressed(&self, hash: &Hash, bytes: &[u8]) -> Result<(), StoreError> {
         let mut frames = FrameBuffer::new(0);
         frames.push_frame(CHUNK_FRAME, &[bytes])?;
+        let free_bytes = self
+            .file_system
+            .get_free_bytes()
+            .context("measure", DIRECTORY)?;
+        if free_bytes < self.reserved_bytes + bytes.len() as u64 {
+            return Err(std::io::Error::from(std::io::ErrorKind::StorageFull))
+                .context("write", &format_path(hash));
+        }
         let create_file = || FrameFile::create(&*self.file_system, &format_path(hash));
         let file = match create_file() {
             Err(error) if error.is_not_found() => {

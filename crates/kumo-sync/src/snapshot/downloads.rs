@@ -54,6 +54,14 @@ struct Download {
 }
 
 impl Downloads {
+    /// Starts with the `interrupted` download of an earlier process, if there is one.
+    pub fn new(interrupted: Option<SharedSnapshot>) -> Self {
+        Self {
+            interrupted,
+            ..Self::default()
+        }
+    }
+
     /// Forgets a closed link.
     pub fn remove_link(&mut self, link: LinkId) {
         self.offers.remove(&link);
@@ -160,11 +168,6 @@ impl Downloads {
     /// Whether a download is in progress, or will be continued when a source appears.
     pub fn is_unfinished(&self) -> bool {
         self.download.is_some() || self.interrupted.is_some()
-    }
-
-    /// The snapshot of such a download.
-    pub fn unfinished_target(&self) -> Option<&SharedSnapshot> {
-        self.target().or(self.interrupted.as_ref())
     }
 
     /// Tells each peer that recommends a snapshot which this node has passed, because it pauses the

@@ -1,0 +1,108 @@
+//! Snapshot downloads that a restart or a lack of disk space interrupts.
+
+use std::time::Duration;
+
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+
+use crate::snapshot_rows::{format_large_put, measure_snapshot_bytes};
+use crate::snapshots::{count_fast_forwards, create_config, write_history};
+use crate::support::*;
+
+const DEVICE: NodeId = 3;
+const ROW_COUNT: u64 = 1024;
+
+/// Changes every chunk of the hubs' snapshot, with more history than that snapshot has bytes.
+fn replace_rows(cluster: &mut Cluster) -> TestResult {
+    for _ in 0..2 {
+        let seed = cluster.chain().confirmed_length();
+        let puts = (0..ROW_COUNT).map(|key| format_large_put(key, seed + key));
+        let write = save_operations(cluster, 0, &Vec::from_iter(puts))?;
+        wait_until_confirmed(cluster, write)?;
+    }
+    run_seconds(cluster, 3)
+}
+
+fn disconnect_device(cluster: &mut Cluster) {
+    cluster.isolate_nodes(&[DEVICE]);
+    cluster.reset_links(DEVICE);
+}
+
+fn start_with_lagging_device(config: ClusterConfig) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster_with(config)?;
+    confirm_write(&mut cluster, DEVICE)?;
+    disconnect_device(&mut cluster);
+    replace_rows(&mut cluster)?;
+    Ok(cluster)
+}
+
+/// Restarts the device once it has `chunk_count` chunks of a target longer than `min_length`. Returns the target's length.
+fn download_and_restart(
+    cluster: &mut Cluster,
+    min_length: u64,
+    chunk_count: u64,
+) -> Result<u64, Violation> {
+    cluster.set_lane_rate(Some(2_000_000));
+    cluster.heal_network();
+    for _ in 0..10_000 {
+        cluster.run_for(Duration::from_millis(2))?;
+        if let Some(progress) = get_status(cluster, DEVICE).snapshot_download
+            && progress.confirmed_length > min_length
+            && progress.stored_chunk_count >= chunk_count
+        {
+            assert!(progress.stored_chunk_count < progress.chunk_count);
+            cluster.set_lane_rate(None);
+            disconnect_device(cluster);
+            restart_node(cluster, DEVICE, false)?;
+            return Ok(progress.confirmed_length);
+        }
+    }
+    panic!("the device stores fewer than {chunk_count} chunks");
+}
+
+#[test]
+fn a_download_continues_after_a_restart_although_a_newer_snapshot_exists() -> TestResult {
+    let mut cluster = start_with_lagging_device(create_config(1))?;
+    let target_length = download_and_restart(&mut cluster, 0, 2)?;
+    replace_rows(&mut cluster)?;
+    assert_eq!(download_and_restart(&mut cluster, 0, 3)?, target_length);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn the_chunks_of_a_download_that_no_hub_continues_are_removed() -> TestResult {
+    let mut cluster = start_with_lagging_device(create_config(1))?;
+    let count_files = |cluster: &Cluster| {
+        let file_system = cluster.get_storage(DEVICE).unwrap().file_system();
+        file_system.list_directory("snapshot").unwrap().len()
+    };
+    let first_length = download_and_restart(&mut cluster, 0, 3)?;
+    let first_count = count_files(&cluster);
+    replace_rows(&mut cluster)?;
+    // A hub keeps a replaced snapshot only until it restarts.
+    for hub in 0..3 {
+        restart_node(&mut cluster, hub, false)?;
+        write_history(&mut cluster, 1)?;
+    }
+    download_and_restart(&mut cluster, first_length, 3)?;
+    assert_eq!(count_files(&cluster), first_count);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_download_leaves_space_for_local_writes() -> TestResult {
+    let mut config = create_config(1);
+    config.snapshots.reserved_bytes = 3 << 19;
+    let mut cluster = start_with_lagging_device(config)?;
+    cluster.set_free_bytes(DEVICE, Some(3 << 20));
+    cluster.heal_network();
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
+    assert!(measure_snapshot_bytes(&cluster, DEVICE) > 0);
+    let file_system = cluster.get_storage(DEVICE).unwrap().file_system();
+    let free_bytes = file_system.get_free_bytes().unwrap();
+    assert!(free_bytes > 5 << 18, "{free_bytes} bytes are free");
+    let puts = (0..12).map(|key| format_large_put(key, key));
+    save_operations(&mut cluster, DEVICE, &Vec::from_iter(puts))?;
+    cluster.set_free_bytes(DEVICE, None);
+    finish_scenario(&mut cluster)
+}

@@ -1,0 +1,32 @@
+# Interrupted downloads and full disks
+
+Three stalls had one theme: what a node did about disk space was held in memory, or noticed only once.
+
+## A restart discarded a download
+
+A new device that restarted after each 60% of a snapshot had no view after receiving 2.4 snapshots. The chunks were on disk,
+but the manifest of the target was not, so each process began the newest snapshot, which shared almost no chunk.
+
+| Option | Result |
+| --- | --- |
+| Rely on shared chunks | Fails whenever the rows change everywhere, as they do between two days of field work. |
+| A manifest file beside the chunks | Needs two syncs on the core thread, or a job, before the first request. |
+| A record in the write-ahead log | Chosen. It joins the next group commit, and delays no request. |
+
+A hub still keeps a replaced snapshot for only 30 minutes after its last request, and not across its own restart. After a longer
+interruption the device starts the newest one, with the chunks that both share.
+
+## Abandoned chunks filled the disk
+
+Chunks were removed only after a commit, which the full disk prevented. A node now has at most one download target, and removes
+every chunk that no known snapshot uses at its start and whenever that target changes. Removing the partial download when the
+disk is full was rejected: a device whose disk is too small would download the same megabytes for ever on a metered link.
+
+Chunk files also stop at a reserve of free space, so that a clerk can write while a snapshot does not fit. The existing backoff
+needs no change: its probe doubles until it exceeds the free space, and downloads then stay paused.
+
+## A leader with a full disk blocked a healthy majority
+
+The leader resigned only after it had refused a peer's batch. With downloads paused it requested none, so it refused none, and
+stayed in office. It now fails every proposal while its probe finds the disk full, unless it is the only confirmer. Resigning only
+when idle was rejected, because under load a leader is never idle. The cost: if every hub has less than 1 MiB free, none leads.
