@@ -86,6 +86,16 @@ pub(crate) enum Transition {
     BecameReady,
 }
 
+/// How far the bundle imports are that have not ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum ImportState {
+    Finished,
+    /// None has reached a checkpoint, so any whole bundle replaces them.
+    Started,
+    /// The chain may be a prefix of a bundle's.
+    PartialChain,
+}
+
 #[derive(Debug)]
 pub(crate) struct Readiness {
     /// What a ready hub has reported through a relay that is not ready.
@@ -95,8 +105,7 @@ pub(crate) struct Readiness {
     state: State,
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
-    /// The bundles since the last whole one with checkpoints that have yet to end, or were truncated or refused.
-    unfinished_import_count: u64,
+    import_state: ImportState,
     entries: EntryRestoration,
     started_at: Duration,
     chain_changed_at: Duration,
@@ -112,7 +121,7 @@ impl Readiness {
                 Origin::View => State::Writable,
             },
             previous_confirmed_length,
-            unfinished_import_count: 0,
+            import_state: ImportState::Finished,
             hub_checkpoint_count: None,
             pending_loss: None,
             entries: EntryRestoration::Complete,
@@ -159,7 +168,7 @@ impl Readiness {
     }
 
     pub fn is_import_unfinished(&self) -> bool {
-        self.unfinished_import_count > 0
+        self.import_state != ImportState::Finished
     }
 
     /// When [`Self::poll_transition`] is due without a new observation.
@@ -176,19 +185,26 @@ impl Readiness {
         self.download_progress_at = self.download_progress_at.max(received_at);
     }
 
-    /// Reports the end of a bundle without checkpoints, which does not replace an unfinished one.
+    /// Reports the end of a bundle without checkpoints, which cannot complete the chain of an unfinished one.
     pub fn finish_entry_import(&mut self) {
-        self.unfinished_import_count = self.unfinished_import_count.saturating_sub(1);
+        if self.import_state == ImportState::Started {
+            self.import_state = ImportState::Finished;
+        }
     }
 
-    /// Reports the start of a bundle, or a record of its checkpoints.
+    /// Reports the start of a bundle.
     pub fn begin_import(&mut self) {
-        self.unfinished_import_count += 1;
+        self.import_state = self.import_state.max(ImportState::Started);
+    }
+
+    /// Reports a record with checkpoints.
+    pub fn record_imported_checkpoints(&mut self) {
+        self.import_state = ImportState::PartialChain;
     }
 
     /// Reports the end of that bundle, after which the chain has `checkpoint_count` checkpoints.
     pub fn finish_import(&mut self, checkpoint_count: u64) {
-        self.unfinished_import_count = 0;
+        self.import_state = ImportState::Finished;
         self.fix_target(checkpoint_count);
     }
 
@@ -374,6 +390,20 @@ mod tests {
             collect_transitions(&mut readiness, observe_hub(4, None)),
             [BecameWritable, BecameReady]
         );
+    }
+
+    #[test]
+    fn a_bundle_without_checkpoints_replaces_only_attempts_that_imported_none() {
+        let mut readiness = Readiness::new(Duration::ZERO, Origin::View, 0);
+        for has_checkpoints in [false, true] {
+            readiness.begin_import();
+            if has_checkpoints {
+                readiness.record_imported_checkpoints();
+            }
+            readiness.begin_import();
+            readiness.finish_entry_import();
+            assert_eq!(readiness.is_import_unfinished(), has_checkpoints);
+        }
     }
 
     #[test]

@@ -265,7 +265,7 @@ impl Replica {
             }
             _ if !has_chain => return Err(to_invalid_record(StoreError::NoGenesis)),
             BundleRecord::Checkpoints(items) => {
-                self.readiness.begin_import();
+                self.readiness.record_imported_checkpoints();
                 compare_checkpoints(&context.storage, &mut context.env, &items)?;
                 self.replicator.import_checkpoints(context, items.clone())?;
                 needs_backfill = (items.iter())
