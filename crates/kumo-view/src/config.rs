@@ -12,6 +12,8 @@ use kumo_store::{
 pub struct ViewConfig {
     /// Unconfirmed entries spill to disk once their records in memory exceed this size.
     pub overlay_bytes: usize,
+    /// Local writes are refused while those records exceed this size, and the disk accepts no spill.
+    pub unspilled_bytes: usize,
     /// Confirmed changes are committed to the store once they exceed this size, or a quarter of it in an idle view.
     pub unflushed_bytes: usize,
     /// An idle view also commits them once a restart would replay this many small entries, or the equivalent in
@@ -33,6 +35,7 @@ impl Default for ViewConfig {
     fn default() -> Self {
         Self {
             overlay_bytes: 64 << 20,
+            unspilled_bytes: 64 << 20,
             unflushed_bytes: 16 << 20,
             replay_entry_count: 300_000,
             cache_bytes: 16 << 20,

@@ -313,7 +313,7 @@ impl ViewWorker {
             self.status.flushed_checkpoint_count = self.confirmed.flushed_checkpoint_count();
         }
         self.status.overlay_bytes = self.overlay.memory_bytes();
-        self.status.is_overlay_full = self.status.overlay_bytes > self.config.overlay_bytes;
+        self.status.is_overlay_full = self.status.overlay_bytes > self.config.unspilled_bytes;
         self.status.is_spilled = self.overlay.has_written_segment();
         self.status.is_reorder_deferred =
             (self.round.as_ref()).is_some_and(|round| matches!(round.phase, Phase::Deferred(_)));

@@ -13,6 +13,7 @@ const MAX_PEAK_BYTES: u64 = 24 << 20;
 fn create_world() -> World {
     World::new(ViewConfig {
         overlay_bytes: 2 << 20,
+        unspilled_bytes: 2 << 20,
         unflushed_bytes: 1 << 20,
         cache_bytes: 1 << 20,
         execution_bytes: 1 << 20,

@@ -79,7 +79,6 @@ impl Run {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut pick_size = |small: usize| [0, small, 1 << 24][random.random_range(0..3)];
         let mut config = ViewConfig {
-            execution_bytes: ViewConfig::default().execution_bytes,
             overlay_bytes: pick_size(4000).max(1500),
             unflushed_bytes: pick_size(1000),
             replay_entry_count: [0, 50, 300_000][seed as usize % 3],
@@ -88,6 +87,7 @@ impl Run {
             min_deferred_entry_count: pick_size(10).max(1) as u64,
             rebase_strategy: [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix]
                 [seed as usize % 2],
+            ..ViewConfig::default()
         };
         adjust_config(&mut config);
         let (world, captures) = (World::new(config), Captures::default());
