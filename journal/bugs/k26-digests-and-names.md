@@ -6,8 +6,11 @@
 - **Cause:** digests are sums of XXH3 hashes. The rules compare names as bytes.
 - **Digests: a cryptographic row hash is no fix.** A model of the digest with BLAKE2b in place of XXH3 still collided: a generalized
   birthday search, with 4,096 values for each of 2,048 keys, found two views with one sum in 97 s of Python. The weakness is the
-  128-bit sum. A lattice hash of 2 KiB or a Merkle tree would resist it, but certified snapshots and the messages between old and new
-  hubs contain the 16 bytes, so neither was built. `known_issue_chosen_values_collide` is expected to fail.
+  128-bit sum. A lattice hash of 2 KiB or a Merkle tree would resist it.
+- **A lattice hash is too slow to maintain.** A prototype with BLAKE3's extended output took 1,130 to 1,220 ns per row of 40 bytes on a busy machine, against
+  9 to 36 for XXH3, and a change hashes two rows. Moving that to the flush would keep it on every tablet's CPU. Computed on request, it has no advantage over a plain hash.
+- **Digests: fixed on request.** `GET /v1/digest?strong=true` adds `rows_hash`, a BLAKE3 hash of all rows. `heads_hash` and the chunks of snapshots were
+  always cryptographic. `view_hash` by itself can still be made to collide. The test is `values_that_were_chosen_for_an_equal_view_hash_have_different_rows_hashes`.
 - **Names: fixed on the writer's node,** which cleans every local write through `Application::normalize_operation`. The test is
   `a_node_cleans_a_name_that_its_caller_did_not_clean`. The rules still compare bytes. Cleaning there would tie outcomes to one version
   of Unicode, and a rejection would hit old backlogs and stored spellings, while a stolen key could still use look-alike letters.

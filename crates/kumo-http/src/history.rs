@@ -144,23 +144,42 @@ struct Digest {
     order_hash: String,
     /// Equal in views with the same rows.
     view_hash: String,
+    /// With `strong=true`, a hash of the rows that no writer can make collide.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    rows_hash: Option<Hash>,
     /// Equal on nodes that hold the same entries and checkpoints.
     #[schema(value_type = String)]
     heads_hash: Hash,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DigestQuery {
+    /// Adds `rows_hash`, which reads every row.
+    #[serde(default)]
+    strong: bool,
+}
+
 /// Returns the hashes of the whole view.
-#[utoipa::path(get, path = "/v1/digest", params(ReadQuery),
+#[utoipa::path(get, path = "/v1/digest", params(DigestQuery, ReadQuery),
     responses((status = 200, description = "The hashes", body = inline(WithLengths<Digest>))))]
-pub async fn get_digest(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
+pub async fn get_digest(
+    State(state): State<ApiState>,
+    parameters: Parameters<DigestQuery>,
+) -> ApiResult {
+    let is_strong = parameters.route.strong;
     respond_from_view(
         parameters.read.open_view(&state).await?,
-        Cost::Light,
-        |reader| {
+        Cost::heavy_if(is_strong),
+        move |reader| {
             let digest = reader.digest();
             Ok(Digest {
                 order_hash: digest.order_hash.to_string(),
                 view_hash: digest.view_hash.to_string(),
+                rows_hash: (is_strong.then(|| kumo_view::Digest::compute_rows_hash(reader)))
+                    .transpose()?,
                 heads_hash: match (
                     reader.compute_heads_hash()?,
                     reader.find_effective_revocation(),

@@ -6,12 +6,14 @@
 
 use std::{
     fmt,
-    ops::{Add, AddAssign, Sub},
+    ops::{Add, AddAssign, ControlFlow, Sub},
 };
 
-use kumo_log::EntryId;
+use kumo_log::{EntryId, Hash, codec::write_varint};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use crate::{Rows, ViewError};
 
 /// A sum of 128-bit hashes. Its text is 32 hex digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,24 +138,64 @@ impl Digest {
     }
 }
 
+impl Digest {
+    /// Returns a hash of `rows` that no writer can make collide. Unlike `view_hash`, it reads every row.
+    pub fn compute_rows_hash(rows: &dyn Rows) -> Result<Hash, ViewError> {
+        const BLOCK_BYTES: usize = 64 << 10;
+        let extend_hash =
+            |hash: Hash, block: &[u8]| Hash::compute("kumo rows 1", &[&hash.0, block]);
+        let (mut hash, mut block) = (Hash::default(), Vec::new());
+        rows.scan(&[], None, &mut |key, value| {
+            for bytes in [key, value] {
+                write_varint(&mut block, bytes.len() as u64);
+                block.extend_from_slice(bytes);
+            }
+            if block.len() > BLOCK_BYTES {
+                hash = extend_hash(hash, &block);
+                block.clear();
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(extend_hash(hash, &block))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    struct SingleRow(Vec<u8>);
+
+    impl Rows for SingleRow {
+        fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+            Ok((key == b"key").then(|| self.0.clone()))
+        }
+
+        fn scan(
+            &self,
+            _: &[u8],
+            _: Option<&[u8]>,
+            visit: &mut crate::RowVisitor<'_>,
+        ) -> Result<(), ViewError> {
+            let _ = visit(b"key", &self.0);
+            Ok(())
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "two rows have the same hash")]
-    fn known_issue_chosen_values_collide() {
+    fn values_that_were_chosen_for_an_equal_view_hash_have_different_rows_hashes() {
         // XXH3 multiplies two words after masking them with constants, so the masked words can be swapped.
         let seed = xxh3_64(b"key");
         let mask = 0xbe4b_a423_396c_feb8_u64.wrapping_add(seed)
             ^ 0x1cad_21f7_2c81_017c_u64.wrapping_sub(seed);
         let [first, second] = [[0, u64::MAX, 0, 0], [!mask, mask, 0, 0]]
             .map(|words| words.map(u64::to_le_bytes).concat());
-        assert_ne!(first, second);
-        assert_ne!(
+        assert_eq!(
             AdditiveHash::from_row(b"key", &first),
-            AdditiveHash::from_row(b"key", &second),
-            "two rows have the same hash"
+            AdditiveHash::from_row(b"key", &second)
         );
+        let [first, second] =
+            [first, second].map(|value| Digest::compute_rows_hash(&SingleRow(value)).unwrap());
+        assert_ne!(first, second);
     }
 }

@@ -151,6 +151,9 @@ fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
     post_both(&device);
     device.reconnect(&hub);
     assert_eq!(hub.count_operations(), 4);
+    let hashes = [&hub, &device]
+        .map(|node| node.get("/v1/digest?strong=true").expect_ok()["rows_hash"].take());
+    assert!(hashes[0].is_string() && hashes[0] == hashes[1]);
     assert_rice(&hub, 20);
 }
 
