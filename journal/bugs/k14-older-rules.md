@@ -1,8 +1,8 @@
-# K14: a retry after a wipe counts twice under older rules (open)
+# K14: a retry after a wipe counts twice under older rules and in other applications
 
-- **Found in** the project's records.
-- **Symptom:** a wiped, restored or damaged node saves a retry again. Ledger rules from version 3 on reject it as a
-  duplicate. Earlier rules, and applications without `attach_request`, apply it.
-- **Cause:** their entries do not carry the idempotency key, so its only copy is on the lost disk.
-- **No fix exists** for those entries: the node cannot tell a retry from a second, equal write.
-- **Test:** `known_issue_a_retry_after_a_wipe_is_saved_again`, expected to fail.
+- **Found in** the project's records, and by a model tester with an embedded node.
+- **Cause:** only ledger rules 3 and 4 put the idempotency key into entries. Otherwise its only copy was on the lost disk.
+- **Fix:** [the engine records and checks requests](../retries.md), under every rules version.
+- **Tests:** `a_retry_after_a_wipe_counts_once_with_either_kind_of_key` and `a_wiped_device_reloads_the_keys_that_views_have_forgotten`.
+- **No fix exists** for a first attempt that an earlier release saved without its key. A retry of it, and a second equal write with a
+  new key, give the node the same request and the same history.

@@ -41,13 +41,16 @@ That left conflicts, and values under versions 1 and 2, whose outcomes are relea
 - **Cost:** such a batch must be divided, even if its conflicts are small. A correction of over 64 conflicts without goods that another
   write has just closed is a 413 too.
 
-## Still open
+## Writes, from protocol version 2 on
+
+An entry that writes more than 32 MiB of values is rejected as `too_large`, in every application, and the engine stores none of the
+excess. The test is `an_entry_that_writes_more_than_the_limit_is_rejected_in_bounded_memory`.
+
+## Still open in history that was confirmed before that
 
 The values that one entry writes are in memory together. By reading, the ledger's are bounded by the entry's size and by 1,000
 decided operations, except under version 2 and the preview's version 1. There, 1,000 decisions can write 1,000 tombstones of about
-800 KB each, or flag their two million rows. An earlier release or a stolen key can still write that batch. By reading, so can an upgraded
-node, if the conflicts end handoffs that its view lacks, since a merge then adds their rows to the tombstones.
-`known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory` shows it: 48 MiB of writes allocate 224 MiB.
+800 KB each, or flag their two million rows. In a test, 48 MiB of writes allocated 224 MiB.
 
 Those outcomes are released, so a fix must stream a transaction's writes to disk. That was examined, but not built. Spilling the slot table's values
 alone bounds nothing: a layer, a window's records and a segment each lend their values as slices, so all would need a form on disk, with a

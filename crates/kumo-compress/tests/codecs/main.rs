@@ -2,5 +2,6 @@
 
 mod entries;
 mod fixtures;
+mod requests;
 mod rows;
 mod values;

@@ -1,0 +1,50 @@
+# Retries in the engine
+
+## Problem
+
+Only the writer's disk had its idempotency keys. Rules 3 added a 16-byte hash to each keyed operation and a permanent row for it, which
+took the upload from 9.5 to 25 bytes per operation. A custom application had nothing: a model tester's counter showed 2 after a wipe and a retry.
+
+## Keys that the node issues
+
+A key is the start of the process's log id and a sequence number. Both codecs predict the number from the log's previous one.
+
+| Question | Options, and the choice |
+| --- | --- |
+| Where the request is | A prefix of the operation needs a gate, and breaks the columns of opaque operations. New entry kinds were chosen. No released entry has one, so they need no gate, and also work before the protocol is raised. |
+| The number | An offset from the entry's index differs between the logs of a pack. A difference from the previous entry cannot be read after a waived gap. The entry has the absolute number, and only the codecs take differences. |
+| Reuse with another body | A hash in the entry costs at least a byte. Instead the key's text has a checksum of the body, so any node refuses another body without any state. The cost is a request for the key that carries the body. |
+| Rows | A high-water mark per log calls a lost request a duplicate once a later one is saved. One row per member is rewritten for every entry, and with its gaps changes whole in every merge. One row per 1,024 numbers was chosen. |
+
+A first attempt can be ordered after its retry has been collected. Doubting every old keyed entry would flag a whole outdated backlog, so one
+row per member has the last period in which it used a key after a restart. Only that can precede a first attempt.
+
+## Keys that the client chooses
+
+A tag of 32 bits against a window of 256 would lose 52 of a year's 876 million writes as false duplicates, so a fingerprint has 47 bits. The
+application supplies 15 of them from the operation, or the entry has two more bytes. A member's fingerprints are in 32 rows, since a single
+one of 2 KB would be copied into the undo records by each write. Counting each line as a request would let one import displace the window,
+so 1,024 lines share a fingerprint.
+
+A wiped node that has caught up has missed no request by the view's count, and yet has forgotten them all. Entries therefore state the number of
+requests that the *disk* has records of, and the node reloads the others from history. Refusing all keyed writes until then would stop an offline
+device, so those are saved as possible duplicates. Its two executions are equal to the node: in one the key was used before the wipe, and in the other it is new.
+
+## Wrong guesses
+
+- The first version mixed the operations into the tag. The goods model then showed a retry across the raise to rules 5 counting twice, and
+  matching it needs the tag to be a prefix of the hash that rules 3 attach. Such a backlog leaves its fingerprints until its member has made 256
+  more tagged requests.
+- Matching short and long tags by their common 32 bits would have lost a write on about one in 2,000 devices with a backlog of 8,000 such entries. A write's first
+  operation now always has the short form.
+
+## Cost
+
+Bytes per operation that keys add, for 30 logs of 2,000 operations, from `requests_stay_within_their_byte_budgets`:
+
+| Key | Pack | Coded stream |
+| --- | --- | --- |
+| Issued, with 2% of the numbers unused | 0.043 | 0.019 |
+| A client's, with the application's hash | 4.003 | 4.001 |
+| A client's, without it | 6.004 | 6.001 |
+| A client's, for a write of 2,000 lines | 0.008 | 0.008 |
