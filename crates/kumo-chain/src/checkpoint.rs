@@ -48,7 +48,7 @@ impl Checkpoint {
         Hash::compute("kumo checkpoint 1", &[&codec::encode(self)])
     }
 
-    /// Makes the checkpoint the first of a term. `nonce` must be random.
+    /// Makes the checkpoint the first of a term. `nonce` must be random if others may continue that term.
     pub fn start_term(&mut self, nonce: u64) {
         self.effects
             .push(Effect::from_leader(Change::StartTerm(nonce)));

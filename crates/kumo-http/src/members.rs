@@ -65,7 +65,7 @@ pub struct PutQuery {
     _wait: Option<Wait>,
     /// Whether a removed key may become a member again. The default is false.
     readmit: Option<bool>,
-    /// Whether a confirmer's new roles may lack `confirmer`. The default is true.
+    /// Whether a confirmer's new roles may lack `confirmer`. The default is false.
     demote: Option<bool>,
 }
 
@@ -169,7 +169,7 @@ pub async fn post_members(
         .collect::<ApiResult<_>>()?;
     let options = ChangeOptions {
         allows_readmission: parameters.route.readmit.unwrap_or(false),
-        allows_demotion: parameters.route.demote.unwrap_or(true),
+        allows_demotion: parameters.route.demote.unwrap_or(false),
     };
     apply_changes_with(&state, changes, options, &parameters.read).await
 }

@@ -301,3 +301,12 @@ fn a_stall_that_the_status_omits_is_caught() {
 fn a_false_cause_of_a_stall_is_caught() {
     check_defect_is_caught(Defect::WrongCause, Property::Diagnosis);
 }
+
+#[test]
+fn runs_with_a_custom_application_keep_the_promises() {
+    for seed in 0..8 {
+        if let Err(violation) = kumo_sim::run_seed_with_custom_application(seed) {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}

@@ -78,6 +78,9 @@ fn commands_demote_a_confirmer_only_with_the_demote_option() {
     let cause = "would lose the role confirmer";
     hub.assert_command_fails(&demotion, b"", cause);
     hub.assert_command_fails(&["import", "members", "-"], export.as_bytes(), cause);
+    let member = json!({"name": "second", "public_key": get_key(&second), "roles": ["admin"]});
+    hub.post("/v1/members", &member)
+        .assert_error(400, "demotion", cause);
     assert_eq!(read_roles(&hub, "second"), json!(["confirmer"]));
     hub.run_json(&[&demotion[..], &["--demote"]].concat());
     assert_eq!(read_roles(&hub, "second"), json!(["admin"]));

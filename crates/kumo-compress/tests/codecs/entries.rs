@@ -69,7 +69,10 @@ fn generate_runs(random: &mut ChaCha8Rng, writers: &mut [LogWriter], entry_count
         let payload = Payload::from_parts(kind, &body).unwrap_or(Payload::Empty);
         let entry = build_entry(timestamp_ms, generate_integer(random), &heads, payload);
         writers[random.random_range(0..writers.len())]
-            .append(&entry)
+            .append_in_term(
+                &entry,
+                (index % 30 >= 10).then_some(kumo_log::TermId([(index / 10) as u8; 8])),
+            )
             .remove(0)
     };
     (0..entry_count).map(generate_run).collect()

@@ -72,6 +72,7 @@ impl Node {
         });
         let (mut summary, mut has_diverged, mut position) = (MergeSummary::default(), false, None);
         let mut legacy_pages = Vec::new();
+        let mut has_foreign_run = false;
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
             let limit = chain.membership().get_memory_limit();
@@ -129,6 +130,7 @@ impl Node {
                         continue;
                     }
                     for run in Batch::decode(bytes).map_err(LostChainError::from)?.runs() {
+                        has_foreign_run |= follows_other_chain(&chain, run);
                         reader.add_run(&chain, run)?;
                     }
                 }
@@ -140,7 +142,11 @@ impl Node {
         if !has_diverged {
             let position =
                 position.filter(|position| self.compare_position(position) != Some(true));
-            reader.add_position(position.ok_or(RecoveryError::SameChain)?)?;
+            match position {
+                Some(position) => reader.add_position(position)?,
+                None if has_foreign_run => {}
+                None => return Err(RecoveryError::SameChain),
+            }
             self.choose_chain().await?;
         }
         reader.finish_checkpoints()?;
@@ -248,4 +254,11 @@ impl Node {
         }
         Err(NodeError::from(RequestError::RecoveryPending).into())
     }
+}
+
+/// Whether an entry of `run` follows a checkpoint that `chain` contradicts.
+fn follows_other_chain(chain: &ChainState, run: &kumo_log::Run) -> bool {
+    let mut entries = run.slice.entries.iter();
+    entries
+        .any(|entry| chain.compare_term(entry.checkpoint_count, run.signature.term) == Some(false))
 }

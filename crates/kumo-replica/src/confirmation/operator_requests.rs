@@ -113,8 +113,14 @@ impl PendingRequests {
             .saturating_sub(approvals.count())
     }
 
-    /// The recovery checkpoint that follows `base`, if one is requested.
+    /// The recovery checkpoint that follows `base`, if one is requested. No checkpoint continues its term.
     pub fn take_proposal(&mut self, base: &ChainState, env: &Environment) -> Option<Proposal> {
+        let mut proposal = self.build_proposal(base, env)?;
+        proposal.checkpoint.start_term(0);
+        Some(proposal)
+    }
+
+    fn build_proposal(&mut self, base: &ChainState, env: &Environment) -> Option<Proposal> {
         let author = Author {
             key: env.key(),
             timestamp_ms: env.time().compute_timestamp_ms(),

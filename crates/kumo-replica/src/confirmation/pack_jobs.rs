@@ -12,6 +12,7 @@ use kumo_log::{
     pack::{self, Pack},
 };
 use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
+use rand::RngExt;
 
 use crate::{
     confirmation::backlog_pacing::BacklogPacer,
@@ -36,6 +37,8 @@ const FOLLOWING_DRAFT_RATIO: u64 = 8;
 pub(crate) struct PackJobs {
     /// The hash of the checkpoint that the first draft follows.
     parent: Hash,
+    /// The hash of the last returned checkpoint. Only its child continues its term.
+    last_proposal: Hash,
     drafts: VecDeque<PendingDraft>,
     draft_count: u64,
     pub pacer: BacklogPacer,
@@ -123,12 +126,16 @@ impl PackJobs {
         else {
             return Ok(ProposalPoll::Pending);
         };
-        let checkpoint = HashedCheckpoint::from(Checkpoint {
+        let mut checkpoint = Checkpoint {
             parent: self.parent,
             pack_hash: pack.hash,
             ..draft.checkpoint
-        });
-        self.parent = checkpoint.hash();
+        };
+        if self.parent != self.last_proposal {
+            checkpoint.start_term(context.env.random().random());
+        }
+        let checkpoint = HashedCheckpoint::from(checkpoint);
+        (self.parent, self.last_proposal) = (checkpoint.hash(), checkpoint.hash());
         Ok(ProposalPoll::Ready {
             checkpoint,
             pack,

@@ -189,13 +189,7 @@ impl CheckpointIntake {
                 .set_chain_relation(link, ChainRelation::Diverged);
         }
         let uncertified_count = self.count_uncertified(link);
-        let previous_count = context.storage.checkpoint_count();
         let result = self.receive_checkpoints(context, Some(link), items);
-        if context.storage.checkpoint_count() > previous_count {
-            context
-                .peers
-                .set_shared_checkpoint_count(link, context.storage.checkpoint_count());
-        }
         let is_member = (context.peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
         if is_member && self.count_uncertified(link) > uncertified_count {
             subscriptions.record_uncertified_progress(context.env.now(), link);

@@ -6,8 +6,8 @@ mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kumo_chain::{CertificateError, ChainState, LogUpdate, SnapshotError};
-use kumo_log::{Hash, PublicKey};
+use kumo_chain::{CertificateError, SnapshotError};
+use kumo_log::{Hash, PublicKey, TermId};
 use kumo_sync::{
     replication::{Access, ChainRelation, Peer, Peers, Topic, TopicMessage},
     topology::{LinkId, LinkKind},
@@ -18,20 +18,13 @@ use serde::{Deserialize, Serialize};
 use self::view_comparison::ViewComparison;
 use crate::{
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
-    replication::{
-        bundle::history::{can_precede, list_log_ends},
-        removed_upload::find_lost_position,
-    },
+    replication::removed_upload::find_lost_position,
 };
 
 /// How long a fault stays in the status after the link that showed it has closed.
 const FAULT_LIFETIME: Duration = Duration::from_secs(600);
 /// The most peers whose fault is remembered.
 const MAX_FAULT_COUNT: usize = 16;
-/// The most items of a [`Comparison::LogEnds`].
-const MAX_LOG_END_COUNT: usize = 4;
-/// How long this node's chain may stay at a length that a device ahead of it has not compared.
-const UNCOMPARED_CHAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Why a node cannot follow a peer's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,31 +39,46 @@ pub enum ChainFault {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Comparison {
     /// The sender's last checkpoint.
-    Position { index: u64, hash: Hash },
+    Position(Position),
     /// Whether the receiver's chain contradicts the sender's.
     Result { is_diverged: bool },
     /// The fault between the sender and another node, for devices that depend on the sender as their relay.
     Report(Option<ChainFault>),
     /// The confirmed view of the sending confirmer.
     View(Digest),
-    /// Some log ends of the sender's last checkpoint, for a receiver that has pruned `index`.
-    LogEnds { index: u64, updates: Vec<LogUpdate> },
 }
 
 impl TopicMessage for Comparison {
     const TOPIC: Topic = Topic::CHAIN_COMPARISON;
 }
 
+/// Identifies a checkpoint.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub index: u64,
+    pub hash: Hash,
+    /// For a receiver that has pruned `index`.
+    pub term: Option<TermId>,
+}
+
+impl Position {
+    /// Whether the stored chain has this checkpoint, if that is known.
+    fn is_shared(&self, storage: &ChainStorage) -> Option<bool> {
+        let own_hash = storage.find_checkpoint_hash(self.index);
+        (own_hash.map(|hash| hash == self.hash)).or_else(|| {
+            storage
+                .chain()
+                .compare_term(self.index.saturating_add(1), self.term)
+        })
+    }
+}
+
 #[derive(Default)]
 struct LinkState {
     is_position_sent: bool,
     is_position_received: bool,
-    /// The index and the hash of that position, while it is ahead of this node's chain.
-    pending_position: Option<(u64, Hash)>,
-    /// The [`Comparison::LogEnds`] of that position, for a chain that passes it by a snapshot.
-    pending_log_ends: Option<(u64, Vec<LogUpdate>)>,
-    /// This node's checkpoint count while that position is unreached, and since when it is unchanged.
-    stable_count: Option<(u64, Duration)>,
+    /// That position, while it is ahead of this node's chain.
+    pending_position: Option<Position>,
     is_divergence_sent: bool,
     sent_report: Option<ChainFault>,
     received_report: Option<(ChainFault, PublicKey)>,
@@ -96,21 +104,6 @@ pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: Sn
     env.close_link(link, &error);
 }
 
-fn build_log_ends(chain: &ChainState) -> Option<Comparison> {
-    let index = chain.checkpoint_count().checked_sub(1)?;
-    let ends = list_log_ends(chain).into_iter().take(MAX_LOG_END_COUNT);
-    let updates = ends.filter_map(|(changed_at, update)| (changed_at == index).then_some(update));
-    Some(Comparison::LogEnds {
-        index,
-        updates: updates.collect(),
-    })
-}
-
-/// Whether the chain's logs show that its checkpoint at `index` lacks one of `updates`.
-fn contradicts_logs(storage: &ChainStorage, index: u64, updates: &[LogUpdate]) -> bool {
-    index < storage.checkpoint_count() && !can_precede(index, updates, storage.chain())
-}
-
 impl DivergenceMonitor {
     pub fn remove_link(&mut self, link: LinkId) {
         self.links.remove(&link);
@@ -131,31 +124,22 @@ impl DivergenceMonitor {
         let state = self.links.entry(link).or_default();
         let is_diverged = match message {
             // A comparison reads the disk, so a link gets one.
-            Comparison::Position { index, hash } if !state.is_position_received => {
+            Comparison::Position(position) if !state.is_position_received => {
                 state.is_position_received = true;
-                if index >= storage.checkpoint_count() {
-                    state.pending_position = Some((index, hash));
-                    peers.set_position_unreached(link, !storage.is_confirmer(&key));
+                if position.index >= storage.checkpoint_count() {
+                    state.pending_position = Some(position);
                     return peers.set_chain_relation(link, ChainRelation::Pending);
                 }
-                let Some(own_hash) = storage.find_checkpoint_hash(index) else {
+                let Some(is_shared) = position.is_shared(storage) else {
                     return;
                 };
-                if own_hash == hash && is_member {
+                if is_shared && is_member {
                     peers.send(
                         link,
                         &Comparison::Result { is_diverged: false }.to_message(),
                     );
                 }
-                own_hash != hash
-            }
-            Comparison::LogEnds { index, updates }
-                if contradicts_logs(storage, index, &updates) =>
-            {
-                true
-            }
-            Comparison::LogEnds { index, updates } if updates.len() <= MAX_LOG_END_COUNT => {
-                return state.pending_log_ends = Some((index, updates));
+                !is_shared
             }
             Comparison::Result { is_diverged } => is_diverged,
             Comparison::Report(fault) if is_member => {
@@ -175,47 +159,14 @@ impl DivergenceMonitor {
     fn compare_pending_positions(&mut self, context: &mut Context) {
         let count = context.storage.checkpoint_count();
         for (&link, state) in &mut self.links {
-            if let Some((index, hash)) =
-                (state.pending_position).take_if(|(index, _)| *index < count)
-                && match context.storage.find_checkpoint_hash(index) {
-                    Some(own_hash) => own_hash != hash,
-                    None => (state.pending_log_ends.take()).is_some_and(|(index, updates)| {
-                        contradicts_logs(&context.storage, index, &updates)
-                    }),
-                }
+            if let Some(position) = state
+                .pending_position
+                .take_if(|position| position.index < count)
+                && position.is_shared(&context.storage) == Some(false)
             {
                 context
                     .peers
                     .set_chain_relation(link, ChainRelation::Diverged);
-            }
-            let Some(peer) = context.peers.get(link) else {
-                continue;
-            };
-            // A damaged device sends a position past its chain, but no entry that follows the lost checkpoints.
-            let is_unreached = state.pending_position.is_some()
-                && !context.storage.is_confirmer(&peer.key)
-                && peer
-                    .status
-                    .is_none_or(|status| status.checkpoint_count > count);
-            // A link gets one comparison, so only a new link covers the checkpoints from another source.
-            state
-                .stable_count
-                .take_if(|(stable_count, _)| *stable_count != count);
-            if is_unreached && peer.is_compatible() && peer.shared_checkpoint_count < count {
-                let (_, since) = *state.stable_count.get_or_insert((count, context.env.now()));
-                if context
-                    .env
-                    .is_due(since.max(peer.bulk_progress_at) + UNCOMPARED_CHAIN_TIMEOUT)
-                {
-                    state.stable_count = None;
-                    context
-                        .env
-                        .close_link(link, &"the chains must be compared again");
-                }
-            }
-            if is_unreached != peer.is_position_unreached {
-                context.peers.set_position_unreached(link, is_unreached);
-                context.env.wake_now();
             }
         }
     }
@@ -265,14 +216,8 @@ impl DivergenceMonitor {
                 if let Some(index) = count.checked_sub(1)
                     && !std::mem::replace(&mut state.is_position_sent, true)
                 {
-                    if context.storage.graph().counts().held > 0
-                        && !context.storage.is_confirmer(&context.env.key())
-                    {
-                        messages.extend(
-                            build_log_ends(context.storage.chain()).map(|ends| (link, ends)),
-                        );
-                    }
-                    messages.push((link, Comparison::Position { index, hash }));
+                    let term = context.storage.chain().find_term(count);
+                    messages.push((link, Comparison::Position(Position { index, hash, term })));
                 }
                 if std::mem::replace(&mut state.sent_report, report) != report {
                     messages.push((link, Comparison::Report(report)));
@@ -282,11 +227,6 @@ impl DivergenceMonitor {
         let digests = self.views.advance(context, view).into_iter();
         messages.extend(digests.map(|(link, digest)| (link, Comparison::View(digest))));
         for (link, message) in messages {
-            if let Comparison::Position { .. } = message {
-                context
-                    .peers
-                    .set_shared_checkpoint_count(link, context.storage.checkpoint_count());
-            }
             context.peers.send(link, &message.to_message());
         }
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, EntryId, Head, LogId, RunError,
+    DatabaseId, DecodeError, Head, LogId, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::{Graph, RunStatus};
@@ -248,21 +248,6 @@ impl EntryReceiver {
             if has_many_logs {
                 let linked_logs = find_linked_logs(graph, batch.runs());
                 selection = quotas.select_runs(now, graph, directory, &linked_logs);
-            }
-            // Another chain of the same length would release an entry that follows uncompared checkpoints.
-            if let Some(link) = source
-                && let Some(peer) = context.peers.get(link)
-                && peer.is_position_unreached
-            {
-                for (is_selected, run) in selection.flags.iter_mut().zip(batch.runs()) {
-                    let counts = (run.slice.entries.iter()).map(|entry| entry.checkpoint_count);
-                    let limit = peer.shared_checkpoint_count;
-                    if let Some(count) = counts.max().filter(|count| *count > limit) {
-                        *is_selected = false;
-                        let (log, index) = (run.slice.log, run.slice.start);
-                        exchange.record_refused_run(link, EntryId { log, index }, count, limit);
-                    }
-                }
             }
             if selection.flags.contains(&true) {
                 let batch = retain_runs(batch, &selection.flags);

@@ -168,7 +168,11 @@ fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
         &hub.context.storage,
         &mut hub.context.peers,
         link,
-        Comparison::Position { index, hash },
+        Comparison::Position(crate::replication::divergence::Position {
+            index,
+            hash,
+            term: None,
+        }),
     );
     for is_confirmed in [false, true] {
         if is_confirmed {

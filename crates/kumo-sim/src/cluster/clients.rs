@@ -240,6 +240,15 @@ impl Cluster {
                                 && (request.had_corrupt_view || state.view_disk.is_corrupt()))
                     }
                     RequestError::Rejected { .. } => true,
+                    RequestError::NotWriter => {
+                        !request.must_accept
+                            && state.get_chain().is_some_and(|chain| {
+                                !chain
+                                    .membership()
+                                    .get_roles(&state.key)
+                                    .contains(Role::Writer)
+                            })
+                    }
                     _ => is_change || !request.must_accept,
                 };
                 ensure!(is_excused, Availability, "{write:?} is refused: {error}");
@@ -378,10 +387,16 @@ impl Cluster {
             view.as_ref().map(|view| view.chain()),
             process.replica.storage().chain(),
         ];
-        let is_writer = chains
-            .iter()
-            .flatten()
-            .all(|chain| chain.membership().get_roles(&key).contains(Role::Writer));
+        // The write is evaluated on a view that is somewhere between those chains.
+        let is_writer = chains[1].is_none_or(|stored| {
+            let first_count = chains[0].map_or(u64::MAX, |chain| chain.checkpoint_count());
+            (first_count.min(stored.checkpoint_count())..=stored.checkpoint_count()).all(|count| {
+                stored
+                    .membership()
+                    .get_roles_at(&key, count)
+                    .contains(Role::Writer)
+            })
+        });
         let pending = PendingRequest {
             write,
             previous_state,

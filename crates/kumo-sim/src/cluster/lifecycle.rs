@@ -225,6 +225,7 @@ impl Cluster {
             latent_damage: original.latent_damage,
             is_mirror_damaged: original.is_mirror_damaged,
             branches: original.branches.clone(),
+            application: original.application.clone(),
             ..Node::new(original.name.clone(), original.keypair.clone())
         };
         tracing::info!(now = ?self.now, "node {} is a clone of node {node}", self.nodes.len());

@@ -554,3 +554,45 @@ fn a_removed_device_gets_its_revocation_through_a_former_hub() -> TestResult {
     );
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_readmitted_writer_whose_view_lags_answers_catching_up() -> TestResult {
+    let (mut cluster, device) = (start_cluster(1, 1)?, 1);
+    confirm_roles(&mut cluster, 0, &[(device, &[kumo_chain::Role::Reader])])?;
+    cluster.set_view_delay(device, std::time::Duration::from_secs(20));
+    confirm_roles(&mut cluster, 0, &[(device, ADMIN_ROLES)])?;
+    let write = cluster.write_operations(device, &[PUT], false)?;
+    let expected = kumo_sim::WriteState::Refused(kumo_replica::RequestError::CatchingUp);
+    assert_eq!(wait_for_reply(&mut cluster, write)?, expected);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_fails_after_storing_a_removal_treats_that_key_as_removed() -> TestResult {
+    let mut config = ClusterConfig::new(1, 2);
+    config.storage.tail_memory_bytes = 0;
+    let (mut cluster, [relay, removed]) = (start_cluster_with(config)?, [1, 2]);
+    cluster.isolate_nodes(&[relay]);
+    // The relay spills two entries, and must read them when a checkpoint confirms the first.
+    let (keypair, database) = (cluster.get_keypair(0).clone(), *cluster.chain().database());
+    let mut writer = kumo_log::LogWriter::new(keypair, database, [0; 16]);
+    let batches = [0, 1].map(|byte| sign_operation(&mut writer, &[], &[byte]));
+    for (node, batch) in [(relay, &batches[0]), (relay, &batches[1]), (0, &batches[0])] {
+        assert_eq!(cluster.import_batch(node, batch)?, Ok(()));
+    }
+    confirm_roles(&mut cluster, 0, &[(removed, &[])])?;
+    restart_node(&mut cluster, relay, false)?;
+    (0..200).for_each(|_| cluster.flip_bit(relay, "wal/"));
+    let bundle = cluster.export_bundle(0)?;
+    let mut results = bundle
+        .into_iter()
+        .map(|record| cluster.run_command(relay, kumo_replica::Request::ImportRecord(record)));
+    assert!(results.any(|result| result.unwrap().is_err()));
+    assert_eq!(
+        cluster.get_storage(relay).unwrap().chain(),
+        Some(cluster.chain())
+    );
+    let key = cluster.get_keypair(removed).public_key();
+    assert!(!cluster.get_members(relay).unwrap().members.contains(&key));
+    Ok(())
+}

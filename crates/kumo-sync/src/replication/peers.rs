@@ -81,11 +81,6 @@ pub struct Peer {
     /// The last checkpoint count that it reported for a node nearer to the confirmers.
     upstream_count: u64,
     chain_relation: ChainRelation,
-    /// Whether it is a device, and this node has yet to reach the checkpoint that it had when they linked. An entry
-    /// names no checkpoint hash, so another chain of that length would release its entries.
-    pub is_position_unreached: bool,
-    /// The number of this node's checkpoints that it was asked to compare, or has supplied.
-    pub shared_checkpoint_count: u64,
     sent_status: Option<Status>,
     next_status_at: Duration,
     /// The end of the current interval of route announcements, and their number in it.
@@ -255,8 +250,6 @@ impl Peers {
             is_subscribed: false,
             upstream_count: 0,
             chain_relation: ChainRelation::Unknown,
-            is_position_unreached: false,
-            shared_checkpoint_count: 0,
             sent_status: None,
             next_status_at: now,
             announcements: (now, 0),
@@ -375,20 +368,6 @@ impl Peers {
         });
         if let Some(status) = status {
             self.handle_status(link, status);
-        }
-    }
-
-    /// Sets [`Peer::shared_checkpoint_count`].
-    pub fn set_shared_checkpoint_count(&mut self, link: LinkId, checkpoint_count: u64) {
-        if let Some(peer) = self.peers.get_mut(&link) {
-            peer.shared_checkpoint_count = checkpoint_count;
-        }
-    }
-
-    /// Sets [`Peer::is_position_unreached`].
-    pub fn set_position_unreached(&mut self, link: LinkId, is_unreached: bool) {
-        if let Some(peer) = self.peers.get_mut(&link) {
-            peer.is_position_unreached = is_unreached;
         }
     }
 

@@ -133,7 +133,12 @@ fn connect_as_device(
         }
     }
     assert_eq!(batches.len(), 1);
-    let position = codec::encode(&(0_u8, checkpoint_count - 1, last_hash));
+    let position = codec::encode(&(
+        0_u8,
+        checkpoint_count - 1,
+        last_hash,
+        None::<kumo_log::TermId>,
+    ));
     let compatible_result = codec::encode(&(1_u8, false));
     let identity = DataDirectory::new(device.data_directory()).read_identity();
     let peer = MockPeer::connect(&identity.unwrap(), receiver);
@@ -196,81 +201,12 @@ fn a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_th
 }
 
 #[test]
-fn refused_entries_are_requested_again_only_after_their_checkpoints() {
-    let hub = TestNode::start_founder();
-    let [mut truck, mut tablet] =
-        ["truck", "tablet"].map(|name| hub.start_member(name, &["writer"]));
-    tablet.disconnect();
-    confirm_write(&hub, build_receive("south", "salt", 1));
-    truck.wait_for_same_view(&hub);
-    truck.disconnect();
-    truck.write(build_receive("north", "rice", 1));
-    let (peer, batch) = connect_as_device(&truck, &tablet, get_checkpoint_count(&truck));
-    let log = kumo_log::batch::read_directory(&batch).unwrap()[0].log;
-    let build_ranges = |log, indexes| vec![LogRange { log, indexes }];
-    let receive_want =
-        || match peer.receive_message(|message| matches!(message, Message::Want { .. })) {
-            Message::Want { sequence, ranges } => (sequence, ranges),
-            _ => unreachable!(),
-        };
-    peer.send_message(Message::Have(build_ranges(log, 0..5000)).encode());
-    let (sequence, first_ranges) = receive_want();
-    peer.send_message(Message::Batch(batch).encode());
-    let ranges = build_ranges(log, 0..5000);
-    peer.send_message(Message::WantCompleted { sequence, ranges }.encode());
-
-    // After the retry delay, a repeated request would precede or accompany that for `other_log`.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    let mut other_log = log;
-    other_log.0[0] ^= 1;
-    peer.send_message(Message::Have(build_ranges(other_log, 0..1)).encode());
-    assert_eq!(receive_want().1, build_ranges(other_log, 0..1));
-    assert_eq!(first_ranges, build_ranges(log, 0..1));
-
-    for message in read_messages(&export_bundle(&truck)) {
-        if matches!(message, Message::Checkpoints(_)) {
-            peer.send_message(message.encode());
-        }
-    }
-    assert_eq!(receive_want().1, build_ranges(log, 0..5000));
-}
-
-#[test]
-fn the_logs_of_a_device_that_is_ahead_are_probed_one_at_a_time() {
-    let hub = TestNode::start_founder();
-    let [mut truck, mut tablet] =
-        ["truck", "tablet"].map(|name| hub.start_member(name, &["writer"]));
-    tablet.disconnect();
-    confirm_write(&hub, build_receive("south", "salt", 1));
-    truck.wait_for_same_view(&hub);
-    truck.disconnect();
-    truck.write(build_receive("north", "rice", 1));
-    let (peer, batch) = connect_as_device(&truck, &tablet, get_checkpoint_count(&truck));
-    let offers = [0, 1, 2].map(|first_byte| {
-        let mut log = kumo_log::batch::read_directory(&batch).unwrap()[0].log;
-        log.0[0] = first_byte;
-        LogRange { log, indexes: 0..1 }
-    });
-    peer.send_message(Message::Have(offers.to_vec()).encode());
-    for offer in offers {
-        let message = peer.receive_message(|message| matches!(message, Message::Want { .. }));
-        let Message::Want { sequence, ranges } = message else {
-            unreachable!()
-        };
-        assert_eq!(ranges, [offer], "several logs are probed at once");
-        let ranges = Vec::new();
-        peer.send_message(Message::WantCompleted { sequence, ranges }.encode());
-    }
-}
-
-#[test]
 fn a_node_that_is_behind_both_chains_carries_no_write_between_them() {
     check_no_write_is_carried(false);
 }
 
 #[test]
-#[should_panic(expected = "the write reached the other chain before its checkpoints")]
-fn known_issue_a_write_that_overtakes_the_last_checkpoint_reaches_the_other_chain() {
+fn a_write_that_overtakes_the_last_checkpoint_does_not_reach_the_other_chain() {
     check_no_write_is_carried(true);
 }
 
@@ -307,7 +243,21 @@ fn check_no_write_is_carried(is_linked_before_split: bool) {
         (history.as_array().unwrap().iter()).all(|item| item["id"] != receipt["id"]),
         "the write reached the other chain before its checkpoints"
     );
-    run_recovery(&hub, &["choose-chain", &export_bundle(&tablet)]);
+    wait_until("the hub names the writer", || {
+        (get_status(&hub)["problems"].to_string())
+            .contains("follow checkpoints that this chain lacks")
+    });
+    // The second case has only the carrier's copy, without the checkpoints that it follows.
+    match is_linked_before_split {
+        false => run_recovery(&hub, &["choose-chain", &export_bundle(&tablet)]),
+        true => {
+            confirm_write(&hub, build_receive("north", "rice", 1));
+            run_recovery(
+                &hub,
+                &["choose-chain", &export_bundle(&carrier), "--allow-missing"],
+            )
+        }
+    };
     assert_applied_once(&hub, &[("tablet", receipt)]);
 }
 

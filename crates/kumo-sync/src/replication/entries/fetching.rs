@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::{EntryId, Head, LogId};
 
-use super::{EntryExchange, LocalLogs, MESH_DELAY, session::RefusedRun};
+use super::{EntryExchange, LocalLogs, MESH_DELAY};
 use crate::{
     fetch::{Backoff, RequestTracker},
     replication::{Access, LogRange, Message, Peers},
@@ -18,9 +18,6 @@ const RETRY_DELAY: Backoff = Backoff::new(Duration::from_millis(250), Duration::
 /// How long a confirmer waits for another's offer before it fetches this many entries from a camp.
 const LONG_TAIL_DELAY: Duration = Duration::from_secs(2);
 const LONG_TAIL_ENTRY_COUNT: u64 = 1 << 19;
-/// How long the link to a device that is ahead must be idle before a request. Its entries usually follow the
-/// checkpoints that it is sending, and would be refused.
-const CHECKPOINT_PRIORITY_DELAY: Duration = Duration::from_secs(2);
 
 /// An outstanding `Want` for one log.
 #[derive(Clone, Copy, Debug)]
@@ -97,11 +94,6 @@ impl EntryExchange {
         let Some(session) = self.sessions.get_mut(&link) else {
             return;
         };
-        session.probe_sequence.take_if(|probe| *probe <= sequence);
-        if session.checkpoint_limit.is_some() {
-            // The requests may have covered only a part of each offer.
-            session.request_at = Duration::ZERO;
-        }
         let mut ranges: BTreeMap<_, _> = ranges.into_iter().map(|r| (r.log, r.indexes)).collect();
         let completed = self.requests.extract_if(.., |_, request| {
             request.link == link && request.sequence <= sequence
@@ -154,25 +146,6 @@ impl EntryExchange {
         }
     }
 
-    /// Records that the run from `first_id` on `link` was refused, since its `checkpoint_count` exceeds
-    /// `checkpoint_limit`. It is not requested there again until it can be stored.
-    pub fn record_refused_run(
-        &mut self,
-        link: LinkId,
-        first_id: EntryId,
-        checkpoint_count: u64,
-        checkpoint_limit: u64,
-    ) {
-        if let Some(state) = self.sessions.entry(link).or_default().get_log(first_id.log)
-            && first_id.index < state.get_refused_index(checkpoint_limit)
-        {
-            state.refused_run = Some(RefusedRun {
-                start: first_id.index,
-                checkpoint_count,
-            });
-        }
-    }
-
     /// Asks the peer of `link` for the last entry of each of `heads`, although it is stored. Lengths
     /// alone cannot show that the peer has another branch of a log; the run that it sends does.
     pub fn request_stored_entries(&mut self, peers: &mut Peers, link: LinkId, heads: &[Head]) {
@@ -218,14 +191,6 @@ impl EntryExchange {
         link: LinkId,
         local: &impl LocalLogs,
     ) -> Duration {
-        let unreached_peer = peers.get(link).filter(|peer| peer.is_position_unreached);
-        let checkpoint_limit = unreached_peer.map(|peer| peer.shared_checkpoint_count);
-        if let Some(session) = self.sessions.get_mut(&link)
-            && session.checkpoint_limit != checkpoint_limit
-        {
-            session.checkpoint_limit = checkpoint_limit;
-            session.request_at = Duration::ZERO;
-        }
         let request_at = self
             .sessions
             .get(&link)
@@ -237,9 +202,6 @@ impl EntryExchange {
         {
             return Duration::MAX;
         }
-        let download_end = unreached_peer
-            .map(|peer| peer.opened_at.max(peer.bulk_progress_at) + CHECKPOINT_PRIORITY_DELAY);
-        let request_at = request_at.max(download_end.unwrap_or_default());
         if now < request_at {
             return request_at;
         }
@@ -264,7 +226,6 @@ impl EntryExchange {
             };
             let mut ready_at = *due_at;
             match self.requests.get(log).filter(|request| request.end > start) {
-                Some(request) if request.link == link && checkpoint_limit.is_some() => return true,
                 Some(request) if request.link == link => start = request.end,
                 Some(request) if peers.get(request.link).is_some_and(|peer| peer.is_silent) => {}
                 Some(request) => {
@@ -275,24 +236,10 @@ impl EntryExchange {
                 }
                 None => {}
             }
-            let end = (session.logs.get(log).zip(checkpoint_limit))
-                .map_or(offer.end, |(state, limit)| {
-                    state.compute_request_end(start, limit)
-                });
+            let end = offer.end;
             if now < ready_at {
                 request_at = request_at.min(ready_at);
             } else if (offer.start..end).contains(&start) {
-                // The reply is a whole run, which may be refused, so only one log is probed at a time.
-                if checkpoint_limit.is_some()
-                    && let Some(state) = session.logs.get_mut(log)
-                    && !state.is_probed
-                {
-                    if session.probe_sequence.is_some() {
-                        return true;
-                    }
-                    state.is_probed = true;
-                    session.probe_sequence = Some(sequence);
-                }
                 ranges.push(LogRange {
                     log: *log,
                     indexes: start..end,

@@ -25,36 +25,9 @@ pub(super) struct PeerLog {
     pub offer: Range<u64>,
     /// The first entry that the peer is known to store, and has not been sent as confirmed.
     pub first_awaited_index: Option<u64>,
-    /// The first run that was refused for exceeding [`Session::checkpoint_limit`].
-    pub refused_run: Option<RefusedRun>,
-    /// Whether the log has been requested under a [`Session::checkpoint_limit`].
-    pub is_probed: bool,
-}
-
-/// A run that can be stored once this node and the peer are known to share `checkpoint_count` checkpoints.
-#[derive(Clone, Copy)]
-pub(super) struct RefusedRun {
-    pub start: u64,
-    pub checkpoint_count: u64,
 }
 
 impl PeerLog {
-    /// The index from which entries are known to exceed `checkpoint_limit`, or `u64::MAX`.
-    pub fn get_refused_index(&self, checkpoint_limit: u64) -> u64 {
-        self.refused_run
-            .filter(|run| run.checkpoint_count > checkpoint_limit)
-            .map_or(u64::MAX, |run| run.start)
-    }
-
-    /// The end of a request from `start` whose entries may exceed `checkpoint_limit`. It at most doubles the stored
-    /// part of the offer, which bounds what is discarded, and excludes the refused run.
-    pub fn compute_request_end(&self, start: u64, checkpoint_limit: u64) -> u64 {
-        let entry_count = start.saturating_sub(self.offer.start).max(1);
-        (start.saturating_add(entry_count))
-            .min(self.offer.end)
-            .min(self.get_refused_index(checkpoint_limit))
-    }
-
     /// Records that the peer stores `indexes` as unconfirmed entries.
     pub fn record_stored(&mut self, indexes: &Range<u64>) {
         self.known_length = self.known_length.max(indexes.end);
@@ -98,10 +71,6 @@ pub(super) struct Session {
     /// Logs to ask the peer for, and when.
     pub missing: BTreeMap<LogId, Duration>,
     pub request_at: Duration,
-    /// The most checkpoints that an entry from the peer may follow, while its position is unreached.
-    pub checkpoint_limit: Option<u64>,
-    /// The outstanding `Want` that has the first request for a log under `checkpoint_limit`.
-    pub probe_sequence: Option<u64>,
     pub want_count: u64,
     /// The progress and the failures of all `Want` messages on this link.
     pub wants: RequestTracker,
