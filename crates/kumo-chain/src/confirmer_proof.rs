@@ -14,6 +14,11 @@ pub struct ConfirmerProof {
 }
 
 impl ConfirmerProof {
+    /// The epoch whose end this proves.
+    pub fn epoch(&self) -> u64 {
+        self.certificate.vote.epoch
+    }
+
     /// There is none for an epoch that ended under protocol version 1.
     pub fn from_epoch_proof(proof: &EpochProof) -> Option<Self> {
         Some(Self {

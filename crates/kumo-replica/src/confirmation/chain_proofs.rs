@@ -14,7 +14,7 @@ use kumo_sync::{
 
 use crate::{
     confirmation::envelopes::OpenedEnvelope,
-    context::{Context, storage::ChainStorage},
+    context::{Context, environment::Environment, storage::ChainStorage},
 };
 
 #[derive(Default)]
@@ -77,5 +77,16 @@ impl ChainProofs {
         {
             self.proven_count = certificate.vote.index + 1;
         }
+    }
+}
+
+impl super::ConfirmationDriver {
+    /// Whether this node is a voting confirmer whose chain has every membership change that it has voted for.
+    pub fn has_applied_voted_effects(&self, storage: &ChainStorage, env: &Environment) -> bool {
+        self.get_role(env).is_confirming
+            && self.machine().is_some_and(Confirmer::is_current)
+            && !self.bodies.values().any(|(checkpoint, _)| {
+                checkpoint.index >= storage.checkpoint_count() && checkpoint.has_effects()
+            })
     }
 }

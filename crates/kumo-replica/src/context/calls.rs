@@ -16,6 +16,7 @@ impl Method {
     pub(crate) const ENTRY_HOLDERS: Self = Self(3);
     pub(crate) const MISSING_LOGS: Self = Self(4);
     pub(crate) const REVOCATION: Self = Self(5);
+    pub(crate) const ATTESTATION: Self = Self(20);
     pub(crate) const OUTCOMES: Self = Self(6);
     pub(crate) const REQUEST_TAGS: Self = Self(16);
     pub(crate) const LEGACY_ROWS: Self = Self(7);

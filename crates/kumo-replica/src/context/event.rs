@@ -36,8 +36,6 @@ pub(crate) enum Event {
     OwnEntriesDiscarded(kumo_view::DisplacedRange),
     /// The members changed, or this node's state that the transport gets with them.
     MembersChanged,
-    /// This node needs a round trip through a majority.
-    ProbeRequested(Probe),
     /// A probe reached this node.
     ProbeArrived(Probe),
     /// This node may answer the probe.

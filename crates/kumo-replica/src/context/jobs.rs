@@ -39,7 +39,7 @@ pub(crate) enum JobOutput {
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
     /// The answer for this requester, if the history has it.
-    Revocation(Option<kumo_view::Revocation>),
+    Revocation(Option<(kumo_view::Revocation, Vec<(kumo_log::Head, kumo_log::Hash)>)>),
     Snapshot(SnapshotJobOutput),
 }
 

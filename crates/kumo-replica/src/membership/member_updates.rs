@@ -216,9 +216,7 @@ impl MemberUpdates {
 
     pub fn send_member_updates(&mut self, context: &mut Context, snapshots: &SnapshotManager) {
         self.record_next_chain(snapshots.next_chain(), &mut context.env);
-        self.proofs
-            .request_proofs(&context.storage, &mut context.peers);
-        self.proofs.send_proofs(context);
+        self.proofs.advance(context);
         if !context.storage.is_confirmer(&context.env.key()) {
             return;
         }

@@ -5,12 +5,14 @@
 //! is answered as pending, and continues, also after a restart.
 
 pub(crate) mod change_guards;
+mod confirmer_proofs;
 pub(crate) mod hub_changes;
 pub(crate) mod member_updates;
 pub(crate) mod own_changes;
 pub(crate) mod proofs;
 pub(crate) mod revocations;
 pub(crate) mod rules_support;
+pub(crate) mod signed_revocation;
 mod stored_promotions;
 
 use std::{

@@ -1,63 +1,86 @@
 //! Lets a removed node recognise a member that was added after its last checkpoint, so that it can upload there.
 //!
-//! The removed node may not receive the checkpoints that enrol that member. Instead, the member signs the hash of
-//! the removed node's last checkpoint. The hash is not sent, and only members since that checkpoint know it.
+//! The removed node may not receive the checkpoints that enrol that member. Instead, a majority of the present
+//! confirmers signs the member's key and the removed node's nonce, and proves its role without naming other members.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use kumo_log::{Domain, Hash, PublicKey, Signature};
+use kumo_chain::{ConfirmerProof, ConfirmerSet};
+use kumo_log::{Domain, PublicKey, Signature, codec};
 use kumo_sync::{
-    replication::{Access, Peers, Probe, ProbeCondition, ProbeReply, Topic, TopicMessage},
+    fetch::Backoff,
+    replication::{Access, Topic, TopicMessage},
     topology::LinkId,
 };
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
-    membership::hub_changes::build_probe,
+    confirmation::ConfirmationDriver,
+    context::{Context, event::Event},
+    membership::confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
+    rpc::{Call, Destination, Method, RpcRequest, send_request},
 };
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The most probes of one request whose replies count.
-const MAX_PROBE_COUNT: usize = 64;
+/// The time between two rounds of requests to all confirmers, for one removed peer.
+const REQUEST_DELAY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(600));
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ProofMessage {
-    /// Asks for a signature of the hash of the checkpoint with this index.
-    Request {
-        checkpoint_index: u64,
-    },
-    Proof(Signature),
+    Request(AttestationRequest),
+    Attestation(Attestation),
+    /// The removed sender has the attestations of a majority.
+    Completed,
 }
 
 impl TopicMessage for ProofMessage {
     const TOPIC: Topic = Topic::MEMBERSHIP_PROOF;
 }
 
-/// A removed member's request. It is answered only after a later round trip through a majority, since this node
-/// may itself have been removed.
-struct ProofRequest {
-    checkpoint_index: u64,
-    quorum_probes: VecDeque<Probe>,
-    probe_at: Duration,
-    has_quorum: bool,
+/// Asks a confirmer to state that the sender is a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AttestationRequest {
+    nonce: [u8; 16],
+    /// The epoch of the removed node's chain.
+    epoch: u64,
+}
+
+impl RpcRequest for AttestationRequest {
+    const METHOD: Method = Method::ATTESTATION;
+    type Response = Attestation;
+}
+
+/// A confirmer's signature of a request's nonce, its own epoch and the member's key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Attestation {
+    signer: PublicKey,
+    signature: Signature,
+    proofs: Vec<ConfirmerProof>,
+}
+
+/// This removed node's request on one link.
+struct Challenge {
+    request: AttestationRequest,
+    /// The epoch and the key of each valid attestation.
+    signers: BTreeSet<(u64, PublicKey)>,
 }
 
 #[derive(Default)]
 pub(crate) struct MembershipProofs {
-    /// The checkpoint hash that the proof on each link must sign.
-    expected_hashes: BTreeMap<LinkId, Hash>,
-    /// The first request on each link, or `None` once it is answered.
-    requests: BTreeMap<LinkId, Option<ProofRequest>>,
+    challenges: BTreeMap<LinkId, Challenge>,
+    /// The removed peers' requests that are not completed.
+    requests: BTreeMap<LinkId, AttestationRequest>,
+    /// For each of their keys, the time of the next round and the number of earlier ones.
+    schedules: BTreeMap<PublicKey, (Duration, u32)>,
     proven_keys: BTreeSet<PublicKey>,
 }
 
 impl MembershipProofs {
     pub fn remove_link(&mut self, link: LinkId) {
-        self.expected_hashes.remove(&link);
+        self.challenges.remove(&link);
         self.requests.remove(&link);
     }
 
@@ -66,126 +89,156 @@ impl MembershipProofs {
         &self.proven_keys
     }
 
-    /// Requests a proof from each unknown key that reports this node's removal.
-    pub fn request_proofs(&mut self, storage: &ChainStorage, peers: &mut Peers) {
-        let checkpoint_count = storage.checkpoint_count();
-        let unproven = peers.iter().filter(|(link, peer)| {
-            // Before the first checkpoint, the chain's hash is no secret.
-            checkpoint_count > 0
-                && peer.access == Access::Unknown
-                && peer.status.is_some_and(|status| status.is_receiver_removed)
-                && !self.expected_hashes.contains_key(link)
-        });
-        for link in Vec::from_iter(unproven.map(|(link, _)| link)) {
-            let request =
-                self.build_request(link, checkpoint_count - 1, storage.chain().last_hash());
-            peers.send(link, &request.to_message());
+    pub fn advance(&mut self, context: &mut Context) {
+        self.send_challenges(context);
+        if context.peers.local_status().quorum_distance.is_some() {
+            self.request_attestations(context);
         }
     }
 
-    /// Asks the peer of `link` to sign the `hash` of the checkpoint at `checkpoint_index`.
-    pub fn build_request(
+    /// Requests a proof from each unknown key that reports this node's removal.
+    fn send_challenges(
         &mut self,
-        link: LinkId,
-        checkpoint_index: u64,
-        hash: Hash,
-    ) -> ProofMessage {
-        self.expected_hashes.insert(link, hash);
-        ProofMessage::Request { checkpoint_index }
+        Context {
+            storage,
+            peers,
+            env,
+        }: &mut Context,
+    ) {
+        let unproven = peers.iter().filter(|(link, peer)| {
+            peer.access == Access::Unknown
+                && peer.status.is_some_and(|status| status.is_receiver_removed)
+                && !self.challenges.contains_key(link)
+        });
+        for link in Vec::from_iter(unproven.map(|(link, _)| link)) {
+            let request = AttestationRequest {
+                nonce: env.random().random(),
+                epoch: storage.chain().confirmers().epoch,
+            };
+            let signers = BTreeSet::new();
+            self.challenges.insert(link, Challenge { request, signers });
+            peers.send(link, &ProofMessage::Request(request).to_message());
+        }
     }
 
-    /// Handles the `message` of a key that is not known as a member. Only the first request on `link` counts.
+    fn request_attestations(
+        &mut self,
+        Context {
+            storage,
+            peers,
+            env,
+        }: &mut Context,
+    ) {
+        for (link, request) in &self.requests {
+            let Some(peer) = peers
+                .get(*link)
+                .filter(|peer| peer.access == Access::Removed)
+            else {
+                continue;
+            };
+            let (request_at, round_count) = self.schedules.entry(peer.key).or_default();
+            if env.is_due(*request_at) {
+                *request_at = env.now() + REQUEST_DELAY.compute_delay(*round_count);
+                *round_count += 1;
+                env.wake_at(*request_at);
+                for key in &storage.chain().confirmers().keys {
+                    send_request(env, Destination::Member(*key), request);
+                }
+            }
+        }
+    }
+
+    /// Passes a confirmer's response to the removed peer that asked for it.
+    pub fn forward_attestation(
+        &self,
+        (request, attestation): (AttestationRequest, Attestation),
+        context: &mut Context,
+    ) {
+        let message = ProofMessage::Attestation(attestation).to_message();
+        for (link, _) in self.requests.iter().filter(|(_, other)| **other == request) {
+            context.peers.send(*link, &message);
+        }
+    }
+
+    /// Handles the message of a peer that is no member.
     pub fn handle_message(&mut self, context: &mut Context, link: LinkId, message: ProofMessage) {
         match message {
-            ProofMessage::Request { checkpoint_index } => {
-                self.requests.entry(link).or_insert(Some(ProofRequest {
-                    checkpoint_index,
-                    quorum_probes: VecDeque::new(),
-                    probe_at: Duration::ZERO,
-                    has_quorum: false,
-                }));
-            }
-            ProofMessage::Proof(signature) => {
-                if let Some((peer, hash)) =
-                    context.peers.get(link).zip(self.expected_hashes.get(&link))
-                    && peer.key.verify(
-                        Domain::MembershipProof,
-                        &context.env.database(),
-                        &hash.0,
-                        &signature,
-                    )
-                    && self.proven_keys.insert(peer.key)
+            ProofMessage::Request(request) => drop(self.requests.insert(link, request)),
+            ProofMessage::Completed => drop(self.requests.remove(&link)),
+            ProofMessage::Attestation(attestation) => {
+                if let Some(key) = context.peers.get(link).map(|peer| peer.key)
+                    && let Some(challenge) = self.challenges.get_mut(&link)
+                    && challenge.add_attestation(context, key, &attestation)
+                    && self.proven_keys.insert(key)
                 {
+                    context
+                        .peers
+                        .send(link, &ProofMessage::Completed.to_message());
                     context.env.emit_event(Event::MembersChanged);
                 }
             }
         }
     }
+}
 
-    /// Reports that a majority has answered `probe`.
-    pub fn record_quorum(&mut self, env: &mut Environment, probe: &Probe) {
-        for request in self.requests.values_mut().flatten() {
-            if request.quorum_probes.contains(probe) {
-                request.has_quorum = true;
-                env.wake_now();
-            }
-        }
-    }
-
-    /// Handles a member's `reply`, if it is a confirmer's answer to a probe of [`Self::send_proofs`].
-    pub fn handle_quorum_reply(
+impl Challenge {
+    /// Returns whether `attestation` is valid for `member`, and a majority of its epoch has now signed.
+    fn add_attestation(
         &mut self,
-        storage: &ChainStorage,
-        env: &mut Environment,
-        reply: &ProbeReply,
-    ) {
-        let mut requests = self.requests.values().flatten();
-        if requests.any(|request| request.quorum_probes.contains(&reply.probe))
-            && storage.is_confirmer(&reply.signer)
-            && reply.verify(&env.database())
-        {
-            self.record_quorum(env, &reply.probe);
+        context: &Context,
+        member: PublicKey,
+        attestation: &Attestation,
+    ) -> bool {
+        let Attestation {
+            signer,
+            signature,
+            proofs,
+        } = attestation;
+        let Some(confirmers) = verify_confirmer(context, proofs, signer) else {
+            return false;
+        };
+        let statement = encode_statement(self.request, &confirmers, member);
+        if !signer.verify(
+            Domain::MembershipProof,
+            &context.env.database(),
+            &statement,
+            signature,
+        ) {
+            return false;
         }
+        self.signers.insert((confirmers.epoch, *signer));
+        let signers = self
+            .signers
+            .iter()
+            .filter(|(epoch, _)| *epoch == confirmers.epoch);
+        signers.count() >= confirmers.majority()
     }
+}
 
-    /// Answers the requests of removed members.
-    pub fn send_proofs(&mut self, context: &mut Context) {
-        if context.peers.local_status().quorum_distance.is_none() {
-            return;
-        }
-        for (&link, request) in &mut self.requests {
-            let is_removed = context
-                .peers
-                .get(link)
-                .is_some_and(|peer| peer.access == Access::Removed);
-            let Some(pending) = request.as_mut().filter(|_| is_removed) else {
-                continue;
-            };
-            if !pending.has_quorum {
-                if context.env.is_due(pending.probe_at) {
-                    let probe =
-                        build_probe(&mut context.env, None, ProbeCondition::ConfirmerCount(0));
-                    pending.quorum_probes.push_front(probe);
-                    pending.quorum_probes.truncate(MAX_PROBE_COUNT);
-                    pending.probe_at = context.env.now() + PROBE_INTERVAL;
-                    context.env.wake_at(pending.probe_at);
-                    context.env.emit_event(Event::ProbeRequested(probe));
-                }
-            } else if let Some(ProofRequest {
-                checkpoint_index: index,
-                ..
-            }) = request.take()
-                && index < context.storage.checkpoint_count()
-                && let Ok((checkpoint, _)) = context.storage.history().read_header(index)
-            {
-                let (env, hash) = (&context.env, checkpoint.compute_hash());
-                let signature =
-                    env.keypair()
-                        .sign(Domain::MembershipProof, &env.database(), &hash.0);
-                context
-                    .peers
-                    .send(link, &ProofMessage::Proof(signature).to_message());
-            }
-        }
+/// Signs that the sender of `call` is a member, unless this node may have voted for its removal.
+pub(crate) fn answer_attestation_request(
+    call: Call<AttestationRequest>,
+    Context { storage, env, .. }: &mut Context,
+    confirmation: &ConfirmationDriver,
+) {
+    if !confirmation.has_applied_voted_effects(storage, env)
+        || storage.get_roles(&call.sender).is_empty()
+    {
+        return call.responder.send_failure(env);
     }
+    let statement = encode_statement(call.request, storage.chain().confirmers(), call.sender);
+    let attestation = Attestation {
+        signer: env.key(),
+        signature: (env.keypair()).sign(Domain::MembershipProof, &env.database(), &statement),
+        proofs: collect_confirmer_proofs(storage, call.request.epoch),
+    };
+    call.responder.send_response(env, &attestation);
+}
+
+fn encode_statement(
+    request: AttestationRequest,
+    confirmers: &ConfirmerSet,
+    member: PublicKey,
+) -> Vec<u8> {
+    codec::encode(&(request.nonce, confirmers.epoch, member))
 }

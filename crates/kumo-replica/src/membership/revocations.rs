@@ -1,20 +1,18 @@
 //! Tells a removed device which of its entries the confirmed order rejects.
 //!
-//! It may not receive the checkpoint that removes it. So it asks a confirmer that it knows, through any peer that
-//! reports the removal, to sign a [`Revocation`]. That has nothing about other members.
+//! It may not receive the checkpoint that removes it. So it asks a confirmer, through any peer that
+//! reports the removal, to sign a [`kumo_view::Revocation`]. That has nothing about other members.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use kumo_chain::{Membership, Role};
-use kumo_log::{Domain, EntryId, LogId, Payload, PublicKey, Signature, codec};
+use kumo_log::{Head, Payload, PublicKey, codec};
 use kumo_store::Storage;
 use kumo_sync::{
     replication::{Access, Peer, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
-use kumo_view::{
-    CheckpointSource, LegacyState, Revocation, ViewError, ViewHandle, ViewKind, ViewReader,
-};
+use kumo_view::{LegacyState, ViewHandle, ViewKind};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,6 +21,9 @@ use crate::{
         storage::ChainStorage,
     },
     local_log::writer::LocalWriter,
+    membership::signed_revocation::{
+        MAX_COMPARED_LOGS, SignedRevocation, Statement, build_statement, read_stored_revocation,
+    },
     rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
 };
 
@@ -30,17 +31,13 @@ use crate::{
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// A node ignores a query that follows the same sender's previous one within this time.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
-/// The most rejected entries in one revocation.
-const MAX_REJECTION_COUNT: usize = 4096;
-/// The outcomes that are read together in search of them.
-const OUTCOME_PAGE_LENGTH: u64 = 65_536;
 
-/// A message between a removed member and its peer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RevocationMessage {
     /// Asks for the removed sender's revocation, signed by `confirmer`.
     Query {
         confirmer: PublicKey,
+        position: WriterPosition,
     },
     Answer(SignedRevocation),
 }
@@ -51,65 +48,35 @@ impl TopicMessage for RevocationMessage {
 
 /// Asks a confirmer for the revocation of this removed peer of the sender.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RevocationRequest(PublicKey);
+pub(crate) struct RevocationRequest(PublicKey, WriterPosition);
+
+/// What a removed node stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WriterPosition {
+    /// The epoch of its chain.
+    epoch: u64,
+    /// The ends of its logs with unconfirmed entries.
+    heads: Vec<Head>,
+}
+
+impl WriterPosition {
+    fn read(Context { storage, env, .. }: &Context) -> Self {
+        let logs =
+            (storage.graph().iter_logs()).filter(|(_, header, _)| header.writer == env.key());
+        let heads = logs.map(|(log, _, lengths)| Head {
+            log,
+            length: lengths.stored,
+        });
+        Self {
+            epoch: storage.chain().confirmers().epoch,
+            heads: heads.take(MAX_COMPARED_LOGS).collect(),
+        }
+    }
+}
 
 impl RpcRequest for RevocationRequest {
     const METHOD: Method = Method::REVOCATION;
     type Response = SignedRevocation;
-}
-
-/// Who has asked this confirmer for a revocation.
-enum Requester {
-    /// The removed member, on its own link.
-    Writer,
-    Relay(Responder<RevocationRequest>),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SignedRevocation {
-    pub revocation: Arc<Revocation>,
-    signer: PublicKey,
-    signature: Signature,
-}
-
-impl SignedRevocation {
-    pub fn sign(env: &Environment, revocation: Revocation) -> Self {
-        let content = codec::encode(&revocation);
-        Self {
-            revocation: Arc::new(revocation),
-            signer: env.key(),
-            signature: (env.keypair()).sign(Domain::Revocation, &env.database(), &content),
-        }
-    }
-
-    /// Whether a confirmer of the stored chain has signed it, and that chain neither shows nor contradicts the revocation.
-    fn is_applicable(&self, storage: &Storage, env: &Environment) -> bool {
-        self.revocation.writer == env.key()
-            && storage.chain().is_some_and(|chain| {
-                chain.confirmers().find_index(&self.signer).is_some()
-                    && chain.checkpoint_count() < self.revocation.checkpoint_count
-                    && !chain.logs().iter().any(|(log, state)| {
-                        state.header.writer == self.revocation.writer
-                            && self.is_exceeded_by(log, state.length)
-                    })
-            })
-    }
-
-    /// Whether the first `length` entries of the writer's `log` include a revoked one.
-    fn is_exceeded_by(&self, log: &LogId, length: u64) -> bool {
-        let lengths = &self.revocation.confirmed_lengths;
-        length > lengths.get(log).copied().unwrap_or(0)
-    }
-
-    fn verify_signature(&self, env: &Environment) -> bool {
-        let content = codec::encode(&*self.revocation);
-        (self.signer).verify(
-            Domain::Revocation,
-            &env.database(),
-            &content,
-            &self.signature,
-        )
-    }
 }
 
 #[derive(Default)]
@@ -128,9 +95,9 @@ pub(crate) struct Revocations {
     /// When each sender's next query is admitted.
     admission_times: BTreeMap<PublicKey, Duration>,
     /// The revocations that this confirmer has signed, by writer.
-    signed: BTreeMap<PublicKey, SignedRevocation>,
+    signed: BTreeMap<PublicKey, (WriterPosition, SignedRevocation)>,
     /// Who gets the result of the running job.
-    job_requester: Option<Requester>,
+    job_requester: Option<(Responder<RevocationRequest>, WriterPosition)>,
 }
 
 impl Revocations {
@@ -214,9 +181,15 @@ impl Revocations {
                 } else {
                     keys[index]
                 };
-                context
-                    .peers
-                    .send(link, &RevocationMessage::Query { confirmer }.to_message());
+                let position = WriterPosition::read(context);
+                context.peers.send(
+                    link,
+                    &RevocationMessage::Query {
+                        confirmer,
+                        position,
+                    }
+                    .to_message(),
+                );
             }
         }
     }
@@ -235,24 +208,28 @@ impl Revocations {
         let (key, is_removed) = (peer.key, peer.access == Access::Removed);
         let is_queried = (self.query_times.get(&link)).is_some_and(|time| *time < Duration::MAX);
         match message {
-            RevocationMessage::Query { confirmer }
-                if is_removed
-                    && context.storage.is_confirmer(&confirmer)
-                    && self.admit_query(&context.env, key) =>
+            RevocationMessage::Query {
+                confirmer,
+                position,
+            } if is_removed
+                && position.heads.len() <= MAX_COMPARED_LOGS
+                && self.admit_query(&context.env, key) =>
             {
-                match confirmer == context.env.key() {
-                    true => self.send_revocation(context, view, key, Requester::Writer),
-                    false => send_request(
-                        &mut context.env,
-                        Destination::Member(confirmer),
-                        &RevocationRequest(key),
-                    ),
-                }
+                // An epoch that ended under protocol version 1 has no proof, so a confirmer that the writer knows is preferred.
+                let destination = match context.storage.is_confirmer(&confirmer) {
+                    true => Destination::Member(confirmer),
+                    false => Destination::NearestConfirmer,
+                };
+                send_request(
+                    &mut context.env,
+                    destination,
+                    &RevocationRequest(key, position),
+                );
             }
-            RevocationMessage::Answer(signed)
+            RevocationMessage::Answer(mut signed)
                 if is_queried
                     && signed.is_applicable(&context.storage, &context.env)
-                    && signed.verify_signature(&context.env) =>
+                    && signed.verify(context) =>
             {
                 self.query_times.insert(link, Duration::MAX);
                 // A clone has extended such a log, so a new entry in it would count as confirmed earlier.
@@ -261,6 +238,7 @@ impl Revocations {
                         context.env.emit_event(Event::ForkRecorded(log));
                     }
                 }
+                signed.discard_losing_branches(context);
                 let count = signed.revocation.checkpoint_count;
                 if (self.own.as_ref()).is_none_or(|own| own.revocation.checkpoint_count < count) {
                     self.set_own_revocation(&mut context.storage, view, Some(signed));
@@ -276,66 +254,46 @@ impl Revocations {
         context: &mut Context,
         view: &ViewHandle,
     ) {
-        if context.storage.is_confirmer(&context.env.key())
-            && self.admit_query(&context.env, call.sender)
+        let (RevocationRequest(writer, position), own_key) = (call.request, context.env.key());
+        if !context.storage.is_confirmer(&own_key)
+            || (call.sender != own_key && !self.admit_query(&context.env, call.sender))
         {
-            self.send_revocation(
-                context,
-                view,
-                call.request.0,
-                Requester::Relay(call.responder),
-            );
+            return;
         }
-    }
-
-    /// Sends the revocation of the removed `writer` to `requester`.
-    fn send_revocation(
-        &mut self,
-        context: &mut Context,
-        view: &ViewHandle,
-        writer: PublicKey,
-        requester: Requester,
-    ) {
         let Some(checkpoint_count) =
             find_revocation_count(context.storage.chain().membership(), &writer)
         else {
             return;
         };
-        let cached = (self.signed.get(&writer))
-            .filter(|signed| signed.revocation.checkpoint_count == checkpoint_count);
-        if let Some(signed) = cached {
-            send_answer(context, requester, signed.clone());
+        let cached = (self.signed.get(&writer)).filter(|(earlier, signed)| {
+            *earlier == position && signed.revocation.checkpoint_count == checkpoint_count
+        });
+        if let Some((_, signed)) = cached {
+            call.responder.send_response(&mut context.env, signed);
         } else if let Some(reader) = view.read(ViewKind::Confirmed)
             && reader.chain().checkpoint_count() >= checkpoint_count
             && view.get_legacy_state(reader.chain()) == LegacyState::Usable
             && self.job_requester.is_none()
         {
-            self.job_requester = Some(requester);
-            let history = context.storage.history().clone();
+            let (history, heads) = (context.storage.history().clone(), position.heads.clone());
+            self.job_requester = Some((call.responder, position));
             context.env.start_job(move || {
-                let revocation = history.load_chain(checkpoint_count).ok().and_then(|chain| {
-                    let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
-                    let confirmed_lengths = logs.map(|(id, log)| (*id, log.length)).collect();
-                    let mut revocation = Revocation {
-                        writer,
-                        checkpoint_count,
-                        confirmed_lengths,
-                        rejections: BTreeMap::new(),
-                        first_known_indexes: BTreeMap::new(),
-                    };
-                    add_outcomes(&mut revocation, &reader).ok()?;
-                    Some(revocation)
-                });
-                JobOutput::Revocation(revocation)
+                JobOutput::Revocation(build_statement(
+                    &history,
+                    &reader,
+                    (writer, checkpoint_count),
+                    &heads,
+                ))
             });
         }
     }
 
-    pub fn finish_job(&mut self, context: &mut Context, revocation: Option<Revocation>) {
-        if let Some((requester, revocation)) = self.job_requester.take().zip(revocation) {
-            let signed = SignedRevocation::sign(&context.env, revocation);
-            self.signed.insert(signed.revocation.writer, signed.clone());
-            send_answer(context, requester, signed);
+    pub fn finish_job(&mut self, context: &mut Context, statement: Option<Statement>) {
+        if let Some(((responder, position), statement)) = self.job_requester.take().zip(statement) {
+            let signed = SignedRevocation::sign(context, statement, position.epoch);
+            responder.send_response(&mut context.env, &signed);
+            self.signed
+                .insert(signed.revocation.writer, (position, signed));
         }
     }
 
@@ -375,58 +333,6 @@ impl Revocations {
     }
 }
 
-pub(crate) fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
-    let bytes = storage.get_record(&RecordKind::Revocation.build_key(&[]))?;
-    codec::decode("revocation", bytes).ok().or_else(|| {
-        let ((writer, checkpoint_count, confirmed_lengths), signer, signature) =
-            codec::decode("revocation without rejections", bytes).ok()?;
-        let revocation = Arc::new(Revocation {
-            writer,
-            checkpoint_count,
-            confirmed_lengths,
-            rejections: BTreeMap::new(),
-            first_known_indexes: BTreeMap::new(),
-        });
-        Some(SignedRevocation {
-            revocation,
-            signer,
-            signature,
-        })
-    })
-}
-
-/// Adds the newest rejected entries below `confirmed_lengths`, and the indexes from which that list is complete.
-fn add_outcomes(revocation: &mut Revocation, reader: &ViewReader) -> Result<(), ViewError> {
-    let mut by_position = BTreeMap::new();
-    let mut raise_known_index = |log: LogId, index: u64| {
-        let first_index = revocation.first_known_indexes.entry(log).or_default();
-        *first_index = index.max(*first_index);
-    };
-    for (&log, &length) in &revocation.confirmed_lengths {
-        raise_known_index(log, 0);
-        for start in (0..length).step_by(OUTCOME_PAGE_LENGTH as usize) {
-            let items =
-                reader.find_outcomes(log, start..length.min(start + OUTCOME_PAGE_LENGTH))?;
-            for (index, item) in (start..).zip(items) {
-                let Some(item) = item else {
-                    raise_known_index(log, index + 1);
-                    continue;
-                };
-                if !item.outcome.decode(reader.application()).is_applied() {
-                    by_position.insert(item.position, (EntryId { log, index }, item.outcome));
-                    if by_position.len() > MAX_REJECTION_COUNT
-                        && let Some((_, (id, _))) = by_position.pop_first()
-                    {
-                        raise_known_index(id.log, id.index + 1);
-                    }
-                }
-            }
-        }
-    }
-    revocation.rejections = by_position.into_values().collect();
-    Ok(())
-}
-
 /// The checkpoint count since which `key` lacks the writer role, if it had that role and is removed.
 fn find_revocation_count(membership: &Membership, key: &PublicKey) -> Option<u64> {
     if Access::of(Some(membership), key) != Access::Removed {
@@ -436,13 +342,6 @@ fn find_revocation_count(membership: &Membership, key: &PublicKey) -> Option<u64
     let index =
         indexes.rfind(|index| membership.get_roles_at(key, *index).contains(Role::Writer))?;
     Some(index + 1)
-}
-
-fn send_answer(context: &mut Context, requester: Requester, signed: SignedRevocation) {
-    match requester {
-        Requester::Writer => deliver_revocation(&mut context.peers, signed),
-        Requester::Relay(responder) => responder.send_response(&mut context.env, &signed),
-    }
 }
 
 /// Sends `signed` to its writer, if that is a removed peer.

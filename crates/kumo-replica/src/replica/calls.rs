@@ -6,6 +6,7 @@ use super::Replica;
 use crate::{
     RequestId,
     context::calls::RpcCommand,
+    membership::proofs::answer_attestation_request,
     membership::revocations::{RevocationRequest, deliver_revocation},
     replication::missing_logs::EntrySources,
     rpc::{
@@ -73,6 +74,9 @@ impl Replica {
                 self.missing_logs
                     .answer_missing_logs_request(call.decode(env)?, context, &sources)
             }
+            Method::ATTESTATION => {
+                answer_attestation_request(call.decode(env)?, context, &self.confirmation)
+            }
             Method::REVOCATION => {
                 self.revocations
                     .answer_request(call.decode(env)?, context, &self.view)
@@ -104,6 +108,9 @@ impl Replica {
             Method::ENTRY_HOLDERS => {
                 self.missing_logs
                     .record_answers(call.decode()?, call.signer, context.env.now())
+            }
+            Method::ATTESTATION => {
+                (self.member_updates.proofs).forward_attestation(call.decode()?, context)
             }
             Method::REVOCATION => {
                 deliver_revocation(&mut context.peers, call.decode::<RevocationRequest>()?.1)

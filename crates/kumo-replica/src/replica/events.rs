@@ -102,16 +102,7 @@ impl Replica {
                 self.links
                     .check_candidate_link(&context.peers, &mut context.env, probe);
             }
-            Event::ProbeRequested(probe) => {
-                self.membership
-                    .handle_probe(&mut context.peers, &mut context.env, None, probe)
-            }
-            Event::ProbeSucceeded(probe) => {
-                self.member_updates
-                    .proofs
-                    .record_quorum(&mut context.env, &probe);
-                self.membership.answer_probe(context, probe)
-            }
+            Event::ProbeSucceeded(probe) => self.membership.answer_probe(context, probe),
             Event::DisksTrusted {
                 admin,
                 process_nonces,

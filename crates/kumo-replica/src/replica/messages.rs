@@ -139,11 +139,6 @@ impl Replica {
                 probe,
             ),
             Message::ProbeReply(reply) if is_member => {
-                (self.member_updates.proofs).handle_quorum_reply(
-                    &context.storage,
-                    &mut context.env,
-                    &reply,
-                );
                 self.membership.handle_probe_reply(context, reply)
             }
             Message::Probe(_) | Message::ProbeReply(_) => {}

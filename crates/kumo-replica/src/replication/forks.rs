@@ -23,6 +23,7 @@ use kumo_sync::{replication::Message, topology::LinkId};
 pub use self::confirmed_branch::BranchRequest;
 pub(crate) use self::{
     confirmed_branch::compare_recovered_runs,
+    confirmed_branch::compute_confirmed_hash,
     skipped_branch::{describe_unverified_entries, record_skipped_branches},
 };
 use crate::{

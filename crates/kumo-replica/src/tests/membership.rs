@@ -93,7 +93,8 @@ fn a_refused_change_is_not_appended_after_a_late_answer() {
 fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
     use crate::{
         context::records::RecordKind,
-        membership::revocations::{RevocationMessage, Revocations, SignedRevocation},
+        membership::revocations::{RevocationMessage, Revocations},
+        membership::signed_revocation::SignedRevocation,
     };
 
     for (signer, writer, is_expected) in [
@@ -119,7 +120,8 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             rejections: Default::default(),
             first_known_indexes: Default::default(),
         };
-        let signed = SignedRevocation::sign(&Fixture::new(signer).context.env, revocation);
+        let signed =
+            SignedRevocation::sign(&Fixture::new(signer).context, (revocation, Vec::new()), 0);
         revocations.handle_message(context, view, link, RevocationMessage::Answer(signed));
         assert_eq!(
             RecordKind::Revocation.is_present(&context.storage),
@@ -131,7 +133,9 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
 
 #[test]
 fn a_revocation_record_without_outcomes_is_read_and_states_no_outcome() {
-    use crate::{context::records::RecordKind, membership::revocations::read_stored_revocation};
+    use crate::{
+        context::records::RecordKind, membership::signed_revocation::read_stored_revocation,
+    };
 
     let (log, writer) = (kumo_log::LogId([7; 16]), get_keypair(DEVICE).public_key());
     // The signer's key begins where a current record has the length of `rejections`.
@@ -159,4 +163,104 @@ fn a_revocation_record_without_outcomes_is_read_and_states_no_outcome() {
         assert!(revocation.rejections.is_empty());
         assert!(!revocation.has_outcome(kumo_log::EntryId { log, index: 2 }));
     }
+}
+
+#[test]
+fn a_removed_device_accepts_only_a_fresh_attestation_of_its_peer_by_a_majority() {
+    use kumo_log::codec;
+    use kumo_sync::replication::{Message, Status};
+
+    use crate::membership::proofs::MembershipProofs;
+
+    const STRANGER: u8 = 9;
+    for (signer, member, is_fresh, is_expected) in [
+        (HUB, STRANGER, true, true),
+        (STRANGER, STRANGER, true, false),
+        (HUB, STRANGER, false, false),
+        (HUB, HUB, true, false),
+    ] {
+        let (mut node, mut proofs) = (Fixture::new(DEVICE), MembershipProofs::default());
+        let link = node.add_peer(STRANGER, Access::Unknown);
+        let status = Status {
+            is_receiver_removed: true,
+            ..Default::default()
+        };
+        node.context.peers.handle_status(link, status);
+        proofs.advance(&mut node.context);
+        let Some(Message::Topic { body, .. }) = node.take_messages().pop() else {
+            panic!("the device sent no request");
+        };
+        let (_, nonce, epoch): (u8, [u8; 16], u64) = codec::decode("request", &body).unwrap();
+        let statement = (
+            if is_fresh { nonce } else { [0; 16] },
+            epoch,
+            get_keypair(member).public_key(),
+        );
+        let (keypair, database) = (get_keypair(signer), node.context.env.database());
+        let signature = keypair.sign(
+            kumo_log::Domain::MembershipProof,
+            &database,
+            &codec::encode(&statement),
+        );
+        let attestation = codec::encode(&(1_u8, keypair.public_key(), signature, 0_u8));
+        proofs.handle_message(
+            &mut node.context,
+            link,
+            codec::decode("attestation", &attestation).unwrap(),
+        );
+        assert_eq!(
+            !proofs.get_proven_keys().is_empty(),
+            is_expected,
+            "signer {signer}, member {member}"
+        );
+    }
+}
+
+#[test]
+fn a_commit_that_fails_after_extending_the_history_reports_the_new_chain() {
+    use kumo_log::{LogWriter, batch::Batch};
+
+    use crate::test_support::append_run;
+
+    let mut node = Fixture::new(DEVICE);
+    let config = StorageConfig {
+        tail_memory_bytes: 0,
+        ..Default::default()
+    };
+    let mut storage =
+        ChainStorage::new(Storage::open(Arc::new(node.disk.clone()), config).unwrap());
+    let base = storage.chain().clone();
+    let mut log = LogWriter::new(get_keypair(HUB), *base.database(), [0; 16]);
+    // The checkpoint confirms the first of two spilled entries, so the graph must read their block.
+    let [proposal, _] = [0, 1].map(|byte| {
+        let batch = Batch::encode(vec![append_run(&mut log, &[], &[byte])]);
+        storage.append_batch(batch, Vec::new()).unwrap();
+        storage
+            .graph_mut()
+            .propose(&base, &Default::default())
+            .unwrap()
+            .unwrap()
+    });
+    storage.maintain().and_then(|_| storage.sync_now()).unwrap();
+    for (path, _) in node.disk.list_files() {
+        if path.starts_with("wal/") {
+            node.disk.truncate_file(&path, Some(0));
+        }
+    }
+    let record = kumo_store::HistoryRecord {
+        certificate: Some(kumo_chain::Certificate::from_takeover(
+            0,
+            &proposal.checkpoint,
+        )),
+        checkpoint: proposal.checkpoint,
+        pack: proposal.pack.bytes,
+        audit_signatures: Vec::new(),
+    };
+    assert!(
+        storage
+            .commit_records(&mut node.context.env, vec![record])
+            .is_err()
+    );
+    assert_eq!(storage.checkpoint_count(), 1);
+    assert!(matches!(node.take_events()[..], [Event::ChainChanged]));
 }

@@ -1,11 +1,7 @@
-use kumo_log::{Domain, Hash};
 use kumo_sync::replication::{ChainRelation, Status};
 
 use super::*;
-use crate::{
-    fleet::{stall_report::StallMonitor, upstream_watchdog::UpstreamWatchdog},
-    membership::proofs::{MembershipProofs, ProofMessage},
-};
+use crate::fleet::{stall_report::StallMonitor, upstream_watchdog::UpstreamWatchdog};
 
 const RELAY: u8 = 3;
 
@@ -78,27 +74,6 @@ fn a_view_that_lags_without_an_error_is_reported_after_20_seconds() {
                 .is_some(),
             expected
         );
-    }
-}
-
-#[test]
-fn a_membership_proof_needs_the_hash_of_the_last_checkpoint() {
-    let last_hash = Hash([1; 32]);
-    for (signer, hash, expected_count) in [
-        (RELAY, Hash([2; 32]), 0),
-        (HUB, last_hash, 0),
-        (RELAY, last_hash, 1),
-    ] {
-        let (mut node, mut proofs) = (Fixture::new(DEVICE), MembershipProofs::default());
-        let link = node.add_peer(RELAY, Access::Unknown);
-        proofs.build_request(link, 0, last_hash);
-        let signature = get_keypair(signer).sign(
-            Domain::MembershipProof,
-            &node.context.env.database(),
-            &hash.0,
-        );
-        proofs.handle_message(&mut node.context, link, ProofMessage::Proof(signature));
-        assert_eq!(proofs.get_proven_keys().len(), expected_count);
     }
 }
 

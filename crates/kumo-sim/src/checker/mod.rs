@@ -239,7 +239,7 @@ impl Checker {
         &self,
         view: &ViewReader,
         own_key: PublicKey,
-    ) -> Result<Option<(PublicKey, ChainState)>, Violation> {
+    ) -> Result<Option<(PublicKey, Lengths)>, Violation> {
         let Some(revocation) = view.revocation() else {
             return Ok(None);
         };
@@ -256,14 +256,19 @@ impl Checker {
         );
         let chain = &self.models[count as usize].chain;
         let own_logs = (chain.logs().iter()).filter(|(_, state)| state.header.writer == key);
-        let expected_lengths =
-            Lengths::from_iter(own_logs.map(|(log, state)| (*log, state.length)));
+        // No entry of a losing branch counts as confirmed.
+        let expected_lengths = Lengths::from_iter(own_logs.map(|(log, state)| {
+            let own_length = view.chain().get_log_length(log);
+            let has_lost = self.ledger.forked_keys.contains(&key)
+                && revocation.confirmed_lengths.get(log) == Some(&own_length);
+            (*log, if has_lost { own_length } else { state.length })
+        }));
         ensure!(
             revocation.confirmed_lengths == expected_lengths,
             IdenticalViews,
             "a view applies {revocation:?}, expected the lengths {expected_lengths:?}"
         );
-        Ok(Some((key, chain.clone())))
+        Ok(Some((key, expected_lengths)))
     }
 
     /// Each rejection in the revocation of `view` is the confirmed outcome of an entry of that key. `model` gets

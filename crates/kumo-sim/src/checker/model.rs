@@ -31,8 +31,8 @@ pub(crate) struct Model {
     pub replay: Replay<'static>,
     /// In a node's own view, the entries that wait for a dependency, each with the rank of its log.
     pub staged_ranks: BTreeMap<EntryId, u32>,
-    /// In a removed node's own view, its key and the first chain in which it lacks the writer role.
-    pub revocation: Option<(PublicKey, ChainState)>,
+    /// In a removed node's own view, its key and the lengths of its logs when it lost the writer role.
+    pub revocation: Option<(PublicKey, Lengths)>,
 }
 
 impl Model {
@@ -92,9 +92,10 @@ impl Model {
         let count = self.chain.checkpoint_count();
         let mut writer = Writer::from_membership(self.chain.membership(), entry.writer, count);
         // The key may have regained its role between this state and the revocation.
-        if let Some((_, chain)) = (self.revocation.as_ref()).filter(|(key, _)| *key == entry.writer)
+        if let Some((_, lengths)) =
+            (self.revocation.as_ref()).filter(|(key, _)| *key == entry.writer)
         {
-            writer.is_revoked = entry.id.index >= chain.get_log_length(&entry.id.log);
+            writer.is_revoked = entry.id.index >= lengths.get(&entry.id.log).copied().unwrap_or(0);
         }
         let outcome = self.replay.apply_entry(entry.id, &writer, &entry.bytes);
         outcome.map_err(|error| violation!(Robustness, "cannot replay {}: {error}", entry.id))

@@ -81,14 +81,9 @@ fn known_issue_a_restored_device_that_reaches_no_hub_writes_on_its_old_data() {
 }
 
 #[test]
-#[should_panic(expected = "the removed device shows a rejected write as applied")]
-fn known_issue_a_removed_device_that_knows_no_present_hub_shows_a_rejected_write_as_applied() {
-    check_rejection_on_removed_device(true);
-}
-
-#[test]
-fn a_removed_device_that_knows_one_present_hub_shows_its_rejected_write() {
+fn a_removed_device_shows_its_rejected_write_even_if_it_knows_no_present_hub() {
     check_rejection_on_removed_device(false);
+    check_rejection_on_removed_device(true);
 }
 
 fn check_rejection_on_removed_device(is_known_hub_removed: bool) {

@@ -457,32 +457,34 @@ fn a_crash_discards_no_confirmed_entry_that_both_branches_have() -> TestResult {
     Ok(())
 }
 
-/// See `journal/bugs/removed-losing-copy.md`.
 #[test]
-#[should_panic(expected = "the losing write has an ordinary receipt")]
-fn known_issue_a_copy_that_was_removed_while_offline_marks_no_losing_write() {
-    let run_scenario = || {
+fn a_copy_that_was_removed_while_offline_marks_its_losing_writes() -> TestResult {
+    for winning_length in 1..=3 {
         let mut cluster = start_cluster(3, 1)?;
         let clone = cluster.fork_node(DEVICE)?;
         cluster.isolate_nodes(&[clone]);
         run_seconds(&mut cluster, 7)?;
-        let losing = save_operations(&mut cluster, clone, &[PUT])?;
-        confirm_write(&mut cluster, DEVICE)?;
-        run_seconds(&mut cluster, 2)?;
-        import_write(&mut cluster, clone, DEVICE, losing)?;
-        cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))?;
-        run_seconds(&mut cluster, 2)?;
+        let losing = save_operations(
+            &mut cluster,
+            clone,
+            &vec![format_stock_operation("receive", 5); 2],
+        )?;
+        let winning = save_operations(&mut cluster, DEVICE, &vec![PUT; winning_length])?;
+        wait_until_confirmed(&mut cluster, winning)?;
+        confirm_roles(&mut cluster, 0, &[(DEVICE, &[])])?;
+        cluster.stop_node(DEVICE, false);
         cluster.heal_network();
         run_seconds(&mut cluster, 30)?;
-        assert!(read_view(&cluster, clone).revocation().is_some());
-        assert!(
-            find_displacement(&cluster, clone, losing).is_some(),
-            "the losing write has an ordinary receipt: {:?}",
-            find_receipt(&cluster, clone, losing)
-        );
-        TestResult::Ok(())
-    };
-    run_scenario().unwrap();
+        for _ in 0..2 {
+            assert_eq!(
+                find_displacement(&cluster, clone, losing),
+                Some(Displacement::Discarded)
+            );
+            assert_eq!(sum_stock(&cluster, clone, "north"), 0);
+            restart_node(&mut cluster, clone, true)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -153,35 +153,6 @@ fn link_device_to_removed_hub(
 }
 
 #[test]
-#[should_panic(expected = "the removed hub received the write")]
-fn known_issue_the_key_and_history_of_a_removed_hub_pass_the_membership_proof() {
-    use kumo_sync::replication::{Message, Topic};
-
-    let (device, removed_hub) = (3, 4);
-    let (mut cluster, write) = link_device_to_removed_hub(device, removed_hub).unwrap();
-    let index = get_status(&cluster, device).checkpoint_count - 1;
-    let history = cluster.get_storage(removed_hub).unwrap().history();
-    let hash = history.read_header(index).unwrap().0.compute_hash();
-    let keypair = cluster.get_keypair(removed_hub);
-    let signature = keypair.sign(
-        kumo_log::Domain::MembershipProof,
-        cluster.chain().database(),
-        &hash.0,
-    );
-    let proof = Message::Topic {
-        topic: Topic::MEMBERSHIP_PROOF,
-        is_bulk: false,
-        body: kumo_log::codec::encode(&(1_u8, signature)).into(),
-    };
-    cluster.inject_message(removed_hub, &proof);
-    run_seconds(&mut cluster, 20).unwrap();
-    assert!(
-        find_receipt(&cluster, removed_hub, write).is_none(),
-        "the removed hub received the write"
-    );
-}
-
-#[test]
 fn a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal() -> TestResult {
     let removed_hub = 4;
     let (mut cluster, write) = link_device_to_removed_hub(3, removed_hub)?;
@@ -564,35 +535,5 @@ fn a_readmitted_writer_whose_view_lags_answers_catching_up() -> TestResult {
     let write = cluster.write_operations(device, &[PUT], false)?;
     let expected = kumo_sim::WriteState::Refused(kumo_replica::RequestError::CatchingUp);
     assert_eq!(wait_for_reply(&mut cluster, write)?, expected);
-    Ok(())
-}
-
-#[test]
-fn a_node_that_fails_after_storing_a_removal_treats_that_key_as_removed() -> TestResult {
-    let mut config = ClusterConfig::new(1, 2);
-    config.storage.tail_memory_bytes = 0;
-    let (mut cluster, [relay, removed]) = (start_cluster_with(config)?, [1, 2]);
-    cluster.isolate_nodes(&[relay]);
-    // The relay spills two entries, and must read them when a checkpoint confirms the first.
-    let (keypair, database) = (cluster.get_keypair(0).clone(), *cluster.chain().database());
-    let mut writer = kumo_log::LogWriter::new(keypair, database, [0; 16]);
-    let batches = [0, 1].map(|byte| sign_operation(&mut writer, &[], &[byte]));
-    for (node, batch) in [(relay, &batches[0]), (relay, &batches[1]), (0, &batches[0])] {
-        assert_eq!(cluster.import_batch(node, batch)?, Ok(()));
-    }
-    confirm_roles(&mut cluster, 0, &[(removed, &[])])?;
-    restart_node(&mut cluster, relay, false)?;
-    (0..200).for_each(|_| cluster.flip_bit(relay, "wal/"));
-    let bundle = cluster.export_bundle(0)?;
-    let mut results = bundle
-        .into_iter()
-        .map(|record| cluster.run_command(relay, kumo_replica::Request::ImportRecord(record)));
-    assert!(results.any(|result| result.unwrap().is_err()));
-    assert_eq!(
-        cluster.get_storage(relay).unwrap().chain(),
-        Some(cluster.chain())
-    );
-    let key = cluster.get_keypair(removed).public_key();
-    assert!(!cluster.get_members(relay).unwrap().members.contains(&key));
     Ok(())
 }

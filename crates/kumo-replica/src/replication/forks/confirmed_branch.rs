@@ -177,7 +177,7 @@ pub(crate) fn compare_recovered_runs(
 }
 
 /// The chain hash of the confirmed branch at `head`, which the checkpoints up to `last_index` cover.
-fn compute_confirmed_hash(
+pub(crate) fn compute_confirmed_hash(
     database: &DatabaseId,
     history: &HistoryReader,
     head: Head,

@@ -1,0 +1,43 @@
+//! Shows a removed node that a signer is a confirmer of a later epoch than that of its chain.
+
+use kumo_chain::{ConfirmerProof, ConfirmerSet, EpochProof};
+use kumo_log::PublicKey;
+
+use crate::context::{Context, storage::ChainStorage};
+
+/// The most epochs that one message proves. Each takes about 1.5 KB with 15 confirmers.
+const MAX_PROOF_COUNT: usize = 32;
+
+/// The proofs from the end of `first_epoch` on, up to the first that this node cannot give.
+pub(super) fn collect_confirmer_proofs(
+    storage: &ChainStorage,
+    first_epoch: u64,
+) -> Vec<ConfirmerProof> {
+    let read_proof = |next_start: u64| {
+        let (checkpoint, certificate) = storage.history().read_header(next_start - 1).ok()?;
+        let certificate = certificate?;
+        ConfirmerProof::from_epoch_proof(&EpochProof {
+            checkpoint,
+            certificate,
+        })
+    };
+    let starts = storage.chain().membership().list_epoch_starts().into_iter();
+    starts
+        .skip(first_epoch as usize)
+        .take(MAX_PROOF_COUNT)
+        .map_while(read_proof)
+        .collect()
+}
+
+/// The confirmers to which `proofs` lead from those of the stored chain, if `signer` is one of them.
+pub(super) fn verify_confirmer(
+    Context { storage, env, .. }: &Context,
+    proofs: &[ConfirmerProof],
+    signer: &PublicKey,
+) -> Option<ConfirmerSet> {
+    let known = storage.chain().confirmers();
+    let confirmers = known
+        .follow_proofs(&env.database(), proofs, env.accepted_takeovers())
+        .ok()?;
+    confirmers.find_index(signer).map(|_| confirmers)
+}
