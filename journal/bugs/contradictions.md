@@ -11,15 +11,18 @@
 - **Test.** `a_resent_count_sets_the_balance_once_and_requests_a_recount`.
 - **Cost.** The row is flagged even if nothing has moved. Rules version 1 has no such flag.
 
-## `POST /v1/members` demotes a hub by default (unchanged)
+## `POST /v1/members` demoted a hub by default
 
-Release 0.1.0 documents that the request replaces a member's roles, and has no `demote` parameter. Requiring `demote=true` would
-break programs that follow it. The command line requires `--demote`.
+A role change that omitted `confirmer` could cost the quorum. The request now needs `demote=true`, as the command line needs `--demote`.
+`commands_demote_a_confirmer_only_with_the_demote_option` covers both.
 
-## A refused new hub can stay a reader (open, no fix was built)
+## A refused new hub can stay a reader
 
 The node enrols the reader only after every check has passed, and answers later transient failures with a 202. A refusal after
 that needs a new fact: another request has changed one of the members, the admin has lost its role, or another hub has a smaller plan.
 The only way to undo the enrolment is a removal. That would override the other request, or need the lost role. It would also make
 the documented repetition of the command a 400 `removed_key`. A 202 would promise a change that never completes.
-`known_issue_a_superseded_request_to_add_a_hub_leaves_a_reader` shows it.
+
+Promoting only existing members was rejected: it breaks the documented `member add KEY --role confirmer`, and the two commands that replace it
+leave the same reader. The answer is now the 409 `promotion_abandoned`, which names the reader and has `possibly_saved`. So every refusal has
+changed nothing. The test is `a_request_that_has_added_a_reader_is_not_reported_as_refused`.

@@ -9,3 +9,5 @@
 - **Rejected:** Using the node's own count as the bound. It may have those checkpoints from the other chain.
 - **Test:** `a_relay_that_cannot_supply_its_checkpoints_passes_on_a_write_that_precedes_them`.
 - **Cost:** Refused entries were requested repeatedly, which caused [camps-1](camps-1.md).
+
+[Terms](../terms.md) have since replaced the refusal of such entries.

@@ -15,8 +15,8 @@
   entries that the device may not receive. The hub now also signs the device's newest 4,096 rejections, and the view rejects those
   entries without executing them. The test is `a_removed_device_shows_a_rejection_that_precedes_its_removal`. That caused
   [intake-3](intake-3.md).
-- **Open:** the receipts stay `tentative`. A device
-  that knows none of the present hubs gets no answer, since the proofs of their role name other members.
-  A confirmed receipt needs a position and a checkpoint, which a removed key may not receive. Without those proofs, the
-  device would trust any key's signature. The expected failures are `known_issue_the_last_receipts_of_a_removed_device_stay_tentative` and
-  `known_issue_a_removed_device_that_knows_no_present_hub_shows_a_rejected_write_as_applied`.
+- **New hubs:** a device that knew no present hub got no answer, since epoch proofs name other members. The hash of a checkpoint that ends
+  an epoch now has the next hubs' keys as a separate part, so its certificate proves those alone. The test is
+  `a_removed_device_shows_its_rejected_write_even_if_it_knows_no_present_hub`. An epoch that ended under protocol version 1 has no such proof.
+- **Not built:** signed positions. The receipts have the right outcome, but stay `tentative`: a confirmed position beyond the node's confirmed length
+  would contradict its history and every length that it reports. `known_issue_the_last_receipts_of_a_removed_device_stay_tentative` shows it.

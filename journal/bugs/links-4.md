@@ -10,7 +10,7 @@
 - **Cost:** An upload to a hub that the device never knew waits for a quorum. The check runs on the prover, so a modified
   program with a removed member's key and history still passes the proof. It gets no entry that follows its removal in
   the causal order.
-- **Why that stays open:** The device sees the same proof whether its prover was removed a moment ago or not. Only a fresh
-  signature of the present hubs differs, and the device cannot verify who they are without the checkpoints that name other
-  members. Refusing the proof would lose its saved writes once every hub is replaced.
-  `known_issue_the_key_and_history_of_a_removed_hub_pass_the_membership_proof` shows it.
+- **Final fix:** A majority of the present hubs signs the peer's key and the device's nonce, with [proofs](k25-removed-device.md) of their
+  role. A hub does not sign while it has voted for an uncertified membership change. The test is
+  `a_removed_device_accepts_only_a_fresh_attestation_of_its_peer_by_a_majority`.
+- **Its cost:** If the hubs changed under protocol version 1 after the device's last checkpoint, it uploads only to members that it knows, or by bundle.

@@ -22,4 +22,5 @@ entries after the last run that matches the history. It changes no format. It re
 `a_crash_discards_no_confirmed_entry_that_both_branches_have`, which fail without the fix. The bug was not reproduced
 on real processes.
 
-**Not covered.** After such a crash, a node still reports another writer's losing branch only if it is the longer one.
+**Other writers.** Their branch of the confirmed length is compared too (`a_crash_hides_no_losing_branch_of_another_writer`). A shorter one is
+not, since that would read history for most logs at each start. Its own node reports it.

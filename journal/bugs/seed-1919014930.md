@@ -17,4 +17,7 @@ own record. It costs one more comparison per received run, and one more hash of 
 `a_restart_discards_no_confirmed_write_of_the_winning_copy`, which fail without the fix. The bug was not reproduced on
 real processes.
 
-**Not covered.** A WAL that already has such a run, and a run that contradicts only an earlier run of its own batch.
+**Within a batch.** Three functions compared runs, and none saw a run that contradicts only an earlier run of its batch. `Graph::compare_run` now
+serves the check before the WAL, the insertion and the restart. The test is `a_restart_finds_no_lost_data_after_a_batch_with_two_branches`.
+
+**Not covered.** A WAL into which an earlier release wrote such a run.

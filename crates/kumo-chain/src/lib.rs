@@ -38,4 +38,4 @@ pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
 };
 pub use state::{ChainError, ChainState, LogState};
-pub use term::MAX_TERMS;
+pub use term::{MAX_TERMS, TermPosition};

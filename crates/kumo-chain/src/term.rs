@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kumo_log::{Hash, TermId};
 use serde::{Deserialize, Serialize};
 
-use crate::ChainState;
+use crate::{ChainState, Checkpoint};
 
 /// The most terms in a chain state, at about 11 bytes each. An older checkpoint count has no known term.
 pub const MAX_TERMS: usize = 4096;
@@ -21,15 +21,53 @@ impl TermHistory {
     /// Starts a term at the checkpoint with `hash`, which is the last of `checkpoint_count`.
     pub fn start_term(&mut self, checkpoint_count: u64, hash: Hash) {
         let terms = Arc::make_mut(&mut self.0);
-        terms.push((
-            checkpoint_count,
-            TermId(std::array::from_fn(|index| hash.0[index])),
-        ));
+        terms.push((checkpoint_count, derive_term_id(hash)));
         terms.drain(..terms.len().saturating_sub(MAX_TERMS));
     }
 }
 
+fn derive_term_id(first_hash: Hash) -> TermId {
+    TermId(std::array::from_fn(|index| first_hash.0[index]))
+}
+
+/// Identifies a checkpoint without its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermPosition {
+    /// The checkpoint's index.
+    pub index: u64,
+    /// Its term.
+    pub term: TermId,
+    is_term_start: bool,
+}
+
+impl TermPosition {
+    /// Whether `checkpoint` is another one at this index. That is exact if both have the same parent.
+    pub fn contradicts_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.index == self.index
+            && checkpoint.find_started_term() != self.is_term_start.then_some(self.term)
+    }
+}
+
+impl Checkpoint {
+    /// The term of which this is the first checkpoint.
+    pub fn find_started_term(&self) -> Option<TermId> {
+        self.starts_term()
+            .then(|| derive_term_id(self.compute_hash()))
+    }
+}
+
 impl ChainState {
+    /// Identifies the checkpoint at `index`, if its term is known.
+    pub fn find_term_position(&self, index: u64) -> Option<TermPosition> {
+        let term = self.find_term(index.checked_add(1)?)?;
+        let is_term_start = self.find_term(index) != Some(term);
+        Some(TermPosition {
+            index,
+            term,
+            is_term_start,
+        })
+    }
+
     /// The term of the last of the first `checkpoint_count` checkpoints. There is none past the end of the chain,
     /// under protocol version 1, or before the newest [`MAX_TERMS`].
     pub fn find_term(&self, checkpoint_count: u64) -> Option<TermId> {

@@ -12,7 +12,11 @@ use super::error::ApiError;
 
 impl From<NodeError> for ApiError {
     fn from(error: NodeError) -> Self {
+        let is_possibly_saved = error.is_possibly_saved();
         match error {
+            NodeError::Request(error) if is_possibly_saved => {
+                Self::from(error).mark_possibly_saved()
+            }
             NodeError::Request(error) => error.into(),
             NodeError::View(error) => error.into(),
             NodeError::UnmergedWrites => Self::catching_up(error),
@@ -76,6 +80,9 @@ impl From<RequestError> for ApiError {
             | RequestError::NotConnected { .. }
             | RequestError::EarlierEntryPending(_)
             | RequestError::PromotionPending { .. } => (StatusCode::CONFLICT, "not_caught_up"),
+            RequestError::PromotionAbandoned { .. } => {
+                (StatusCode::CONFLICT, "promotion_abandoned")
+            }
             RequestError::OldConfirmers { .. } => (StatusCode::CONFLICT, "old_hub"),
             RequestError::Superseded => (StatusCode::UNPROCESSABLE_ENTITY, "superseded"),
             RequestError::RemovedKey { .. } => (StatusCode::BAD_REQUEST, "removed_key"),

@@ -51,7 +51,10 @@ impl NodeError {
     pub fn is_possibly_saved(&self) -> bool {
         matches!(
             self,
-            Self::PossiblySaved(_) | Self::Request(RequestError::PromotionPending { .. })
+            Self::PossiblySaved(_)
+                | Self::Request(
+                    RequestError::PromotionPending { .. } | RequestError::PromotionAbandoned { .. }
+                )
         )
     }
 }

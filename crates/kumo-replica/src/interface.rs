@@ -412,6 +412,16 @@ pub enum RequestError {
         /// The entry that added the readers.
         enrolment: EntryId,
     },
+    /// The change has added its new confirmers as readers, and cannot complete.
+    #[error(
+        "{name:?} was added as a reader, but is not promoted: {cause}; repeat the request, or remove that member"
+    )]
+    PromotionAbandoned {
+        /// A new reader.
+        name: String,
+        /// Why the rest of the change is refused.
+        cause: Box<RequestError>,
+    },
     /// Another request changed the same members while this node or new confirmers caught up.
     #[error("another request changed these members while this node or a new confirmer caught up")]
     Superseded,

@@ -262,7 +262,8 @@ impl Tail {
         for mut overlapping in std::mem::take(&mut self.overlapping_runs).into_values() {
             if let Some(bytes) = overlapping.last_batch
                 && let Some(last) = overlapping.runs.pop()
-                && last.header.writer == writer
+                && (last.header.writer == writer
+                    || last.end == self.graph.chain().get_log_length(&last.log))
             {
                 let mut runs = Batch::decode(bytes)?.into_parts().1.into_iter();
                 let run = runs.find(|run| (run.slice.log, run.slice.end()) == (last.log, last.end));

@@ -72,20 +72,26 @@ impl Node {
         });
         let (mut summary, mut has_diverged, mut position) = (MergeSummary::default(), false, None);
         let mut legacy_pages = Vec::new();
-        let mut has_foreign_run = false;
+        let (mut has_foreign_run, mut lost_term) = (false, None);
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
             let limit = chain.membership().get_memory_limit();
             match Message::decode_within(&record, limit).map_err(LostChainError::from)? {
                 Message::Checkpoints(items) => {
                     for item in items {
+                        let parent_term = lost_term;
+                        lost_term = item.checkpoint.find_started_term().or(parent_term);
                         if !has_diverged && self.is_shared(&chain, &item.checkpoint)? {
                             continue;
                         }
                         let Checkpoint { index, parent, .. } = item.checkpoint;
                         let own_history = &self.shared().history;
                         let own_header = own_history.read_header(index);
-                        let mut is_first_difference = false;
+                        let mut is_first_difference = chain.compare_term(index, parent_term)
+                            == Some(true)
+                            && chain
+                                .find_term_position(index)
+                                .is_some_and(|own| own.contradicts_checkpoint(&item.checkpoint));
                         if own_header.is_err() && reader.shared_count().is_none() {
                             match !has_diverged && own_history.find_last_hash(index) == Some(parent)
                             {

@@ -170,7 +170,7 @@ impl ConfirmationDriver {
             let request = OperatorRequest::ChooseChain;
             peers.send(*link, &request.to_message());
             if let Some(chosen) = &storage.chosen_checkpoint {
-                let request = OperatorRequest::RecordChosenIndex(chosen.index);
+                let request = OperatorRequest::RecordChosenIndex(chosen.index());
                 peers.send(*link, &request.to_message());
             }
         }
@@ -189,17 +189,15 @@ impl ConfirmationDriver {
             storage
                 .chosen_checkpoint
                 .as_ref()
-                .is_some_and(|chosen| match chosen.index < count {
+                .is_some_and(|chosen| match chosen.index() < count {
                     true => {
                         !std::mem::replace(&mut requests.is_choice_compared, true)
-                            && (storage.find_checkpoint_hash(chosen.index))
-                                .is_some_and(|hash| hash != chosen.hash)
+                            && chosen.contradicts_storage(storage)
                     }
                     false => is_current,
                 });
         let requested = (requests.chosen_index.take_if(|index| *index < count))
-            .and_then(|index| storage.history().read_header(index).ok())
-            .map(|(checkpoint, _)| ChosenCheckpoint::new(&checkpoint, storage));
+            .and_then(|index| ChosenCheckpoint::read(storage, index));
         if (is_obsolete || requested.is_some()) && requested != storage.chosen_checkpoint {
             self.marker.write_chosen_checkpoint(&requested);
             storage.chosen_checkpoint = requested;

@@ -2,91 +2,83 @@
 //!
 //! The same hubs signed both chains. A hub stores this outside its data, to tell them apart after a wipe or a restore.
 
-use kumo_chain::{ChainState, Checkpoint, LogState, LogUpdate, Role};
-use kumo_log::Hash;
+use kumo_chain::{ChainState, Checkpoint, TermPosition};
+use kumo_log::{Hash, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{context::storage::ChainStorage, replication::bundle::history::can_precede};
+use crate::context::storage::ChainStorage;
 
-/// The most log ends that fit into a marker's 247 bytes beside `first_hub_update`.
-const MAX_LOG_END_COUNT: usize = 2;
-/// The most headers that are read in search of `first_hub_update`.
-const MAX_SEARCHED_CHECKPOINT_COUNT: usize = 16_384;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ChosenCheckpoint {
-    pub index: u64,
-    pub hash: Hash,
-    log_ends: Vec<LogUpdate>,
-    /// The first checkpoint from `index` on that extends a hub's log, and that log's end. A device uploads its
-    /// entries to both chains, whereas a hub starts new logs on a second chain.
-    first_hub_update: Option<(u64, LogUpdate)>,
-}
-
-fn is_hub_log(chain: &ChainState, log: &LogState) -> bool {
-    (chain.membership()).has_ever_had_role(&log.header.writer, Role::Confirmer)
+/// Its encoding is the choice record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ChosenCheckpoint {
+    /// Only the encoding of a deleted record.
+    Absent,
+    /// A checkpoint without a term. A record of an earlier release has further fields, which are not read.
+    Hashed {
+        index: u64,
+        hash: Hash,
+    },
+    InTerm(TermPosition),
 }
 
 impl ChosenCheckpoint {
-    pub fn new(checkpoint: &Checkpoint, storage: &ChainStorage) -> Self {
-        let (chain, hash) = (storage.chain(), checkpoint.compute_hash());
-        let omit_header = |update: &LogUpdate| LogUpdate {
-            header: None,
-            ..*update
-        };
-        let find_hub_update = || {
-            (checkpoint.index..storage.checkpoint_count())
-                .take(MAX_SEARCHED_CHECKPOINT_COUNT)
-                .map_while(|index| storage.history().read_header(index).ok())
-                .find_map(|(checkpoint, _)| {
-                    let update = checkpoint.logs.iter().find(|update| {
-                        (chain.logs().get(&update.log)).is_some_and(|log| is_hub_log(chain, log))
-                    })?;
-                    Some((checkpoint.index, omit_header(update)))
-                })
-        };
-        let stored = (storage.chosen_checkpoint.as_ref()).filter(|chosen| chosen.hash == hash);
-        let updates = checkpoint.logs.iter().take(MAX_LOG_END_COUNT);
-        Self {
-            index: checkpoint.index,
-            hash,
-            log_ends: Vec::from_iter(updates.map(omit_header)),
-            first_hub_update: (stored.and_then(|chosen| chosen.first_hub_update.clone()))
-                .or_else(find_hub_update),
+    /// Identifies the checkpoint of the stored chain at `index`.
+    pub fn read(storage: &ChainStorage, index: u64) -> Option<Self> {
+        let position = storage.chain().find_term_position(index).map(Self::InTerm);
+        position.or_else(|| {
+            Some(Self::Hashed {
+                index,
+                hash: storage.find_checkpoint_hash(index)?,
+            })
+        })
+    }
+
+    pub fn decode_record(bytes: &[u8]) -> Option<Self> {
+        let (record, _) = codec::decode_prefix("choice record", bytes).ok()?;
+        (record != Self::Absent).then_some(record)
+    }
+
+    pub fn index(&self) -> u64 {
+        match self {
+            Self::Absent => 0,
+            Self::Hashed { index, .. } | Self::InTerm(TermPosition { index, .. }) => *index,
         }
     }
 
     pub fn contradicts_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
-        checkpoint.index == self.index && checkpoint.compute_hash() != self.hash
+        match self {
+            Self::Absent => false,
+            Self::Hashed { index, hash } => {
+                checkpoint.index == *index && checkpoint.compute_hash() != *hash
+            }
+            Self::InTerm(position) => position.contradicts_checkpoint(checkpoint),
+        }
     }
 
-    /// Whether the logs of a snapshot's `chain` show that it has another checkpoint at `index`.
+    /// Whether the terms of a snapshot's `chain` show that it has another checkpoint at this index.
     pub fn contradicts_state(&self, chain: &ChainState) -> bool {
-        let has_other_hub_logs =
-            |(index, update): &(u64, LogUpdate)| match *index < chain.checkpoint_count() {
-                true => !can_precede(*index, std::slice::from_ref(update), chain),
-                false => (chain.logs().values()).any(|log| {
-                    log.checkpoint_index >= self.index && !log.is_closed && is_hub_log(chain, log)
-                }),
-            };
-        self.index < chain.checkpoint_count()
-            && (!can_precede(self.index, &self.log_ends, chain)
-                || self
-                    .first_hub_update
-                    .as_ref()
-                    .is_some_and(has_other_hub_logs))
+        matches!(self, Self::InTerm(TermPosition { index, term, .. })
+            if chain.compare_term(index.saturating_add(1), Some(*term)) == Some(false))
+    }
+
+    /// Whether the stored chain has another checkpoint at this index.
+    pub fn contradicts_storage(&self, storage: &ChainStorage) -> bool {
+        match self {
+            Self::Hashed { index, hash } => storage
+                .find_checkpoint_hash(*index)
+                .is_some_and(|own| own != *hash),
+            _ => self.contradicts_state(storage.chain()),
+        }
     }
 }
 
 /// Decodes `input` as a choice record, checks its round trip, and returns whether it contradicts `chain`.
 #[cfg(feature = "fuzzing")]
 pub fn check_choice_record(input: &[u8], chain: &ChainState) -> Option<bool> {
-    use kumo_log::codec::{decode, encode};
-
-    let record: Option<ChosenCheckpoint> = decode("choice record", input).ok()?;
+    let record = ChosenCheckpoint::decode_record(input)?;
     assert_eq!(
-        decode("choice record", &encode(&record)).as_ref(),
-        Ok(&record)
+        ChosenCheckpoint::decode_record(&codec::encode(&record)),
+        Some(record)
     );
-    Some(record?.contradicts_state(chain))
+    Some(record.contradicts_state(chain))
 }

@@ -102,7 +102,7 @@ impl ChainStorage {
 
     /// The chosen checkpoint, while the chain ends before it.
     pub fn find_missing_choice(&self) -> Option<&ChosenCheckpoint> {
-        (self.chosen_checkpoint.as_ref()).filter(|chosen| chosen.index >= self.checkpoint_count())
+        (self.chosen_checkpoint.as_ref()).filter(|chosen| chosen.index() >= self.checkpoint_count())
     }
 
     pub fn is_confirmer(&self, key: &PublicKey) -> bool {
@@ -157,8 +157,7 @@ impl ChainStorage {
         let result = (self.record_late_copies(&waivers))
             .and_then(|()| self.storage.commit_checkpoints(&records));
         self.download_backoff.record_download(env.now(), &result);
-        report_chain_change(env, result?);
-        Ok(())
+        self.report_chain_result(env, records[0].checkpoint.index, result)
     }
 
     /// Replaces the chain with the later `chain` of a certified snapshot.
@@ -168,7 +167,22 @@ impl ChainStorage {
         chain: ChainState,
     ) -> Result<(), StoreError> {
         self.record_late_copies(&Vec::from_iter(chain.membership().iter_waivers().cloned()))?;
-        report_chain_change(env, self.storage.install_chain_state(chain)?);
+        let previous_count = self.checkpoint_count();
+        let result = self.storage.install_chain_state(chain);
+        self.report_chain_result(env, previous_count, result)
+    }
+
+    /// The history changes before the graph, so a failed `result` may have removed members too.
+    fn report_chain_result(
+        &self,
+        env: &mut Environment,
+        previous_count: u64,
+        result: Result<Vec<LosingBranch>, StoreError>,
+    ) -> Result<(), StoreError> {
+        if result.is_err() && self.checkpoint_count() != previous_count {
+            env.emit_event(Event::ChainChanged);
+        }
+        report_chain_change(env, result?);
         Ok(())
     }
 

@@ -200,11 +200,13 @@ impl MarkerState {
     }
 
     pub fn read_chosen_checkpoint(&self) -> Option<ChosenCheckpoint> {
-        codec::decode("choice record", &self.marker.read_choice_record()?).ok()?
+        ChosenCheckpoint::decode_record(&self.marker.read_choice_record()?)
     }
 
     pub fn write_chosen_checkpoint(&mut self, checkpoint: &Option<ChosenCheckpoint>) {
-        if let Err(error) = self.marker.write_choice_record(&codec::encode(checkpoint)) {
+        if let Err(error) = self.marker.write_choice_record(&codec::encode(
+            &checkpoint.unwrap_or(ChosenCheckpoint::Absent),
+        )) {
             tracing::warn!("cannot write the choice record under XDG_STATE_HOME: {error}");
         }
     }

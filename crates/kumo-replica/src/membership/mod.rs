@@ -2,7 +2,7 @@
 //!
 //! A refused request has changed no member. A new confirmer that is no member must be one to catch up, so
 //! it is added as a reader once it is known to be connected. From then on the request is not refused: it
-//! is answered as pending, and continues, also after a restart.
+//! is answered as pending and continues, also after a restart, or as abandoned.
 
 pub(crate) mod change_guards;
 mod confirmer_proofs;
@@ -422,7 +422,13 @@ impl MembershipChanges {
             None if was_answered => {
                 return tracing::warn!("a pending membership change is dropped: {error}");
             }
-            None => error,
+            None => match request.enrolment {
+                Some(Enrolment { name, .. }) => RequestError::PromotionAbandoned {
+                    name,
+                    cause: error.into(),
+                },
+                None => error,
+            },
         };
         let (RequestKey::Client(id), false) = (id, was_answered) else {
             return;

@@ -222,7 +222,12 @@ impl Cluster {
                     "{write:?} is answered with {reply:?}"
                 ));
             }
-            (Err(RequestError::PromotionPending { .. }), _) => WriteState::Unknown,
+            (
+                Err(
+                    RequestError::PromotionPending { .. } | RequestError::PromotionAbandoned { .. },
+                ),
+                _,
+            ) => WriteState::Unknown,
             (Err(error), previous) => {
                 // `finish_step` checks the cause of a stop.
                 let is_stopped = self

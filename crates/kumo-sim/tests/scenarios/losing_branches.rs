@@ -511,3 +511,25 @@ fn a_restart_finds_no_lost_data_after_a_batch_with_two_branches() -> TestResult 
     cluster.heal_network();
     cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))
 }
+
+#[test]
+fn a_crash_hides_no_losing_branch_of_another_writer() -> TestResult {
+    for call_count in 0..8 {
+        let mut cluster = start_cluster(3, 2)?;
+        let (neighbour, keypair) = (DEVICE + 1, cluster.get_keypair(DEVICE).clone());
+        let writer = kumo_log::LogWriter::new(keypair, *cluster.chain().database(), [0; 16]);
+        cluster.isolate_nodes(&[neighbour]);
+        for (node, bytes) in [(neighbour, b"lose"), (0, b"wins")] {
+            let batch = sign_operation(&mut writer.clone(), &[], bytes);
+            assert_eq!(cluster.import_batch(node, &batch)?, Ok(()));
+        }
+        run_seconds(&mut cluster, 10)?;
+        let bundle = cluster.export_bundle(0)?;
+        cluster.crash_after_calls(neighbour, call_count, false);
+        let _ = cluster.import_bundle(neighbour, &bundle, bundle.len(), Default::default())?;
+        restart_node(&mut cluster, neighbour, false)?;
+        cluster.heal_network();
+        cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))?;
+    }
+    Ok(())
+}

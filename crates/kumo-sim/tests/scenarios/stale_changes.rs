@@ -382,8 +382,7 @@ fn check_revoked_enrolment(rules_version: Option<u32>) {
 }
 
 #[test]
-#[should_panic(expected = "the superseded request left a reader")]
-fn known_issue_a_superseded_request_to_add_a_hub_leaves_a_reader() {
+fn a_request_that_has_added_a_reader_is_not_reported_as_refused() {
     let mut cluster = start_with_laptop().unwrap();
     let changes = build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES), (TABLET, ADMIN_ROLES)]);
     let request = cluster.change_membership(LAPTOP, changes).unwrap();
@@ -392,15 +391,8 @@ fn known_issue_a_superseded_request_to_add_a_hub_leaves_a_reader() {
     confirm_roles(&mut cluster, HUB, &[(TABLET, &[Role::Reader])]).unwrap();
     cluster.resume_node(SPARE).unwrap();
     run_seconds(&mut cluster, 30).unwrap();
-    assert_eq!(
-        *cluster.get_write_state(request),
-        WriteState::Refused(RequestError::Superseded)
-    );
-    assert!(!get_roles(&cluster, SPARE).contains(Role::Confirmer));
-    assert!(
-        !cluster.is_member(SPARE),
-        "the superseded request left a reader"
-    );
+    assert_eq!(*cluster.get_write_state(request), WriteState::Unknown);
+    assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
 }
 
 /// Returns the confirmer count after an admin of an earlier release has added two hubs to a full plan of three.

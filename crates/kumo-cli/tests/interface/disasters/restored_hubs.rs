@@ -379,8 +379,7 @@ fn a_wiped_hub_refuses_the_snapshot_of_an_abandoned_chain_with_the_same_device_w
 }
 
 #[test]
-#[should_panic(expected = "the hub took the abandoned chain")]
-fn known_issue_a_hub_that_followed_a_pruned_device_takes_the_abandoned_chain_after_a_wipe() {
+fn a_hub_that_followed_a_pruned_device_refuses_the_abandoned_chain_after_a_wipe() {
     let mut hub = TestNode::start_founder();
     let [mut tablet, mut pruned] =
         ["tablet", "pruned"].map(|name| hub.start_member(name, &["writer"]));
@@ -456,4 +455,31 @@ fn known_issue_a_hub_without_its_choice_record_takes_the_chain_of_a_device_that_
     wipe_data(&hubs[2]);
     fs::remove_dir_all(hubs[2].get_path("state")).unwrap();
     check_hub_refuses_device(&mut hubs, &devices[0]);
+}
+
+#[test]
+fn a_device_whose_entries_are_all_merged_does_not_fast_forward_to_the_other_chain() {
+    let mut hub = TestNode::start_founder();
+    let [mut tablet, mut relay] =
+        ["tablet", "relay"].map(|name| hub.start_member(name, &["writer"]));
+    relay.kill();
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.disconnect();
+    let lost_count = get_checkpoint_count(&tablet);
+    start_second_chain(&mut hub);
+    while get_checkpoint_count(&hub) <= lost_count {
+        confirm_write(&hub, build_receive("south", "salt", 1));
+    }
+    run_recovery(&hub, &["choose-chain", &export_bundle(&tablet)]);
+    hub.write_until_snapshot();
+    restart_node(&mut relay, "relay", &[&hub.listen_address]);
+    relay.wait_for_same_view(&hub);
+    assert_eq!(relay.get("/v1/history?from=10").status, 410);
+    hub.kill();
+    restart_node(&mut tablet, "relay", &[&relay.listen_address]);
+    wait_until("the tablet reports the other chain", || {
+        assert_eq!(get_checkpoint_count(&tablet), lost_count);
+        (get_status(&tablet)["problems"].to_string()).contains("another confirmed chain")
+    });
 }

@@ -130,7 +130,8 @@ impl Forks {
     }
 }
 
-/// Compares the own runs that began below their log's confirmed length in the WAL with the confirmed branch.
+/// Compares the own runs that began below their log's confirmed length in the WAL with the confirmed branch, and
+/// other writers' runs that end at that length.
 pub(crate) fn compare_recovered_runs(
     storage: &mut ChainStorage,
     env: &mut Environment,
@@ -158,7 +159,7 @@ pub(crate) fn compare_recovered_runs(
         {
             continue;
         }
-        if !has_range {
+        if !has_range && run.header.writer == env.key() {
             // The WAL may still have confirmed runs from before the fork. One whose history is missing may have lost.
             let common_count = earlier_runs
                 .iter()
