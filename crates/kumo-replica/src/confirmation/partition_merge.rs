@@ -3,7 +3,7 @@
 //! A leader proposes its current order. If it began with its own side's tail, a heavier side would
 //! execute its whole tail again. So it delays its first proposal until it has the heaviest anchors
 //! that a confirmer reports. If fetching those takes longer than an election, that confirmer takes
-//! over, and proposes at once.
+//! over once its uplink has proved fast, and proposes at once.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -94,6 +94,8 @@ impl PartitionMerge {
             || context.env.now() < self.next_takeover_at
             || self.majority_linked_at.is_none()
             || !machine.is_current()
+// A leader sends its packs to every follower that lacks the entries.
+|| context.peers.may_share_slow_uplink()
         {
             return false;
         }

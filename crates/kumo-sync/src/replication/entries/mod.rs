@@ -7,6 +7,7 @@ mod coded_upload;
 mod early_upload;
 mod encoder_load;
 mod fetching;
+mod mesh_upload;
 mod sending;
 mod session;
 
@@ -17,7 +18,8 @@ use kumo_log::{LogId, Run};
 
 pub use self::coded_upload::{EncodeTask, EncodedBatch};
 use self::{
-    early_upload::UploadedLengths, fetching::Request, sending::UplinkBatchSize, session::Session,
+    early_upload::UploadedLengths, fetching::Request, mesh_upload::MeshUpload,
+    sending::UplinkBatchSize, session::Session,
 };
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
@@ -63,6 +65,7 @@ pub struct EntryExchange {
     uplink_batch_size: UplinkBatchSize,
     uploaded_lengths: UploadedLengths,
     encode_tasks: Vec<EncodeTask>,
+    mesh_upload: Option<MeshUpload>,
     min_stream_entries: Option<u64>,
     /// Until when a confirmer sends its camps no further entries.
     camps_paused_until: Duration,
@@ -224,9 +227,12 @@ impl EntryExchange {
     ) -> Duration {
         let links: Vec<_> = peers.iter().map(|(link, _)| link).collect();
         let mut deadline = Duration::MAX;
-        for link in links {
+        for &link in &links {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
+        }
+        deadline = deadline.min(self.update_mesh_upload(now, peers));
+        for link in links {
             self.send_early_batch(now, peers, link, local);
             if self.send_next_batch(now, peers, link, local) {
                 deadline = deadline.min(now);

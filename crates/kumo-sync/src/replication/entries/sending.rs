@@ -119,6 +119,8 @@ impl EntryExchange {
         link: LinkId,
         local: &impl LocalLogs,
     ) -> Duration {
+        let is_excluded =
+            (self.find_preceding_upload(peers, link)).is_some_and(|upload| upload.is_exclusive);
         let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
             return Duration::MAX;
         };
@@ -126,7 +128,7 @@ impl EntryExchange {
         update_sharing(
             session,
             peer,
-            peers.shares_entries_with(link),
+            peers.shares_entries_with(link) && !is_excluded,
             is_downward,
             local,
         );
@@ -205,6 +207,7 @@ impl EntryExchange {
         link: LinkId,
         local: &mut impl LocalLogs,
     ) -> bool {
+        let is_waiting = self.find_preceding_upload(peers, link).is_some();
         let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
             return false;
         };
@@ -217,12 +220,20 @@ impl EntryExchange {
         };
         let is_batch_due = |session: &Session, peers: &Peers| {
             !session.pending.is_empty()
+                && !is_waiting
                 && !session.upload.is_encoding()
                 && peers.get(link).is_some_and(has_capacity)
         };
         if is_batch_due(session, peers) {
             let (is_uplink, is_slow_link) = (session.is_uplink, peer.estimate.is_slow());
             let max_bytes = match peers.is_upward(link) {
+                // The link's rate is measured, and the receiver forwards, in whole batches.
+                _ if self
+                    .mesh_upload
+                    .is_some_and(|upload| upload.receiver == link) =>
+                {
+                    MIN_UPLINK_BATCH_BYTES
+                }
                 true if is_uplink => self.uplink_batch_size.byte_count,
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
