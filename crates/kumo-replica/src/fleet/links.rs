@@ -69,6 +69,10 @@ impl LinkMonitor {
             anchor_weight: compute_reported_weight(role, &context.storage),
             quorum_distance: has_majority.then_some(0),
             leader: role.leader.filter(|_| has_majority),
+            has_leader_link: has_majority
+                && role
+                    .leader
+                    .is_some_and(|leader| context.peers.find_link(&leader).is_some()),
             is_receiver_removed: false,
             complete_history_epoch,
             is_history_replicated: complete_history_epoch.is_some()
@@ -159,12 +163,14 @@ impl LinkMonitor {
 fn has_quorum_evidence(role: ConfirmerRole, peers: &Peers, env: &mut Environment) -> bool {
     let is_recent =
         (role.quorum_seen_at).is_some_and(|time| !env.is_due(time + QUORUM_EVIDENCE_LIFETIME));
-    // Without a link to the leader, the report of the confirmer that relays its messages counts.
+    // Without a link to the leader, the report of a confirmer with one counts. Two others would confirm each other.
     let leader_link = role.leader.and_then(|leader| peers.find_link(&leader));
     let is_reported = || {
         peers.iter().any(|(link, peer)| {
-            leader_link.is_none_or(|expected| link == expected)
-                && (peer.status).is_some_and(|status| status.quorum_distance == Some(0))
+            peer.status.is_some_and(|status| {
+                status.quorum_distance == Some(0)
+                    && leader_link.map_or(status.has_leader_link, |expected| link == expected)
+            })
         })
     };
     is_recent && (role.is_leader || is_reported())

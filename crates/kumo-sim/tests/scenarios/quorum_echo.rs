@@ -13,10 +13,11 @@ const ONE_WAY_DELAY: Duration = Duration::from_secs(2);
 const SAMPLED_SECONDS: u64 = 60;
 
 /// Stops 8 followers, and cuts the leader's links to 5 of the other 6. Returns the last second in which a
-/// running node reports a quorum.
-fn measure_false_quorum_seconds() -> Result<u64, Violation> {
+/// running hub reports a quorum, and that in which any node does.
+fn measure_false_quorum_seconds(seed: u64) -> Result<[u64; 2], Violation> {
     let mut config = ClusterConfig::new(HUB_COUNT, DEVICE_COUNT);
     config.camp_count = NonZeroUsize::new(2);
+    config.seed = seed;
     let mut cluster = start_cluster_with(config)?;
     let nodes = 0..HUB_COUNT + DEVICE_COUNT;
     for node in nodes.clone() {
@@ -36,24 +37,32 @@ fn measure_false_quorum_seconds() -> Result<u64, Violation> {
     for hub in stopped {
         cluster.stop_node(*hub, true);
     }
-    let mut last_second = 0;
+    let mut last_seconds = [0; 2];
     for second in 1..=SAMPLED_SECONDS {
         run_seconds(&mut cluster, 1)?;
-        let mut statuses = nodes.clone().filter_map(|node| cluster.get_status(node));
-        if statuses.any(|status| status.has_quorum) {
-            last_second = second;
+        for (last_second, node_count) in last_seconds.iter_mut().zip([HUB_COUNT, nodes.end]) {
+            let mut statuses = (0..node_count).filter_map(|node| cluster.get_status(node));
+            if statuses.any(|status| status.has_quorum) {
+                *last_second = second;
+            }
         }
     }
-    Ok(last_second)
+    Ok(last_seconds)
 }
 
 #[test]
-#[should_panic(expected = "a quorum is reported after its loss")]
-fn known_issue_nodes_on_slow_links_report_a_quorum_for_over_ten_seconds_after_its_loss() {
-    let seconds = measure_false_quorum_seconds().unwrap();
-    assert!(seconds < SAMPLED_SECONDS, "the false report never ends");
-    assert!(
-        seconds <= 10,
-        "a quorum is reported after its loss, for {seconds} s"
-    );
+fn the_loss_of_a_quorum_reaches_every_node_on_slow_links_without_an_echo() -> TestResult {
+    for seed in 0..3 {
+        let [hub_seconds, node_seconds] = measure_false_quorum_seconds(seed)?;
+        assert!(
+            hub_seconds <= 10,
+            "seed {seed}: a hub reports a quorum for {hub_seconds} s after its loss"
+        );
+        // A device is at most two links from a hub.
+        assert!(
+            node_seconds <= hub_seconds + 2 * ONE_WAY_DELAY.as_secs(),
+            "seed {seed}: a device reports a quorum for {node_seconds} s, and the hubs for {hub_seconds} s"
+        );
+    }
+    Ok(())
 }

@@ -186,6 +186,8 @@ pub struct Status {
     pub quorum_distance: Option<u8>,
     /// That confirmer's leader.
     pub leader: Option<PublicKey>,
+    /// Whether the node is a confirmer with a link to that leader.
+    pub has_leader_link: bool,
     /// Whether the receiver is a removed member, which gets no checkpoint that would show it.
     pub is_receiver_removed: bool,
     /// On a confirmer, its epoch, once it durably has every checkpoint before that.
