@@ -17,7 +17,7 @@ pub use formats::{check_batch, check_entry, check_pack, check_records, check_sna
 pub use http::check_http;
 pub use kumo_cli::check_csv;
 pub use kumo_node::check_invitation;
-pub use kumo_replica::{check_legacy_report, check_row_assembly};
+pub use kumo_replica::check_row_assembly;
 pub use kumo_store::view_store::check_page;
 pub use kumo_view::check_segment;
 pub use ledger::{check_ledger_json, check_ledger_operations};
@@ -33,7 +33,6 @@ pub type Check = fn(&[u8]);
 /// Each target's name and check.
 pub const TARGETS: [(&str, Check); 25] = [
     ("choice_record", check_choice_record),
-    ("legacy_report", check_legacy_report),
     ("recovery_bundle", check_recovery_bundle),
     ("csv", check_csv),
     ("http", check_http),

@@ -127,10 +127,6 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
                 encode_step(0, &sign_legacy_page(&network)),
             ],
         ),
-        (
-            "legacy_report",
-            vec![LEGACY_REPORT.to_vec(), encode_legacy_page()],
-        ),
         ("choice_record", generate_choice_records()),
         ("recovery_bundle", generate_lost_chain_bundles()),
         (

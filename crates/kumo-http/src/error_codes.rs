@@ -34,7 +34,7 @@ impl From<NodeError> for ApiError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         let (status, code) = match &error {
-            RequestError::CatchingUp | RequestError::LegacyChoicePending => {
+            RequestError::CatchingUp => {
                 return Self::catching_up(error);
             }
             RequestError::NotWriter => (StatusCode::FORBIDDEN, "not_writer"),
@@ -118,7 +118,6 @@ impl From<ViewError> for ApiError {
         match error {
             ViewError::Pruned(_) => Self::pruned(error).mark_pruned_read(),
             ViewError::Storage(error) => error.into(),
-            ViewError::LegacyRowsMissing => Self::catching_up(error),
             // The view is being rebuilt.
             ViewError::Store(_) | ViewError::Decode(_) => Self::catching_up(error),
             _ => Self::internal(error),

@@ -424,7 +424,6 @@ pub async fn respond_with_receipts(
     saved: SavedEntries,
     is_ndjson: bool,
 ) -> ApiResult {
-    let reader = reader.restrict_to_verified();
     let cost = Cost::for_write(
         saved.entry_count > MAX_LIGHT_RECEIPT_COUNT || reader.is_receipt_slow(saved.first),
     );
@@ -556,12 +555,7 @@ pub async fn respond_with_all_receipts(reader: ViewReader, writes: Vec<SavedEntr
         }
         Ok(receipts)
     };
-    respond_from_view(
-        reader.restrict_to_verified(),
-        Cost::Write,
-        read_all_receipts,
-    )
-    .await
+    respond_from_view(reader, Cost::Write, read_all_receipts).await
 }
 
 fn read_receipts(reader: &ViewReader, saved: SavedEntries) -> ApiResult<Receipts> {

@@ -19,8 +19,8 @@ pub enum Domain {
     Probe = 4,
     /// A confirmer's signature of a snapshot manifest.
     Snapshot = 5,
-    /// A confirmer's report of confirmed outcomes.
-    Outcomes = 6,
+    /// A member's statement of the legacy rows.
+    LegacyRows = 6,
     /// A confirmer's report of why it has no quorum, or an admin's word that disks are intact.
     Recovery = 9,
     /// The response to a member's request.

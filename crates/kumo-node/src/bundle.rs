@@ -72,9 +72,6 @@ impl From<io::Error> for BundleError {
     }
 }
 
-/// How long an export waits for the choice of legacy rows before it is refused.
-const LEGACY_CHOICE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
-
 impl Node {
     /// Writes the node's unconfirmed entries, and its checkpoints from `first_checkpoint` on (by
     /// default, all that it has). Returns the number of records. The output is not encrypted.
@@ -86,21 +83,12 @@ impl Node {
         let mut header = Some(encode_header(self.database()));
         let mut record_count = 0;
         let mut cursor = None;
-        let deadline = tokio::time::Instant::now() + LEGACY_CHOICE_TIMEOUT;
         loop {
             let request = Request::ExportRecords {
                 cursor: cursor.take(),
                 first_checkpoint,
             };
-            let reply = match self.send_request(request).await {
-                Err(NodeError::Request(kumo_replica::RequestError::LegacyChoicePending))
-                    if tokio::time::Instant::now() < deadline =>
-                {
-                    tokio::time::sleep(LEGACY_CHOICE_TIMEOUT / 50).await;
-                    continue;
-                }
-                reply => reply?,
-            };
+            let reply = self.send_request(request).await?;
             let Reply::Records { records, next } = reply else {
                 unreachable!("the reply to ExportRecords has records");
             };

@@ -365,7 +365,6 @@ impl Node {
     /// Returns an immutable, consistent view, without waiting for any other thread's work.
     ///
     /// A node that is too old for the database's rules has no latest view, which would lack its saved writes.
-    /// A connected node has no confirmed view while that may differ from the one that the hubs kept from an earlier release.
     pub fn read_view(&self, kind: ViewKind) -> Result<ViewReader, NodeError> {
         let shared = self.shared();
         if shared.is_stopped() {
@@ -377,15 +376,10 @@ impl Node {
             .then(|| shared.view.read(kind));
         reader
             .flatten()
-            .filter(|reader| match kind {
-                ViewKind::Confirmed => {
-                    shared.view.get_legacy_state(reader.chain()) == kumo_view::LegacyState::Usable
-                }
-                ViewKind::Latest => {
-                    reader.chain().rules_version() <= reader.application().rules_version()
-                }
+            .filter(|reader| {
+                kind == ViewKind::Confirmed
+                    || reader.chain().rules_version() <= reader.application().rules_version()
             })
-            .map(ViewReader::restrict_to_verified)
             .ok_or(NodeError::Request(RequestError::CatchingUp))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use kumo_view::{LegacyState, ViewKind};
+use kumo_view::ViewKind;
 
 use crate::Node;
 
@@ -28,11 +28,13 @@ impl Node {
         let shared = self.shared();
         while self.is_loading() {
             let read_view = || shared.view.read(ViewKind::Confirmed);
-            if let Some(reader) = self.wait_until(STATUS_POLL_INTERVAL, read_view).await {
-                if shared.view.get_legacy_state(reader.chain()) != LegacyState::Pending {
-                    self.wait_until(READABLE_TIMEOUT, || (!self.is_loading()).then_some(()))
-                        .await;
-                }
+            if self
+                .wait_until(STATUS_POLL_INTERVAL, read_view)
+                .await
+                .is_some()
+            {
+                self.wait_until(READABLE_TIMEOUT, || (!self.is_loading()).then_some(()))
+                    .await;
                 return shared.is_loading.store(false, Ordering::SeqCst);
             }
             let status = shared.view.get_status();

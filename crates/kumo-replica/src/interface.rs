@@ -450,11 +450,6 @@ pub enum RequestError {
         "the hub knows of no lost entry of log {0} that another waits for; `kumo status` on a hub lists the missing logs"
     )]
     LogNotMissing(LogId),
-    /// A confirmer's backup would lack the choice of legacy rows.
-    #[error(
-        "a backup needs the hubs' choice of the rows that the 0.2.0 preview stored under rules version 1; retry once every hub is upgraded and current. `--from-checkpoint 0` exports without that choice"
-    )]
-    LegacyChoicePending,
     /// A site has announced the missing entries of the log.
     #[error(
         "the entries of log {log} are not lost: the upload of member {name:?} was interrupted; connect that member or the other devices of its site, which may have a copy. If its device is destroyed, repeat the waiver with `--destroyed {name:?}`, and remove the member only afterwards"

@@ -36,11 +36,6 @@ pub enum ViewError {
     /// The unconfirmed entries exceed their memory budget, because writing them to disk fails for this cause.
     #[error("unconfirmed entries fill their memory budget, and cannot be moved to disk: {0}")]
     MemoryFull(String),
-    /// The result may depend on [legacy rows](crate::LegacyRows) that this node lacks.
-    #[error(
-        "the result may depend on rows that the 0.2.0 preview stored and this node lacks; follow `kumo status`"
-    )]
-    LegacyRowsMissing,
 }
 
 impl ViewError {

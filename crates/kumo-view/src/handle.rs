@@ -21,7 +21,7 @@ use crate::{
     WriteGuard,
     displacement::DisplacedRange,
     execution::OrderedBatch,
-    legacy::{LegacyInput, LegacyState, find_legacy_end},
+    legacy::LegacyInput,
     published::{LocalWrite, Published},
     visibility::Visibility,
 };
@@ -53,6 +53,8 @@ pub struct ViewStatus {
     pub is_reorder_deferred: bool,
     /// Whether the history that the view needs is pruned, so that only a snapshot can advance it.
     pub needs_snapshot: bool,
+    /// Whether that is because the view has reached rules version 2 with [`LegacyInput::Unknown`].
+    pub needs_legacy_rows: bool,
     /// The pinned rules version at which applying stopped, because the application's is older.
     pub unsupported_rules_version: Option<u32>,
     /// The failure that the worker is retrying after.
@@ -98,8 +100,6 @@ pub(crate) struct Shared {
     pub history: Box<dyn CheckpointSource>,
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
-    legacy_state: Mutex<LegacyState>,
-    lacks_legacy_rows: AtomicBool,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -124,8 +124,6 @@ impl Shared {
             detached_slices: RwLock::default(),
             displaced_ranges: RwLock::default(),
             are_guarantees_suspended: AtomicBool::new(false),
-            legacy_state: Mutex::default(),
-            lacks_legacy_rows: AtomicBool::new(false),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -187,11 +185,6 @@ impl Shared {
     /// Whether the application implements the rules for entries that follow `chain`.
     pub fn is_supported(&self, chain: &ChainState) -> bool {
         chain.rules_version() <= self.application.rules_version()
-    }
-
-    /// See [`ViewHandle::set_lacks_legacy_rows`].
-    pub fn lacks_legacy_rows(&self) -> bool {
-        self.lacks_legacy_rows.load(Ordering::SeqCst)
     }
 
     /// See [`ViewHandle::may_have_legacy_rows`].
@@ -331,11 +324,11 @@ impl ViewHandle {
 
     /// The newest durable view, or `None` until the worker has reached its first target.
     pub fn read(&self, kind: ViewKind) -> Option<ViewReader> {
-        // The flag is cleared after the repaired view is visible, so it is loaded first.
-        let lacks_legacy_rows = self.shared.lacks_legacy_rows();
-        let mut reader = ViewReader::new(self.shared.clone(), self.shared.get_visible()?, kind);
-        reader.lacks_legacy_rows = lacks_legacy_rows;
-        Some(reader)
+        Some(ViewReader::new(
+            self.shared.clone(),
+            self.shared.get_visible()?,
+            kind,
+        ))
     }
 
     /// Starts entries of the log `header` at `index`. Returns `None` if there is no published view, if it
@@ -416,28 +409,9 @@ impl ViewHandle {
         self.shared.inbox.lock().legacy_input = input;
     }
 
-    /// Sets the result of [`get_legacy_state`](Self::get_legacy_state), and calls the listener if that changes it.
-    pub fn set_legacy_state(&self, state: LegacyState) {
-        let previous = std::mem::replace(&mut *self.shared.legacy_state.lock(), state);
-        if previous != state {
-            self.shared.notify_listener();
-        }
-    }
-
-    /// Sets whether the view may lack its legacy rows, for [`ViewReader::restrict_to_verified`]. Only the
-    /// checkpoints that are applied while it is set are checked for reads of those rows.
-    pub fn set_lacks_legacy_rows(&self, lacks_legacy_rows: bool) {
-        (self.shared.lacks_legacy_rows).store(lacks_legacy_rows, Ordering::SeqCst);
-    }
-
     /// Whether a snapshot at `checkpoint_count` may have legacy rows that have not affected any outcome yet.
     pub fn may_have_legacy_rows(&self, checkpoint_count: u64) -> bool {
         self.shared.may_have_legacy_rows(checkpoint_count)
-    }
-
-    /// Whether the view of `chain` may be shown.
-    pub fn get_legacy_state(&self, chain: &ChainState) -> LegacyState {
-        find_legacy_end(chain).map_or(LegacyState::Usable, |_| *self.shared.legacy_state.lock())
     }
 
     /// Stores the `outcomes` of consecutive confirmed entries from `first` on, which a snapshot skipped.

@@ -9,11 +9,11 @@ use std::{
     sync::Arc,
 };
 
-use kumo_chain::ChainState;
+use kumo_chain::{ChainState, FIRST_PROTOCOL_VERSION};
 use kumo_log::{EntryId, Payload};
 
 use crate::{
-    AdditiveHash, Rows, ViewError, ViewReader,
+    AdditiveHash, CheckpointSource, Conflict, Rows, ViewError, ViewReader,
     execution::RowChanges,
     rows::{Layer, RowStack},
 };
@@ -29,8 +29,6 @@ pub struct LegacyTable {
     pub key_prefix: u8,
     /// Returns the conflict that the row with a key belongs to.
     pub decode_conflict_id: fn(&[u8]) -> Option<EntryId>,
-    /// Whether the preview may have written a row when it closed a conflict with this operation.
-    pub may_have_row: fn(&[u8]) -> bool,
     /// Returns the keys that the preview may have written when it applied an operation.
     pub list_keys: fn(&[u8]) -> Vec<Vec<u8>>,
     /// Returns a row's value as it was first written.
@@ -45,11 +43,10 @@ pub type LegacyRows = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 pub enum LegacyInput {
     /// Exactly these.
     Rows(Arc<LegacyRows>),
-    /// Those that the release which last ran on this node's data would have.
-    Inherited {
-        /// Whether that is the preview, which also writes them in a replay.
-        is_preview: bool,
-    },
+    /// Those that the preview stored, and those that it would write in a replay.
+    Preview,
+    /// The view stops there, until the rows are set or a later snapshot is installed.
+    Unknown,
 }
 
 impl Default for LegacyInput {
@@ -58,19 +55,7 @@ impl Default for LegacyInput {
     }
 }
 
-/// Whether a view that depends on legacy rows may be shown.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum LegacyState {
-    /// It may.
-    #[default]
-    Usable,
-    /// It may differ from the hubs' view, and their answer is expected.
-    Pending,
-    /// It may differ from the hubs' view, and they cannot tell yet.
-    Unverified,
-}
-
-/// The checkpoint count at which rules version 2 replaced version 1, if it has.
+/// The checkpoint count at which rules version 2 replaced version 1, if it has while the preview could take part.
 pub fn find_legacy_end(chain: &ChainState) -> Option<u64> {
     if chain.genesis().rules_version != 1 || chain.rules_version() == 1 {
         return None;
@@ -84,7 +69,8 @@ pub fn find_legacy_end(chain: &ChainState) -> Option<u64> {
             _ => high = middle,
         }
     }
-    (get_version(low) == 2).then_some(low)
+    let protocol_version = chain.membership().get_parameters_at(low).protocol_version;
+    (get_version(low) == 2 && protocol_version == FIRST_PROTOCOL_VERSION).then_some(low)
 }
 
 impl LegacyTable {
@@ -103,7 +89,15 @@ impl LegacyTable {
         let (mut layer, mut hash_change) = (Layer::default(), AdditiveHash::default());
         for key in BTreeSet::from_iter(actual.keys().chain(expected.keys())) {
             let old = actual.get(key).map(Vec::as_slice);
-            let new = expected.get(key).and_then(Option::as_deref);
+            // If the decision of a conflict was rejected, its row is from a later one.
+            let is_open = match (self.decode_conflict_id)(key) {
+                Some(id) => rows.get(&Conflict::encode_key(id))?.is_some(),
+                None => false,
+            };
+            let new = expected
+                .get(key)
+                .and_then(Option::as_deref)
+                .filter(|_| !is_open);
             if old != new {
                 layer.push(key, new);
                 hash_change += AdditiveHash::from_change(key, old, new);
@@ -112,30 +106,28 @@ impl LegacyTable {
         Ok(RowChanges { layer, hash_change })
     }
 
-    /// Lists the keys of the operations that the checkpoints at `indexes` applied in `view`.
+    /// Lists the keys that the operations in the checkpoints at `indexes` may have written.
     pub fn scan_history(
         &self,
-        view: &ViewReader,
+        history: &dyn CheckpointSource,
         indexes: Range<u64>,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
-        let mut applied_keys = Vec::new();
-        for index in indexes {
-            for slice in view.history().load_checkpoint(index)?.1 {
+        let mut keys = Vec::new();
+        for index in indexes.clone() {
+            for slice in history.load_checkpoint(index)?.1 {
                 for offset in 0..slice.entries.len() {
-                    let Payload::Operation { bytes, .. } = slice.entries.get_payload(offset) else {
-                        continue;
-                    };
-                    let keys = (self.list_keys)(bytes);
-                    if !keys.is_empty()
-                        && (view.get_receipt(slice.get_id(offset))?)
-                            .is_some_and(|receipt| receipt.outcome.reason().is_none())
-                    {
-                        applied_keys.extend(keys);
+                    if let Payload::Operation { bytes, .. } = slice.entries.get_payload(offset) {
+                        keys.extend((self.list_keys)(bytes));
                     }
                 }
             }
         }
-        Ok(applied_keys)
+        let chain = history.load_chain(indexes.end)?;
+        keys.retain(|key| {
+            (self.decode_conflict_id)(key)
+                .is_some_and(|id| id.index < chain.get_log_length(&id.log))
+        });
+        Ok(keys)
     }
 
     /// Reads the first value of every row of this table in `view`.
@@ -150,18 +142,5 @@ impl LegacyTable {
             },
         )?;
         Ok(rows)
-    }
-
-    /// Reads the legacy rows that `view` has for `keys`.
-    pub fn read_rows(
-        &self,
-        view: &ViewReader,
-        keys: Vec<Vec<u8>>,
-    ) -> Result<LegacyRows, ViewError> {
-        let read_row = |key: Vec<u8>| {
-            let value = view.get(&key)?;
-            Ok((key, value.as_deref().and_then(self.reset_value)))
-        };
-        keys.into_iter().map(read_row).collect()
     }
 }

@@ -56,9 +56,7 @@ pub use events::{Event, EventPage};
 pub use handle::{ViewHandle, ViewStatus};
 pub use history::CheckpointSource;
 pub use kumo_chain::Periods;
-pub use legacy::{
-    LegacyInput, LegacyRows, LegacyState, LegacyTable, PREVIEW_RULES_VERSION, find_legacy_end,
-};
+pub use legacy::{LegacyInput, LegacyRows, LegacyTable, PREVIEW_RULES_VERSION, find_legacy_end};
 pub use outcome::{Outcome, OutcomeCode, Reason};
 pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};

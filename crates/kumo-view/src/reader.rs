@@ -6,7 +6,7 @@ use std::{
 };
 
 use kumo_chain::ChainState;
-use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey, codec};
+use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
 
 use crate::{
     Application, Context, Digest, OrderedOperation, Outcome, OutcomeCode, RowVisitor, Rows,
@@ -16,7 +16,7 @@ use crate::{
     handle::Shared,
     published::Published,
     receipt_index::ConfirmedOutcome,
-    rows::{LEGACY_DEPENDENCY_KEY, RowStack},
+    rows::RowStack,
 };
 
 /// A page of history ends after the entry that takes its entries past this size.
@@ -82,8 +82,6 @@ pub struct ViewReader {
     published: Arc<Published>,
     kind: ViewKind,
     rows: RowStack,
-    pub(crate) lacks_legacy_rows: bool,
-    is_restricted: bool,
 }
 
 impl ViewReader {
@@ -101,40 +99,7 @@ impl ViewReader {
             published,
             kind,
             rows,
-            lacks_legacy_rows: false,
-            is_restricted: false,
         }
-    }
-
-    /// Returns this view for a client. Rows and confirmed outcomes that may depend on legacy rows which it lacks are
-    /// [`ViewError::LegacyRowsMissing`].
-    pub fn restrict_to_verified(mut self) -> Self {
-        self.is_restricted =
-            self.lacks_legacy_rows && crate::find_legacy_end(self.chain()).is_some();
-        self
-    }
-
-    /// Fails if this view is restricted, and an entry before `end_position` may have read a missing legacy row.
-    fn check_restriction(&self, end_position: u64) -> Result<(), ViewError> {
-        if self.is_restricted
-            && self
-                .find_legacy_dependency()?
-                .is_some_and(|position| position < end_position)
-        {
-            return Err(ViewError::LegacyRowsMissing);
-        }
-        Ok(())
-    }
-
-    /// The position of the first confirmed entry that read a row which this view lacks, and which may be a legacy row.
-    /// Until there, outcomes and all other rows are independent of the missing ones.
-    pub fn find_legacy_dependency(&self) -> Result<Option<u64>, ViewError> {
-        let value = (self.published.base.confirmed_rows).get(LEGACY_DEPENDENCY_KEY);
-        let decode_position = |bytes: Vec<u8>| codec::decode("legacy dependency", &bytes);
-        Ok(self
-            .report_damage(value)?
-            .map(decode_position)
-            .transpose()?)
     }
 
     /// The position of the first entry that follows the rules versions up to `last_version`. It is `None` unless the
@@ -154,15 +119,11 @@ impl ViewReader {
 
     /// Returns the confirmed prefix of this view.
     pub fn to_confirmed(&self) -> Self {
-        Self {
-            lacks_legacy_rows: self.lacks_legacy_rows,
-            is_restricted: self.is_restricted,
-            ..Self::new(
-                self.shared.clone(),
-                self.published.clone(),
-                ViewKind::Confirmed,
-            )
-        }
+        Self::new(
+            self.shared.clone(),
+            self.published.clone(),
+            ViewKind::Confirmed,
+        )
     }
 
     /// The rules of the view.
@@ -310,9 +271,6 @@ impl ViewReader {
         let receipts = items.into_iter().zip(indexes).map(|(item, index)| {
             let id = EntryId { log, index };
             let is_confirmed = item.position < self.confirmed_length();
-            if is_confirmed {
-                self.check_restriction(item.position + 1)?;
-            }
             let is_escrowed = item.outcome == OutcomeCode::APPLIED_FROM_ESCROW;
             Ok(Receipt {
                 id,
@@ -358,7 +316,6 @@ impl ViewReader {
             let positions = position + items.len() as u64..end;
             let first_new = items.len();
             if positions.start < self.confirmed_length() {
-                self.check_restriction(end)?;
                 self.read_confirmed_items(positions, &mut items)?;
             } else if positions.start < self.published.base.order.length() {
                 self.read_tail_items(positions, &mut items)?;
@@ -534,7 +491,6 @@ impl Rows for ViewReader {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
-        self.check_restriction(u64::MAX)?;
         self.report_damage(self.rows.get_view_row(key))
     }
 
@@ -544,7 +500,6 @@ impl Rows for ViewReader {
         end: Option<&[u8]>,
         visit: &mut RowVisitor<'_>,
     ) -> Result<(), ViewError> {
-        self.check_restriction(u64::MAX)?;
         self.report_damage(self.rows.scan_view_rows(start, end, visit))
     }
 }

@@ -1,8 +1,6 @@
 //! The tombstones that the 0.2.0 preview wrote under rules version 1.
 
-mod imported_rows;
-mod known_issues;
-mod unread_rows;
+mod missing_rows;
 
 use kumo_replica::is_legacy_page;
 use kumo_sync::replication::Message;
@@ -10,7 +8,7 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::formats::{copy_fixture, get_fixture_path, get_hashes, start_with_first_rules};
-use crate::support::{TestNode, copy_directory, wait_until};
+use crate::support::{TestNode, wait_until};
 
 /// What release 0.1.0 computes for the fixtures `unsnapshotted` and `tablet`.
 const FIRST_RELEASE_VIEW_HASH: &str = "3fa04a46fa6aa58a4b60fb59e4f50d96";
@@ -68,15 +66,8 @@ fn get_problems(node: &TestNode) -> Value {
     node.get("/v1/status").expect_ok()["problems"].take()
 }
 
-fn has_unverified_view(node: &TestNode) -> bool {
-    (get_problems(node).to_string()).contains("may differ from that of the hubs")
-}
-
-#[track_caller]
-fn wait_for_counted_length(node: &TestNode) {
-    wait_until("the view has COUNTED_LENGTH entries", || {
-        node.get("/v1/digest").body["confirmed_length"].as_u64() >= Some(COUNTED_LENGTH as u64)
-    });
+fn lacks_legacy_rows(node: &TestNode) -> bool {
+    (get_problems(node).to_string()).contains("the view stops before rules_version 2")
 }
 
 /// Returns the item of the count whose outcome the tombstone decided.
@@ -87,32 +78,27 @@ fn find_count(history: &Value) -> &Value {
         .unwrap()
 }
 
-/// Checks that `node` shows nothing that the tombstone in `history` may have decided.
+/// Waits until `node` reports that it lacks the rows, and checks that it shows nothing of rules version 2.
 #[track_caller]
-fn assert_refuses_dependent_reads(node: &TestNode, history: &Value) {
-    let receipt_path = format!(
-        "/v1/operations/{}",
-        find_count(history)["id"].as_str().unwrap()
-    );
+fn assert_waits_for_rows(node: &TestNode, history: &Value) {
+    wait_until("the view has stopped", || lacks_legacy_rows(node));
+    let count = find_count(history);
+    let receipt = node.get(&format!("/v1/operations/{}", count["id"].as_str().unwrap()));
+    assert_ne!(receipt.status, 200, "{}", receipt.body);
     for path in [
         "/v1/stock",
         "/v1/stock?view=confirmed",
         "/v1/conflicts",
         "/v1/history",
-        &receipt_path,
     ] {
         let response = node.get(path);
-        assert_eq!(response.status, 503, "{path}: {}", response.body);
+        let is_earlier = response.body["confirmed_length"].as_u64() < count["position"].as_u64();
+        assert!(
+            response.status == 503 || is_earlier,
+            "{path}: {}",
+            response.body
+        );
     }
-}
-
-/// Waits until `hub` has every report, and checks that it has chosen no rows.
-#[track_caller]
-fn assert_waits_for_rows(hub: &TestNode) {
-    wait_until("the hub has evaluated the reports", || {
-        !has_unverified_view(hub) || get_problems(hub).to_string().contains("acknowledge-loss")
-    });
-    assert!(has_unverified_view(hub), "the hub has assumed other rows");
 }
 
 #[track_caller]
@@ -129,16 +115,16 @@ fn wait_for_view_hash(node: &TestNode, expected: &str) {
     });
 }
 
-/// Returns the hub of the fixture `counted`, and a tablet that has received its choice.
-fn start_nodes_with_choice() -> (TestNode, TestNode) {
+/// Returns the hub of the fixture `counted`, and a tablet that has received its certified rows.
+fn start_nodes_with_certified_rows() -> (TestNode, TestNode) {
     let mut hub = start_preview_node("counted", &[]);
     trust_disk(&mut hub);
     let tablet = start_first_rules_tablet(&["--site", "camp", "--peer", &hub.listen_address]);
-    wait_for_verified_view(&tablet, &hub);
+    wait_for_hub_view(&tablet, &hub);
     (hub, tablet)
 }
 
-/// Unlike [`start_with_first_rules`], it allows the problem that a connected tablet has until the choice arrives.
+/// Unlike [`start_with_first_rules`], it allows the problem that a connected tablet has until the certified rows arrive.
 fn start_first_rules_tablet(arguments: &[&str]) -> TestNode {
     start_preview_node("../rules-1/tablet", arguments)
 }
@@ -149,7 +135,7 @@ fn export_bundle(node: &TestNode) -> String {
     path
 }
 
-/// Unlike [`export_bundle`], it works on a hub without the choice.
+/// Unlike [`export_bundle`], it works on a hub without the certified rows.
 fn export_history(node: &TestNode, file_name: &str) -> String {
     let path = node.get_path(file_name).to_str().unwrap().to_owned();
     node.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
@@ -177,10 +163,10 @@ fn enrol_device(hub: &TestNode) -> TestNode {
 }
 
 #[track_caller]
-fn wait_for_verified_view(node: &TestNode, hub: &TestNode) {
+fn wait_for_hub_view(node: &TestNode, hub: &TestNode) {
     wait_until("the node has the hub's confirmed view_hash", || {
         node.get("/v1/digest?view=confirmed").body["view_hash"] == get_hashes(hub, "confirmed")[1]
-            && !has_unverified_view(node)
+            && !lacks_legacy_rows(node)
     });
 }
 
@@ -201,7 +187,7 @@ fn a_raise_to_the_newest_rules_gives_one_view_from_a_store_a_snapshot_and_a_repl
     let auditor = hub.start_member("auditor", &["reader"]);
     let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
     for node in [&auditor, &tablet] {
-        wait_for_verified_view(node, &hub);
+        wait_for_hub_view(node, &hub);
     }
 }
 
@@ -219,9 +205,9 @@ fn an_upgrade_after_a_crash_keeps_the_outcome_that_a_tombstone_decided() {
 }
 
 #[test]
-fn a_new_device_behind_a_relay_shows_only_the_chosen_outcomes_and_replays_them_offline() {
+fn a_new_device_behind_a_relay_shows_only_the_certified_outcomes_and_replays_them_offline() {
     let expected = read_counted_history();
-    let (hub, relay) = start_nodes_with_choice();
+    let (hub, relay) = start_nodes_with_certified_rows();
     let mut device = enrol_device(&hub);
     device.start(&["--site", "camp", "--peer", &relay.listen_address]);
     device.wait_until_ready();
@@ -232,28 +218,7 @@ fn a_new_device_behind_a_relay_shows_only_the_chosen_outcomes_and_replays_them_o
     device.terminate();
     start_without_view(&mut device);
     assert_eq!(get_history(&device), expected);
-    assert!(!has_unverified_view(&device));
-}
-
-#[test]
-fn a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_history() {
-    let mut hub = start_preview_node("counted", &[]);
-    let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
-    wait_until("the tablet reports an unverified view", || {
-        has_unverified_view(&tablet)
-    });
-    assert!(!has_unverified_view(&hub));
-    wait_for_counted_length(&tablet);
-    assert_refuses_dependent_reads(&tablet, &get_history(&hub));
-    for path in ["/v1/members", "/v1/history?limit=20"] {
-        tablet.get(path).expect_ok();
-    }
-    let operation = json!({"type": "kv.put", "key": "key", "value": 1});
-    tablet.post("/v1/operations", &operation).expect_ok();
-
-    trust_disk(&mut hub);
-    wait_for_verified_view(&tablet, &hub);
-    assert_eq!(list_outcomes(&tablet), list_outcomes(&hub));
+    assert!(!lacks_legacy_rows(&device));
 }
 
 #[test]
@@ -281,7 +246,7 @@ fn a_replay_keeps_the_outcome_that_a_certified_tombstone_decided() {
     trust_disk(&mut hub);
     hub.write_until_snapshot();
     let [_, view_hash] = get_hashes(&hub, "confirmed");
-    // The choice is in the write-ahead log. Without that, only the snapshot has the tombstone.
+    // The certified rows are in the write-ahead log. Without that, only the snapshot has the tombstone.
     for keeps_choice in [true, false] {
         hub.terminate();
         if !keeps_choice {
@@ -298,19 +263,16 @@ fn a_replay_keeps_the_outcome_that_a_certified_tombstone_decided() {
 }
 
 #[test]
-fn the_choice_is_made_and_reaches_a_device_under_steady_writes() {
+fn the_migration_snapshot_is_certified_and_reaches_a_device_under_steady_writes() {
     let expected = read_counted_history();
     let hub = start_preview_node("counted", &[]);
     let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
-    wait_until("the tablet reports an unverified view", || {
-        has_unverified_view(&tablet)
-    });
     let operation = json!({"type": "kv.put", "key": "key", "value": 1});
     std::thread::scope(|scope| {
         scope.spawn(|| hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]));
-        wait_until("the tablet has the chosen outcomes", || {
+        wait_until("the tablet has the certified outcomes", || {
             hub.post("/v1/operations", &operation).expect_ok();
-            !has_unverified_view(&tablet) && get_history(&tablet) == expected
+            !lacks_legacy_rows(&tablet) && get_history(&tablet) == expected
         });
     });
     tablet.wait_for_same_view(&hub);
@@ -319,7 +281,7 @@ fn the_choice_is_made_and_reaches_a_device_under_steady_writes() {
 #[test]
 fn a_hub_that_is_restored_from_its_own_or_a_devices_bundle_keeps_its_outcomes() {
     let expected = read_counted_history();
-    let (mut hub, mut tablet) = start_nodes_with_choice();
+    let (mut hub, mut tablet) = start_nodes_with_certified_rows();
     let paths = [&hub, &tablet].map(export_bundle);
     tablet.terminate();
     for path in paths {
@@ -331,56 +293,32 @@ fn a_hub_that_is_restored_from_its_own_or_a_devices_bundle_keeps_its_outcomes() 
 }
 
 #[test]
-fn a_hub_exports_no_backup_before_the_choice() {
-    let mut hub = start_preview_node("counted", &[]);
-    let path = hub.get_path("backup.kumo").to_str().unwrap().to_owned();
-    let arguments = ["bundle", "export", &path];
-    hub.assert_command_fails(&arguments, b"", "a backup needs the hubs' choice");
-    hub.run_json(&[
-        "bundle",
-        "export",
-        &format!("{path}.0"),
-        "--from-checkpoint",
-        "0",
-    ]);
-    trust_disk(&mut hub);
-    wait_until("the export succeeds", || {
-        hub.run_command(&arguments, b"").status.success()
-    });
-    restore_hub(&mut hub, &path);
-    wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
-    assert_eq!(get_history(&hub), read_counted_history());
-}
-
-#[test]
-fn a_device_that_only_imports_bundles_gets_the_chosen_outcomes() {
-    let (hub, _) = start_nodes_with_choice();
+fn a_device_that_only_imports_bundles_gets_the_certified_outcomes() {
+    let (hub, _) = start_nodes_with_certified_rows();
     let tablet = start_with_first_rules("tablet", &[]);
     tablet.run_json(&["bundle", "import", &export_bundle(&hub)]);
-    wait_for_verified_view(&tablet, &hub);
+    wait_for_hub_view(&tablet, &hub);
     assert_eq!(get_history(&tablet), read_counted_history());
 }
 
 #[test]
-fn a_hub_that_is_restored_from_a_bundle_without_the_choice_regains_it_from_a_device() {
+fn a_hub_that_is_restored_from_a_bundle_without_the_certified_rows_regains_it_from_a_device() {
     let expected = read_counted_history();
     for is_loss_acknowledged in [false, true] {
-        let (mut hub, mut tablet) = start_nodes_with_choice();
+        let (mut hub, mut tablet) = start_nodes_with_certified_rows();
         tablet.terminate();
         // An earlier release exports the same checkpoints, and nothing else.
         let path = export_bundle(&hub);
         remove_legacy_pages(&path);
         restore_hub(&mut hub, &path);
-        wait_for_counted_length(&hub);
-        assert_waits_for_rows(&hub);
-        assert_refuses_dependent_reads(&hub, &expected);
+        assert_waits_for_rows(&hub, &expected);
         if is_loss_acknowledged {
             hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
             wait_until("the hub has assumed other rows", || {
                 let digest = hub.get("/v1/digest?view=confirmed");
                 digest.status == 200
                     && digest.body["view_hash"] != COUNTED_VIEW_HASH
-                    && !has_unverified_view(&hub)
+                    && !lacks_legacy_rows(&hub)
             });
         }
         tablet.start(&["--peer", &hub.listen_address]);
@@ -391,7 +329,7 @@ fn a_hub_that_is_restored_from_a_bundle_without_the_choice_regains_it_from_a_dev
     }
 }
 
-/// Rewrites the bundle at `path` without its choice.
+/// Rewrites the bundle at `path` without its certified rows.
 fn remove_legacy_pages(path: &str) {
     replace_legacy_pages(path, |_| None);
 }
@@ -421,47 +359,18 @@ fn replace_legacy_pages(path: &str, convert_page: impl Fn(&[u8]) -> Option<Vec<u
 }
 
 #[test]
-fn a_new_device_gets_the_choice_from_a_relay_without_a_hub() {
-    let (hub, relay) = start_nodes_with_choice();
+fn a_new_device_gets_the_certified_rows_from_a_relay_without_a_hub() {
+    let (hub, relay) = start_nodes_with_certified_rows();
     let mut device = enrol_device(&hub);
     relay.wait_for_same_view(&hub);
     drop(hub);
     device.start(&["--site", "camp", "--peer", &relay.listen_address]);
-    wait_for_verified_view(&device, &relay);
+    wait_for_hub_view(&device, &relay);
     assert_eq!(get_history(&device), read_counted_history());
 }
 
 #[test]
-fn a_fast_forward_keeps_no_outcome_of_an_unverified_view() {
-    let mut hub = start_preview_node("counted", &[]);
-    let mut tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
-    wait_for_counted_length(&tablet);
-    let history = get_history(&hub);
-    let count = find_count(&history);
-    assert_ne!(get_hashes(&tablet, "confirmed")[1], COUNTED_VIEW_HASH);
-    assert_refuses_dependent_reads(&tablet, &history);
-    tablet.terminate();
-    trust_disk(&mut hub);
-    hub.write_until_snapshot();
-    hub.terminate();
-
-    // The tablet stopped between the download and the installation.
-    let [source, target] = [&hub, &tablet].map(|node| node.data_directory().join("data/snapshot"));
-    copy_directory(&source, &target);
-    tablet.start(&[]);
-    wait_until("the tablet has fast-forwarded", || {
-        tablet.get("/v1/digest?view=confirmed").body["length"].as_u64() > Some(65_535)
-    });
-    let receipt = tablet.get(&format!("/v1/operations/{}", count["id"].as_str().unwrap()));
-    assert!(
-        receipt.status == 410 || receipt.body["outcome"] == count["outcome"],
-        "{}",
-        receipt.body
-    );
-}
-
-#[test]
-fn a_hub_with_a_gap_in_its_history_of_the_first_rules_makes_the_choice() {
+fn a_hub_with_a_gap_in_its_history_of_the_first_rules_continues_with_an_acknowledged_loss() {
     let mut hub = copy_preview_node("snapshotted");
     for name in ["history", "wal", "view", "integrity"] {
         std::fs::remove_dir_all(hub.data_directory().join("data").join(name)).unwrap();
@@ -472,15 +381,19 @@ fn a_hub_with_a_gap_in_its_history_of_the_first_rules_makes_the_choice() {
     });
     let path = get_fixture_path("../tombstones/raised.kumo");
     hub.run_json(&["bundle", "import", path.to_str().unwrap()]);
+    wait_until("the view has stopped", || lacks_legacy_rows(&hub));
+    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
     trust_disk(&mut hub);
     let device = hub.start_member("auditor", &["reader"]);
     for node in [&hub, &device] {
-        wait_until("the node has the choice", || !has_unverified_view(node));
+        wait_until("the node has the certified rows", || {
+            !lacks_legacy_rows(node)
+        });
     }
     assert_eq!(hub.get("/v1/history?limit=1").status, 410);
 }
 
-/// Adds a second hub and wipes both. Returns `hub`, restored without the choice, and the stopped second one.
+/// Adds a second hub and wipes both. Returns `hub`, restored without the certified rows, and the stopped second one.
 fn restore_one_of_two_hubs(mut hub: TestNode) -> [TestNode; 2] {
     trust_disk(&mut hub);
     let mut second = hub.start_member("second", &["writer"]);
@@ -502,69 +415,7 @@ fn restore_one_of_two_hubs(mut hub: TestNode) -> [TestNode; 2] {
 }
 
 #[test]
-fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
-    let [hub, mut second] = restore_one_of_two_hubs(start_preview_node("counted", &[]));
-    let get_status_code = || hub.get("/v1/digest?view=confirmed").status;
-    wait_until("the offline hub serves its view", || {
-        get_status_code() == 200
-    });
-    let history = read_counted_history();
-    assert_refuses_dependent_reads(&hub, &history);
-    second.start(&["--peer", &hub.listen_address]);
-    wait_until("the linked hub refuses its view", || {
-        get_status_code() == 503
-    });
-    assert_refuses_dependent_reads(&hub, &history);
-    trust_disk(&mut second);
-    assert_waits_for_rows(&hub);
-    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
-    wait_until("the second hub has the choice", || {
-        !has_unverified_view(&second)
-    });
-    wait_until("the hubs have chosen", || {
-        get_status_code() == 200 && !has_unverified_view(&hub)
-    });
-}
-
-/// A hub with a new disk has the history, but neither the preview's view nor its files.
-#[test]
-fn a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows() {
-    let source = start_preview_node("counted", &[]);
-    let expected = get_history(&source);
-    let path = export_history(&source, "bundle.kumo");
-
-    let mut hub = copy_preview_node("counted");
-    std::fs::remove_dir_all(hub.data_directory().join("data/integrity")).unwrap();
-    start_without_view(&mut hub);
-    trust_disk(&mut hub);
-    assert_waits_for_rows(&hub);
-    assert_refuses_dependent_reads(&hub, &expected);
-    // Confirmation and membership changes continue.
-    enrol_device(&hub);
-    hub.run_json(&["bundle", "import", &path]);
-    wait_for_history(&hub, &expected);
-    wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
-}
-
-#[test]
-fn an_offline_device_refuses_dependent_reads_after_a_kill_and_after_a_stop() {
-    let hub = start_preview_node("counted", &[]);
-    let path = export_history(&hub, "bundle.kumo");
-    remove_legacy_pages(&path);
-    let mut tablet = start_first_rules_tablet(&[]);
-    tablet.run_json(&["bundle", "import", &path]);
-    wait_for_counted_length(&tablet);
-    tablet.kill();
-    for _ in 0..2 {
-        tablet.start(&[]);
-        wait_for_counted_length(&tablet);
-        assert_refuses_dependent_reads(&tablet, &get_history(&hub));
-        tablet.terminate();
-    }
-}
-
-#[test]
-fn a_halted_hub_without_the_choice_exports_the_rows_that_it_showed() {
+fn a_halted_hub_without_the_certified_rows_exports_the_rows_that_it_showed() {
     let [shorter_path, longer_path] = [1, 8].map(|write_count| {
         let mut source = start_preview_node("counted", &[]);
         trust_disk(&mut source);
@@ -605,76 +456,12 @@ fn acknowledging_lost_writes_does_not_end_the_wait_for_the_rows() {
     std::fs::remove_file(hub.data_directory().join("data/integrity/synced-end")).unwrap();
     hub.start(&[]);
     trust_disk(&mut hub);
-    wait_until("the hub waits for the rows", || {
-        get_problems(&hub)
-            .to_string()
-            .contains("no hub has the preview's data")
-    });
+    assert_waits_for_rows(&hub, &expected);
     let reports_lost_writes = || get_problems(&hub).to_string().contains("synced-end");
     assert!(reports_lost_writes());
     hub.run_json(&["storage", "acknowledge-loss"]);
     assert!(!reports_lost_writes());
-    assert_waits_for_rows(&hub);
-    assert_refuses_dependent_reads(&hub, &expected);
+    assert_waits_for_rows(&hub, &expected);
     hub.run_json(&["bundle", "import", &rows_path]);
     wait_for_history(&hub, &expected);
-}
-
-fn start_node_without_legacy_rows() -> TestNode {
-    // With this file, the view is inherited, and its replay writes no tombstone under rules version 1.
-    let mut node = copy_preview_node("counted");
-    std::fs::write(node.data_directory().join("data/has-synced-end"), "").unwrap();
-    start_without_view(&mut node);
-    node
-}
-
-#[test]
-fn a_bundle_of_a_node_that_showed_no_legacy_row_does_not_end_the_wait_for_them() {
-    let mut hub = start_preview_node("counted", &[]);
-    let (expected, rows_path) = (get_history(&hub), export_history(&hub, "rows.kumo"));
-    let source = start_node_without_legacy_rows();
-    assert_ne!(get_history(&source), expected);
-
-    restore_hub(&mut hub, &export_history(&source, "bundle.kumo"));
-    wait_for_counted_length(&hub);
-    assert_waits_for_rows(&hub);
-    assert_refuses_dependent_reads(&hub, &expected);
-    hub.run_json(&["bundle", "import", &rows_path]);
-    wait_for_history(&hub, &expected);
-}
-
-#[test]
-fn a_later_bundle_without_legacy_rows_does_not_discard_the_imported_ones() {
-    let mut hub = start_preview_node("counted", &[]);
-    let (expected, source) = (get_history(&hub), start_node_without_legacy_rows());
-    let paths = [&hub, &source].map(|node| export_history(node, "bundle.kumo"));
-    hub.terminate();
-    std::fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
-    hub.start(&[]);
-    for path in paths {
-        hub.run_json(&["bundle", "import", &path]);
-    }
-    trust_disk(&mut hub);
-    wait_for_history(&hub, &expected);
-}
-
-#[test]
-#[should_panic(expected = "a confirmed outcome has changed")]
-fn known_issue_acknowledging_the_loss_of_the_legacy_rows_changes_a_confirmed_outcome() {
-    let mut hub = start_preview_node("counted", &[]);
-    let (expected, backup_path) = (get_history(&hub), export_history(&hub, "backup.kumo"));
-    remove_legacy_pages(&backup_path);
-    restore_hub(&mut hub, &backup_path);
-    wait_for_counted_length(&hub);
-    assert_waits_for_rows(&hub);
-    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
-    wait_until("the hub serves reads", || {
-        hub.get("/v1/stock").status == 200
-    });
-    wait_for_counted_length(&hub);
-    assert_eq!(
-        find_count(&get_history(&hub))["outcome"],
-        find_count(&expected)["outcome"],
-        "a confirmed outcome has changed"
-    );
 }

@@ -12,7 +12,7 @@ use super::shipments::Target;
 use super::{Executor, Verdict, decode_row};
 use crate::goods::GoodsMovement;
 use crate::observed::{Fact, Observed};
-use crate::operation::{Operation, list_resolved_ids, visit_operations};
+use crate::operation::{Operation, visit_operations};
 use crate::reason::NOT_FOUND;
 use crate::rows::{Handoff, ShipmentState, StockKey, Table, decode_key};
 
@@ -39,7 +39,6 @@ pub struct Tombstone {
 pub(crate) const LEGACY_TABLE: LegacyTable = LegacyTable {
     key_prefix: Table::ConflictTombstone as u8,
     decode_conflict_id: decode_tombstone_key,
-    may_have_row: may_leave_tombstone,
     list_keys: list_tombstone_keys,
     reset_value: reset_tombstone,
 };
@@ -47,17 +46,6 @@ pub(crate) const LEGACY_TABLE: LegacyTable = LegacyTable {
 fn decode_tombstone_key(key: &[u8]) -> Option<EntryId> {
     let [id]: [String; 1] = decode_key(key).ok()?;
     id.parse().ok()
-}
-
-/// Whether [`Executor::create_tombstone`] may find a stock row in a conflict with the operation `bytes`.
-fn may_leave_tombstone(bytes: &[u8]) -> bool {
-    let mut has_goods = false;
-    let result = visit_operations::<false, Reason>(bytes, |operation, observed| {
-        has_goods |= operation.is_handoff_end()
-            || GoodsMovement::from_operation(operation, observed).is_some();
-        Ok(())
-    });
-    result.is_ok() && has_goods && list_resolved_ids(bytes).is_empty()
 }
 
 /// Returns the tombstone key of each conflict that the entry `bytes` resolves or corrects.

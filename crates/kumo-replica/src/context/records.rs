@@ -48,17 +48,15 @@ pub(crate) enum RecordKind {
     WrittenChain = b'k',
     /// The confirmers and the removed members of that chain.
     Receivers = b'e',
-    // Earlier releases stored records with the prefixes `g` and `V`, so they are not reused.
+    // Earlier releases stored records with the prefixes `g`, `M` and `V`, so they are not reused.
     /// Present once the node has caught up for the first time.
     HasView = b'r',
     /// The checkpoint count after the last whole bundle that the node imported without a view.
     ImportedCount = b'B',
     /// Present on the disk that the key first ran on, which is therefore no wiped one.
     FirstDisk = b'0',
-    /// The legacy rows that the confirmers chose, or else where this node's come from.
+    /// The legacy rows, or else where this node's come from.
     LegacyRows = b'L',
-    /// The rows of a bundle that no confirmer signed, by their hash, until the legacy rows are chosen.
-    ImportedRows = b'M',
     /// Present from a candidate's answer that it stores all history until it does so as a confirmer.
     Candidacy = b'N',
     /// The membership requests that have added readers, and have yet to promote them.

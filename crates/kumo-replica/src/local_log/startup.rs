@@ -6,7 +6,7 @@ use kumo_chain::{ChainState, Genesis, Role};
 use kumo_confirm::ChainSize;
 use kumo_store::{MirrorFilter, Storage, blob::create_flag_file};
 use kumo_sync::replication::{Access, EntryExchange};
-use kumo_view::{LegacyState, ViewHandle, ViewKind};
+use kumo_view::{ViewHandle, ViewKind};
 
 use crate::{
     OpenError, Replica, ReplicaConfig,
@@ -216,10 +216,7 @@ pub(crate) fn advance_readiness(
     if readiness.is_readable() {
         return;
     }
-    let reader = view.read(ViewKind::Confirmed);
-    let Some(reader) =
-        reader.filter(|reader| view.get_legacy_state(reader.chain()) != LegacyState::Pending)
-    else {
+    let Some(reader) = view.read(ViewKind::Confirmed) else {
         return;
     };
     let iter_peers = || context.peers.iter().map(|(_, peer)| peer);

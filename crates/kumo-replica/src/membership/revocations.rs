@@ -12,7 +12,7 @@ use kumo_sync::{
     replication::{Access, Peer, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
-use kumo_view::{LegacyState, ViewHandle, ViewKind};
+use kumo_view::{ViewHandle, ViewKind};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -272,7 +272,6 @@ impl Revocations {
             call.responder.send_response(&mut context.env, signed);
         } else if let Some(reader) = view.read(ViewKind::Confirmed)
             && reader.chain().checkpoint_count() >= checkpoint_count
-            && view.get_legacy_state(reader.chain()) == LegacyState::Usable
             && self.job_requester.is_none()
         {
             let (history, heads) = (context.storage.history().clone(), position.heads.clone());

@@ -86,7 +86,7 @@ impl Replica {
                 .answer_outcome_request(call.decode(env)?, context),
             Method::LEGACY_ROWS => self
                 .snapshots
-                .legacy()
+                .migration
                 .answer_request(call.decode(env)?, context),
             _ => call.send_failure(env),
         }
@@ -120,7 +120,7 @@ impl Replica {
                 .handle_outcome_response(call.decode()?, context),
             Method::LEGACY_ROWS => self
                 .snapshots
-                .legacy_mut()
+                .migration
                 .handle_response(call.decode()?, context),
             Method::REQUEST_TAGS => (self.key_reload).store_page(
                 call.decode()?,

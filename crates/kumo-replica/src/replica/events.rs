@@ -86,8 +86,15 @@ impl Replica {
             Event::ProbeArrived(probe)
                 if let ProbeCondition::RulesVersion(version) = probe.condition =>
             {
-                self.membership
-                    .answer_rules_probe(context, &self.view, probe, version)
+                let snapshots = &self.snapshots;
+                if !snapshots.migration.blocks_rules(
+                    context.storage.chain(),
+                    snapshots.catalog(),
+                    version,
+                ) {
+                    self.membership
+                        .answer_rules_probe(context, &self.view, probe, version);
+                }
             }
             Event::ProbeArrived(probe) => {
                 if probe.candidate == Some(context.env.key())

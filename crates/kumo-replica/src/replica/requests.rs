@@ -46,7 +46,7 @@ impl Replica {
                 return Ok(Some(Reply::Done));
             }
             Request::DiscardLegacyRows => {
-                self.snapshots.legacy_mut().acknowledge_loss();
+                self.snapshots.migration.acknowledge_loss(context);
                 return Ok(Some(Reply::Done));
             }
             Request::Call(_) if !context.storage.has_chain() => Reply::Answer(None),
@@ -169,19 +169,17 @@ impl Replica {
                         known_count,
                         first_checkpoint,
                     )?;
-                    if first_checkpoint.is_none() {
-                        self.snapshots
-                            .legacy()
-                            .check_backup(&context.storage, &context.env)?;
-                    }
                 }
+                let legacy_pages = cursor
+                    .is_none()
+                    .then(|| self.snapshots.migration.export_pages(context));
                 return export_records(
                     &mut context.storage,
                     self.replicator.exchange(),
                     &context.env.key(),
                     cursor,
                     first_checkpoint,
-                    |storage| self.snapshots.legacy().export_pages(storage, &context.env),
+                    legacy_pages.unwrap_or_default(),
                 )
                 .map(Some);
             }
@@ -273,17 +271,13 @@ impl Replica {
             }
             BundleRecord::Position(position) => compare_position(&context.storage, position)?,
             BundleRecord::Batch(bytes) => self.replicator.import_batch(context, bytes)?,
-            BundleRecord::LegacyPage(bytes) => {
-                self.snapshots
-                    .legacy_mut()
-                    .import_page(&context.storage, &context.env, &bytes)?
-            }
+            BundleRecord::LegacyPage(bytes) => self
+                .snapshots
+                .migration
+                .import_page(&context.env, &bytes)
+                .map_err(to_invalid_record)?,
         }
-        if context.storage.has_chain() {
-            self.snapshots
-                .legacy_mut()
-                .adopt_imported_choice(&mut context.storage)?;
-        }
+
         // The reply must also wait for the fork evidence that the events store.
         self.route_events();
         Ok(Reply::Imported {

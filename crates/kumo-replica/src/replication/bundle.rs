@@ -38,7 +38,7 @@ const PAGE_BYTES: usize = 1 << 20;
 /// The progress of an export.
 #[derive(Clone, Debug)]
 pub struct ExportCursor {
-    /// The pages of the chosen legacy rows, which precede the checkpoints.
+    /// The pages of the legacy rows, which precede the checkpoints.
     legacy_pages: VecDeque<Bytes>,
     next_index: u64,
     /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
@@ -116,7 +116,7 @@ pub(crate) fn export_records(
     key: &PublicKey,
     cursor: Option<ExportCursor>,
     first_checkpoint: Option<u64>,
-    export_legacy_pages: impl FnOnce(&ChainStorage) -> Vec<Bytes>,
+    legacy_pages: Vec<Bytes>,
 ) -> Result<Reply, RequestError> {
     let chain = storage.chain().clone();
     let mut records = Vec::new();
@@ -135,7 +135,7 @@ pub(crate) fn export_records(
             .encode_batch(&history::list_log_ends(&chain))
         });
         ExportCursor {
-            legacy_pages: export_legacy_pages(storage).into(),
+            legacy_pages: legacy_pages.into(),
             position: find_lost_position(storage, key)
                 .map(|lost| lost.encode_batch(&[]))
                 .or(position),

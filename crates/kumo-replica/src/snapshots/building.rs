@@ -62,8 +62,6 @@ pub(crate) struct Demand {
     pub has_unstored_request: bool,
     /// The view lacks history that only a snapshot replaces.
     pub is_view_incomplete: bool,
-    /// The view may have other legacy rows than the confirmers showed, so it must not be certified.
-    pub is_view_unverified: bool,
 }
 
 impl Demand {
@@ -113,10 +111,10 @@ impl Builder {
         let certified = certified.filter(|target| {
             self.is_copy_due(storage, catalog, candidates, env, demand, &target.manifest)
         });
-        let checkpoint_count = certified.as_ref().map(get_count).or_else(|| {
-            self.select_uncertified_candidate(storage, catalog, candidates, env)
-                .filter(|_| !demand.is_view_unverified)
-        });
+        let checkpoint_count = certified
+            .as_ref()
+            .map(get_count)
+            .or_else(|| self.select_uncertified_candidate(storage, catalog, candidates, env));
         if let Some(candidate) = checkpoint_count.and_then(|count| candidates.find(count)) {
             let build = Build {
                 point: candidate.capture.point,

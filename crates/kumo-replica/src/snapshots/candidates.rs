@@ -18,7 +18,7 @@ use kumo_sync::snapshot::SharedSnapshot;
 use kumo_view::{CheckpointObserver, ConfirmedCapture, ConfirmedPoint, ViewHandle};
 use rand::RngExt;
 
-use super::{get_count, legacy::LegacyAgreement};
+use super::{get_count, migration::Migration};
 
 use crate::{context::environment::Environment, snapshots::catalog::Catalog};
 
@@ -26,6 +26,8 @@ use crate::{context::environment::Environment, snapshots::catalog::Catalog};
 const MIN_VIEW_INTERVAL_COUNT: u64 = 4;
 /// The major interval, in view intervals. Builds then take about 0.05 µs per entry under sustained load.
 const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
+/// While a snapshot is urgent, each multiple of this checkpoint count is major too.
+const URGENT_MAJOR_CHECKPOINT_COUNT: u64 = 64;
 
 pub(crate) struct Candidates {
     observed: Arc<Observed>,
@@ -57,6 +59,8 @@ struct Observed {
     previous_length: AtomicU64,
     /// The checkpoint count of the copy target, or else of the committed snapshot.
     target_count: AtomicU64,
+    /// See [`Candidates::set_urgent_count`]. It is `u64::MAX` for `None`.
+    urgent_count: AtomicU64,
     captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
 }
 
@@ -69,6 +73,7 @@ impl CheckpointObserver for Observer {
             .store(previous_length, Ordering::Relaxed);
         let interval = self.0.interval.load(Ordering::Relaxed);
         checkpoint.confirmed_length / interval > previous_length / interval
+            || checkpoint.index + 1 >= self.0.urgent_count.load(Ordering::Relaxed)
             || checkpoint.index + 1 == self.0.target_count.load(Ordering::Relaxed)
     }
 
@@ -115,6 +120,7 @@ impl Candidates {
             interval: interval.into(),
             previous_length: AtomicU64::new(0),
             target_count: AtomicU64::new(0),
+            urgent_count: AtomicU64::new(u64::MAX),
             captures: Mutex::default(),
         });
         view.set_observer(Observer(observed.clone()));
@@ -132,6 +138,17 @@ impl Candidates {
         self.observed
             .interval
             .store(interval.max(1), Ordering::Relaxed);
+    }
+
+    /// Makes every checkpoint count from `count` on a candidate, until a call with `None`. Only the lowest count applies.
+    pub fn set_urgent_count(&self, count: Option<u64>) {
+        let urgent_count = &self.observed.urgent_count;
+        urgent_count.store(
+            count.map_or(u64::MAX, |count| {
+                count.min(urgent_count.load(Ordering::Relaxed))
+            }),
+            Ordering::Relaxed,
+        );
     }
 
     /// Whether the view has captured a candidate that is not in `list` yet.
@@ -207,10 +224,10 @@ impl Candidates {
         self.needs_repair &= self.diverged_count > Some(checkpoint_count);
     }
 
-    pub fn describe_problem(&self, legacy: &LegacyAgreement) -> Option<String> {
+    pub fn describe_problem(&self, migration: &Migration) -> Option<String> {
         let count = self
             .diverged_count
-            .filter(|count| !legacy.explains_divergence(*count, !self.needs_repair))?;
+            .filter(|count| !migration.explains_divergence(*count, !self.needs_repair))?;
         let action = if self.needs_repair {
             "is being replaced"
         } else {
@@ -273,9 +290,12 @@ impl Candidates {
         for (previous_length, capture) in captures {
             self.list
                 .retain(|other| other.checkpoint_count() < capture.point.checkpoint_count);
+            let count = capture.point.checkpoint_count;
+            let is_urgent = count >= self.observed.urgent_count.load(Ordering::Relaxed);
             self.list.push(Candidate {
-                is_major: capture.point.digest.length / major_interval
-                    > previous_length / major_interval,
+                is_major: (is_urgent && count.is_multiple_of(URGENT_MAJOR_CHECKPOINT_COUNT))
+                    || capture.point.digest.length / major_interval
+                        > previous_length / major_interval,
                 capture,
                 is_built: false,
                 captured_at: env.now(),

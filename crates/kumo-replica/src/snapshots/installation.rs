@@ -42,9 +42,6 @@ pub(crate) struct Installation {
     /// The checkpoint count of the last snapshot that this process installed.
     installed_count: u64,
     failure: Option<Failure>,
-    is_reinstallation_requested: bool,
-    /// See [`Self::set_outcome_validity`].
-    has_valid_outcomes: Option<bool>,
     /// The snapshot whose rows the view is staging, and the number of chunks that it was given.
     staged: Option<(SharedSnapshot, usize)>,
     /// The checkpoint count of the last one. None is staged twice, or each retry would fill a small disk.
@@ -68,8 +65,6 @@ impl Installation {
             branch_sequence: 0,
             installed_count: 0,
             failure: None,
-            is_reinstallation_requested: false,
-            has_valid_outcomes: Some(true),
             staged: None,
             last_staged_count: 0,
             fast_forward_count: 0,
@@ -103,17 +98,6 @@ impl Installation {
                 "{cause}; changes of the view stay in memory until they can be stored"
             ))
         }
-    }
-
-    /// Has the view return to the committed snapshot, and replay the later checkpoints.
-    pub fn request_reinstallation(&mut self) {
-        self.is_reinstallation_requested = true;
-    }
-
-    /// Sets whether the view's outcomes were computed with the right legacy rows, so that an installation may keep
-    /// them. None starts while that is `None`.
-    pub fn set_outcome_validity(&mut self, has_valid_outcomes: Option<bool>) {
-        self.has_valid_outcomes = has_valid_outcomes;
     }
 
     pub fn fast_forward_count(&self) -> u64 {
@@ -182,13 +166,10 @@ impl Installation {
         let can_repair = candidates
             .get_repair_count()
             .is_some_and(|count| count <= get_count(&snapshot));
-        let is_needed = can_repair
-            || self.is_view_behind()
-            || self.is_reinstallation_requested
-            || self.view.get_status().needs_snapshot;
+        let is_needed =
+            can_repair || self.is_view_behind() || self.view.get_status().needs_snapshot;
         self.failure.take_if(|_| !is_needed);
         if is_needed
-            && self.has_valid_outcomes.is_some()
             && (self.failure.as_ref()).is_none_or(|failure| context.env.is_due(failure.retry_at))
             && !self.is_waiting_for_replay(&context.storage, &mut context.env)
             && get_count(&snapshot) >= context.storage.history().get_first_index()
@@ -292,8 +273,7 @@ impl Installation {
                 let mut hashes = snapshot.manifest.row_chunks.iter();
                 hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
             }),
-            keeps_outcomes: !candidates.has_doubtful_outcomes()
-                && self.has_valid_outcomes == Some(true),
+            keeps_outcomes: !candidates.has_doubtful_outcomes(),
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),
         });
     }
@@ -327,7 +307,6 @@ impl Installation {
             "installed a snapshot in the view"
         );
         (self.installed_count, self.failure) = (get_count(&snapshot), None);
-        self.is_reinstallation_requested = false;
         candidates.record_installation(get_count(&snapshot));
 
         true

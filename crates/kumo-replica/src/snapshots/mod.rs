@@ -12,7 +12,7 @@ pub(crate) mod disclosure;
 pub(crate) mod download;
 pub(crate) mod hub_chain_length;
 pub(crate) mod installation;
-mod legacy;
+mod migration;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
 pub(crate) mod rows;
@@ -29,10 +29,10 @@ use kumo_sync::{
 };
 use kumo_view::ViewHandle;
 
-pub use self::legacy::is_legacy_page;
-use self::rows::{DecodingJob, EncodingJob};
+pub use self::migration::is_legacy_page;
 #[cfg(feature = "fuzzing")]
-pub use self::{legacy::check_legacy_report, rows::fuzzing::check_row_assembly};
+pub use self::rows::fuzzing::check_row_assembly;
+use self::rows::{DecodingJob, EncodingJob};
 
 use crate::{
     context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
@@ -49,7 +49,7 @@ use crate::{
         download::Downloader,
         hub_chain_length::HubChainLength,
         installation::Installation,
-        legacy::{LegacyAgreement, LegacyJobOutput},
+        migration::{Migration, MigrationJobOutput},
         outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest},
         pruning::{Pruning, discard_damaged_history},
         upload::Uploader,
@@ -112,7 +112,7 @@ pub(crate) enum SnapshotJobOutput {
     EncodedRows(Result<RowPiece, StoreError>, EncodingJob),
     DecodedRows(Result<Option<Bytes>, StoreError>, DecodingJob),
     Outcomes(OutcomeJobOutput),
-    Legacy(Result<LegacyJobOutput, kumo_view::ViewError>),
+    Migration(Result<MigrationJobOutput, kumo_view::ViewError>),
 }
 
 impl From<SnapshotJobOutput> for JobOutput {
@@ -137,7 +137,7 @@ pub(crate) struct SnapshotManager {
     outcome_repair: OutcomeRepair,
     pruning: Pruning,
     chain_filter: SnapshotChainFilter,
-    legacy: LegacyAgreement,
+    pub migration: Migration,
     pub hub_chain_length: HubChainLength,
 }
 
@@ -161,7 +161,7 @@ impl SnapshotManager {
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
             chain_filter: SnapshotChainFilter::default(),
-            legacy: LegacyAgreement::open(storage, view),
+            migration: Migration::open(storage, view, &catalog),
             hub_chain_length: HubChainLength::default(),
             catalog,
         }
@@ -180,14 +180,6 @@ impl SnapshotManager {
 
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
-    }
-
-    pub fn legacy(&self) -> &LegacyAgreement {
-        &self.legacy
-    }
-
-    pub fn legacy_mut(&mut self) -> &mut LegacyAgreement {
-        &mut self.legacy
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -234,10 +226,10 @@ impl SnapshotManager {
 
     pub fn describe_problems(&self) -> impl Iterator<Item = String> {
         let problems = [
-            self.candidates.describe_problem(&self.legacy),
+            self.candidates.describe_problem(&self.migration),
             self.installation.describe_problem(),
             self.outcome_repair.describe_problem(),
-            self.legacy.describe_problem(),
+            self.migration.describe_problem(),
         ];
         problems.into_iter().flatten()
     }
@@ -254,12 +246,8 @@ impl SnapshotManager {
         self.uploader
             .advance_bases(context, member_updates, &self.catalog, &self.candidates);
         self.is_round_due = context.env.is_due(self.catalog.retry_at());
-        self.legacy.advance(
-            context,
-            &self.catalog,
-            &mut self.candidates,
-            &mut self.installation,
-        );
+        self.migration
+            .advance(context, &self.catalog, &mut self.candidates);
         if self.is_round_due {
             self.installation.advance(
                 context,
@@ -332,10 +320,13 @@ impl SnapshotManager {
         });
         self.uploader
             .advance(context, subscriptions, &mut self.catalog, offers);
-        let links = context.peers.iter().map(|(link, _)| link);
-        links
-            .filter(|link| self.uploader.uploads().is_replay_paused(*link))
-            .collect()
+        let paused = context.peers.iter().filter(|(link, peer)| {
+            self.uploader.uploads().is_replay_paused(*link)
+                || self
+                    .migration
+                    .blocks_checkpoints(context, &self.catalog, peer)
+        });
+        paused.map(|(link, _)| link).collect()
     }
 
     pub fn repair_outcomes(&mut self, context: &mut Context) {
@@ -471,10 +462,7 @@ impl SnapshotManager {
     }
 
     pub fn answer_outcome_request(&mut self, call: Call<OutcomeRequest>, context: &mut Context) {
-        // The requester would store outcomes that may be wrong. It asks again, or another confirmer.
-        if !self.legacy.is_view_unverified() {
-            self.outcome_repair.answer_request(call, context);
-        }
+        self.outcome_repair.answer_request(call, context);
     }
 
     pub fn handle_outcome_response(
@@ -535,7 +523,10 @@ impl SnapshotManager {
                     .finish_decoding(context, &mut self.catalog, result, job)
             }
             Outcomes(output) => self.outcome_repair.finish_job(&mut context.env, output),
-            Legacy(result) => self.legacy.finish_job(&context.env, result),
+            Migration(result) => {
+                self.migration
+                    .finish_job(context, &self.catalog, &mut self.candidates, result)
+            }
         }
     }
 
@@ -551,7 +542,6 @@ impl SnapshotManager {
                 .uploads()
                 .has_unstored_request(self.catalog.stored_chunks()),
             is_view_incomplete: self.view.get_status().needs_snapshot,
-            is_view_unverified: self.legacy.is_view_unverified(),
         }
     }
 

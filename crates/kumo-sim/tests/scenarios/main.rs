@@ -17,7 +17,6 @@ mod interrupted_downloads;
 mod known_issues;
 mod large_headers;
 mod ledger;
-mod legacy_dependency;
 mod log_gaps;
 mod losing_branches;
 mod lost_majority;

@@ -78,11 +78,6 @@ impl<W> OrderedBatch<W> {
 }
 
 impl OrderedBatch {
-    #[inline(always)]
-    pub fn get_context(&self, item: EntryLocation) -> Context<'_> {
-        self.get_inputs(item).0
-    }
-
     /// The context and the payload of an entry.
     #[inline(always)]
     pub fn get_inputs(&self, item: EntryLocation) -> (Context<'_>, Payload<'_>) {

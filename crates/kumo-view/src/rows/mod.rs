@@ -24,7 +24,6 @@ pub(crate) const VIEW_KEY_END: &[u8] = &[RECEIPT_PREFIX];
 pub(crate) const RECEIPT_PREFIX: u8 = 0xf8;
 /// The first byte of the keys of spilled segments.
 pub(crate) const SEGMENT_PREFIX: u8 = 0xf9;
-/// The key of the row with the result of [`find_legacy_dependency`](crate::ViewReader::find_legacy_dependency).
-pub(crate) const LEGACY_DEPENDENCY_KEY: &[u8] = &[0xfa];
+// Stores of release 0.2.0 may have rows with the first byte 0xfa, so it is not reused.
 /// The key of the row that says which entries a store's rows result from.
 pub(crate) const METADATA_KEY: &[u8] = &[0xff];

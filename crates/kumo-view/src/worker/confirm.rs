@@ -49,8 +49,11 @@ impl ViewWorker {
         let chain = self.limit_target_to_supported_rules()?;
         let point = *self.confirmed.point();
         let is_behind = point.checkpoint_count < chain.checkpoint_count();
-        self.status.needs_snapshot =
-            is_behind && point.checkpoint_count < self.shared.history.first_index();
+        self.status.needs_legacy_rows = find_legacy_end(&chain) == Some(point.checkpoint_count)
+            && self.shared.application.get_legacy_table().is_some()
+            && matches!(self.shared.inbox.lock().legacy_input, LegacyInput::Unknown);
+        self.status.needs_snapshot = self.status.needs_legacy_rows
+            || (is_behind && point.checkpoint_count < self.shared.history.first_index());
         let awaits_fast_forward = chain.checkpoint_count() < point.checkpoint_count
             && point.checkpoint_count <= self.shared.inbox.lock().snapshot_count;
         if self.status.needs_snapshot
@@ -94,13 +97,13 @@ impl ViewWorker {
             return Ok(());
         }
         let input = self.shared.inbox.lock().legacy_input.clone();
-        let table = self.shared.application.get_legacy_table();
-        let (Some(table), LegacyInput::Rows(rows)) = (table, input) else {
+        let Some(table) = self.shared.application.get_legacy_table() else {
             return Ok(());
         };
-        let expected = match find_legacy_end(chain) == Some(count) {
-            true => &*rows,
-            false => &LegacyRows::new(),
+        let expected = match (&input, find_legacy_end(chain) == Some(count)) {
+            (LegacyInput::Preview, _) | (LegacyInput::Unknown, true) => return Ok(()),
+            (LegacyInput::Rows(rows), true) => &**rows,
+            (_, false) => &LegacyRows::new(),
         };
         let changes = table.compute_changes(&self.confirmed.build_stack(), expected)?;
         if changes.layer.row_count() > 0 {
@@ -117,7 +120,7 @@ impl ViewWorker {
     /// Whether the entries of rules version 1 are replayed as the preview applied them.
     fn is_replaying_preview(&self) -> bool {
         let input = &self.shared.inbox.lock().legacy_input;
-        matches!(input, LegacyInput::Inherited { is_preview: true })
+        matches!(input, LegacyInput::Preview)
             && self.shared.application.get_legacy_table().is_some()
     }
 
@@ -204,7 +207,6 @@ impl ViewWorker {
     ) -> Result<(), ViewError> {
         self.discard_replaced_entries();
         let entries = &batch.entries;
-        let legacy_reads = self.trace_legacy_reads(entries, chain)?;
         // A failure leaves the confirmed view in the middle of the batch.
         self.needs_reload = true;
         let tail_count = self.overlay.end().saturating_sub(entries.start);
@@ -227,9 +229,6 @@ impl ViewWorker {
         }
         self.confirmed
             .finish_batch(entries, &outcomes, batch.checkpoint_count, batch.last_hash);
-        if let Some(reads) = legacy_reads {
-            self.record_legacy_reads(reads, chain)?;
-        }
         if let Some(transition) = &batch.transition {
             self.apply_transition(transition)?;
         }

@@ -5,7 +5,6 @@
 //! round are coalesced into the next one, and a target with many checkpoints takes several rounds.
 
 mod confirm;
-mod legacy_reads;
 mod maintenance;
 mod scheduler;
 mod tail;
@@ -214,7 +213,7 @@ impl ViewWorker {
                 if result.is_ok() {
                     self.maintenance.installed_count = import.point.checkpoint_count;
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
-                    self.status.needs_snapshot = false;
+                    (self.status.needs_snapshot, self.status.needs_legacy_rows) = (false, false);
                     self.overlay.expect_other_order();
                     self.store_generation += 1;
                     self.needs_reload = true;

@@ -7,7 +7,7 @@ use std::{
 
 use kumo_log::PublicKey;
 use kumo_sync::{replication::Access, topology::LinkId};
-use kumo_view::{Digest, LegacyState, ViewHandle, ViewKind};
+use kumo_view::{Digest, ViewHandle, ViewKind};
 
 use crate::context::{Context, storage::ChainStorage};
 
@@ -90,9 +90,6 @@ impl ViewComparison {
             self.digests.clear();
         }
         let reader = view.read(ViewKind::Confirmed)?;
-        if view.get_legacy_state(reader.chain()) != LegacyState::Usable {
-            return None;
-        }
         let digest = reader.digest();
         while self
             .digests

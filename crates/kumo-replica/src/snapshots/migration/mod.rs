@@ -1,0 +1,505 @@
+//! The migration of a database whose view depends on [legacy rows](LegacyRows), which history does not determine.
+//!
+//! Only a node that kept its data has a view after the start of rules version 2; any other stops there. So only such
+//! confirmers can sign the **migration snapshot**, the first certified one after that point. Its legacy rows are
+//! final. Confirmers store them for later replays, and sign them for bundles and for other nodes.
+
+mod pages;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kumo_chain::ChainState;
+use kumo_log::{DecodeError, codec};
+use kumo_store::{PreviousRelease, Storage};
+use kumo_sync::{fetch::Backoff, replication::Peer};
+use kumo_view::{
+    LegacyInput, LegacyRows, LegacyTable, ViewError, ViewHandle, ViewKind, find_legacy_end,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::pages::is_legacy_page;
+use self::pages::{
+    PageAssembly, Provenance, SignedPage, SignedRows, decode_batch, encode_batch, sign_rows,
+};
+use super::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog, get_count};
+use crate::{
+    context::{Context, environment::Environment, records::RecordKind},
+    rpc::{Call, Destination, Method, RpcRequest, send_request},
+};
+
+/// The most checkpoints that one job scans, so that other jobs get their turn.
+const MAX_SCANNED_CHECKPOINTS: u64 = 256;
+/// The time between two requests for the rows, and between two attempts of a job or a write.
+const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+/// After this many requests for the rows, a node without them downloads the snapshot. It then lacks earlier outcomes.
+const MAX_UNANSWERED_REQUESTS: u32 = 3;
+/// Later rules may delete legacy rows.
+const LAST_RULES_VERSION: u32 = 4;
+
+/// Asks a peer for the certified legacy rows.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LegacyRowsRequest;
+
+impl RpcRequest for LegacyRowsRequest {
+    const METHOD: Method = Method::LEGACY_ROWS;
+    type Response = Vec<SignedPage>;
+}
+
+/// The value of [`RecordKind::LegacyRows`].
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// The chain reached rules version 2 after the preview last ran here, if it has.
+    Unknown,
+    /// The stored view has the rows that this node showed. With `is_preview`, a replay writes them as the preview did.
+    Inherited {
+        is_preview: bool,
+    },
+    Known(KnownRows),
+}
+
+#[derive(Serialize, Deserialize)]
+struct KnownRows {
+    rows: LegacyRows,
+    /// Whether they come from the operator or from one confirmer's view. Certified rows replace them.
+    is_provisional: bool,
+    /// Whether a comparison has found them in the view.
+    is_in_view: bool,
+    /// The rows with a confirmer's signature, if this node has received them so.
+    pages: Vec<SignedPage>,
+}
+
+/// What a job of [`Migration`] found.
+pub(crate) enum MigrationJobOutput {
+    /// The possible keys in the checkpoints before `end_index` that were not scanned yet.
+    Keys { keys: Vec<Vec<u8>>, end_index: u64 },
+    /// The table in the migration snapshot, or in a later one.
+    SnapshotRows(LegacyRows),
+    /// The table in the view.
+    ViewRows(LegacyRows),
+}
+
+pub(crate) struct Migration {
+    view: ViewHandle,
+    record: Record,
+    is_record_stored: bool,
+    /// The keys that the checkpoints before `scanned_count` may have written.
+    keys: Vec<Vec<u8>>,
+    scanned_count: u64,
+    assembly: PageAssembly,
+    /// The rows of the last imported bundle, and the checkpoint count at which its chain reached rules version 2.
+    imported: Option<(u64, SignedRows)>,
+    is_loss_acknowledged: bool,
+    /// The checkpoint count at which this process had the view recomputed, because it had other rows.
+    repaired_count: Option<u64>,
+    is_job_running: bool,
+    /// When the next job or write is due, and the failures so far.
+    retry: (Duration, u32),
+    /// When the next request is due, and the requests so far.
+    request: (Duration, u32),
+}
+
+fn select_rows<'a>(rows: &LegacyRows, keys: impl IntoIterator<Item = &'a Vec<u8>>) -> LegacyRows {
+    let select_row = |key: &Vec<u8>| (key.clone(), rows.get(key).cloned().flatten());
+    keys.into_iter().map(select_row).collect()
+}
+
+fn schedule_attempt((due_at, attempt_count): &mut (Duration, u32), env: &mut Environment) {
+    *due_at = env.now() + RETRY_DELAY.compute_delay(*attempt_count);
+    *attempt_count = attempt_count.saturating_add(1);
+    env.wake_at(*due_at);
+}
+
+impl Migration {
+    /// Tells `view` its legacy rows. That must precede its first target.
+    pub fn open(storage: &Storage, view: &ViewHandle, catalog: &Catalog) -> Self {
+        let legacy_end = storage.chain().and_then(find_legacy_end);
+        let stored = RecordKind::LegacyRows.read(storage, &[]);
+        let is_record_stored = stored.is_some();
+        let record = stored.unwrap_or(match (legacy_end, storage.get_previous_release()) {
+            // Release 0.1.0 shows nothing of rules version 2.
+            (None, _) | (_, PreviousRelease::First) => Record::Unknown,
+            (_, release) => Record::Inherited {
+                is_preview: release == PreviousRelease::Preview,
+            },
+        });
+        view.set_legacy_input(match &record {
+            Record::Known(known) => LegacyInput::Rows(Arc::new(known.rows.clone())),
+            Record::Inherited { is_preview: true } => LegacyInput::Preview,
+            Record::Inherited { .. } | Record::Unknown => LegacyInput::Unknown,
+        });
+        // Release 0.2.0 computed a view without the rows, and only withheld parts of it.
+        if matches!(record, Record::Unknown)
+            && view.application().get_legacy_table().is_some()
+            && legacy_end >= Some(catalog.committed().map_or(0, get_count))
+        {
+            view.replay_history();
+        }
+        Self {
+            view: view.clone(),
+            record,
+            is_record_stored,
+            keys: Vec::new(),
+            scanned_count: 0,
+            assembly: PageAssembly::default(),
+            imported: None,
+            is_loss_acknowledged: false,
+            repaired_count: None,
+            is_job_running: false,
+            retry: Default::default(),
+            request: Default::default(),
+        }
+    }
+
+    /// The table and the checkpoint count at which rules version 2 began, if `chain` needs the migration.
+    fn find_table(&self, chain: &ChainState) -> Option<(LegacyTable, u64)> {
+        Some((
+            self.view.application().get_legacy_table()?,
+            find_legacy_end(chain)?,
+        ))
+    }
+
+    fn get_certified_rows(&self) -> Option<&KnownRows> {
+        match &self.record {
+            Record::Known(known) if !known.is_provisional => Some(known),
+            _ => None,
+        }
+    }
+
+    /// The checkpoint count that the migration snapshot must exceed, while this node knows neither one nor its rows.
+    fn find_pending_count(&self, chain: &ChainState, catalog: &Catalog) -> Option<u64> {
+        let (_, legacy_end) = self.find_table(chain)?;
+        (self.get_certified_rows().is_none() && catalog.get_newest_count() <= legacy_end)
+            .then_some(legacy_end)
+    }
+
+    /// Whether a raise to `rules_version` must wait for the migration snapshot.
+    pub fn blocks_rules(&self, chain: &ChainState, catalog: &Catalog, rules_version: u32) -> bool {
+        rules_version > LAST_RULES_VERSION && self.find_pending_count(chain, catalog).is_some()
+    }
+
+    /// Whether `peer` is a device whose view could not follow this node's checkpoints yet.
+    pub fn blocks_checkpoints(&self, context: &Context, catalog: &Catalog, peer: &Peer) -> bool {
+        self.find_pending_count(context.storage.chain(), catalog) > Some(peer.checkpoint_count())
+            && !context.storage.is_confirmer(&peer.key)
+    }
+
+    /// Whether legacy rows may be the only cause of a difference from the certified snapshot at `checkpoint_count`.
+    /// Its installation shows whether it has any.
+    pub fn explains_divergence(&self, checkpoint_count: u64, is_installed: bool) -> bool {
+        self.repaired_count >= Some(checkpoint_count)
+            || match is_installed {
+                true => checkpoint_count <= self.view.get_status().legacy_change_checkpoint_count,
+                false => self.view.may_have_legacy_rows(checkpoint_count),
+            }
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        let source = match self.imported {
+            Some(_) => "uses the rows of the last imported bundle",
+            None => {
+                "assumes that there are no such rows, unless a device's bundle is imported first"
+            }
+        };
+        self.view.get_status().needs_legacy_rows.then(|| format!(
+            "the view stops before rules_version 2, whose outcomes may depend on hidden rows of the 0.2.0 preview; connect this node \
+             once a majority of hubs is upgraded with its data, or import a new bundle of one such hub; if there is none, \
+             `kumo storage acknowledge-loss --legacy-rows` on a hub {source}, and can change confirmed outcomes"
+        ))
+    }
+
+    /// Lets a confirmer continue without the rows, if [`Self::describe_problem`] offers that.
+    pub fn acknowledge_loss(&mut self, context: &Context) {
+        self.is_loss_acknowledged |= self.view.get_status().needs_legacy_rows
+            && context.storage.is_confirmer(&context.env.key());
+    }
+
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        catalog: &Catalog,
+        candidates: &mut Candidates,
+    ) {
+        let chain = context.storage.chain();
+        if chain.genesis().rules_version != 1
+            || self.view.application().get_legacy_table().is_none()
+        {
+            return;
+        }
+        let pending_count = self
+            .find_pending_count(chain, catalog)
+            .filter(|_| context.storage.is_confirmer(&context.env.key()));
+        candidates
+            .set_urgent_count(pending_count.map(|count| chain.checkpoint_count().max(count + 1)));
+        if let Some((table, legacy_end)) = self.find_table(chain) {
+            if self.get_certified_rows().is_none() {
+                self.select_known_rows(context, legacy_end);
+            }
+            let is_confirmer = context.storage.is_confirmer(&context.env.key());
+            if self
+                .get_certified_rows()
+                .is_none_or(|known| known.pages.is_empty() && !is_confirmer)
+            {
+                self.request_rows(context);
+            }
+            if self.request.1 > MAX_UNANSWERED_REQUESTS
+                && self.view.get_status().needs_legacy_rows
+                && catalog.get_newest_count() > legacy_end
+                && self.repaired_count.is_none()
+            {
+                self.repair_view(context, catalog, candidates);
+            }
+            if !self.is_job_running && context.env.is_due(self.retry.0) {
+                self.start_next_job(context, catalog, table, legacy_end);
+            }
+        }
+        if !self.is_record_stored && context.env.is_due(self.retry.0) {
+            let key = RecordKind::LegacyRows.build_key(&[]);
+            match context
+                .storage
+                .put_record(&key, codec::encode(&self.record))
+                .and_then(|_| context.storage.sync_now())
+            {
+                Ok(_) => self.is_record_stored = true,
+                Err(error) => {
+                    tracing::warn!("cannot store the legacy rows: {error}");
+                    schedule_attempt(&mut self.retry, &mut context.env);
+                }
+            }
+        }
+    }
+
+    /// Adopts the rows that the history, a bundle or the operator determines.
+    fn select_known_rows(&mut self, context: &Context, legacy_end: u64) {
+        let is_trusted = |(end, signed): &(u64, SignedRows)| {
+            *end == legacy_end && context.storage.is_confirmer(&signed.signer)
+        };
+        let is_certified = |import: &mut (u64, SignedRows)| {
+            is_trusted(import) && import.1.provenance == Provenance::CERTIFIED
+        };
+        if let Some((_, signed)) = self.imported.take_if(is_certified) {
+            return self.adopt_rows(signed.rows, false, signed.pages);
+        }
+        let has_all_keys = self.scanned_count == legacy_end;
+        if has_all_keys && self.keys.is_empty() {
+            self.adopt_rows(LegacyRows::new(), false, Vec::new());
+        } else if self.view.get_status().needs_legacy_rows
+            && !matches!(self.record, Record::Known(_))
+        {
+            let rows = match &self.imported {
+                Some(import)
+                    if has_all_keys && (is_trusted(import) || self.is_loss_acknowledged) =>
+                {
+                    select_rows(&import.1.rows, &self.keys)
+                }
+                None if self.is_loss_acknowledged => LegacyRows::new(),
+                _ => return,
+            };
+            self.adopt_rows(rows, true, Vec::new());
+        }
+    }
+
+    fn adopt_rows(&mut self, rows: LegacyRows, is_provisional: bool, pages: Vec<SignedPage>) {
+        tracing::info!(
+            row_count = rows.values().flatten().count(),
+            is_provisional,
+            "the legacy rows are known"
+        );
+        self.view
+            .set_legacy_input(LegacyInput::Rows(Arc::new(rows.clone())));
+        let is_in_view = rows.is_empty();
+        self.record = Record::Known(KnownRows {
+            rows,
+            is_provisional,
+            is_in_view,
+            pages,
+        });
+        (self.is_record_stored, self.retry) = (false, Default::default());
+    }
+
+    /// Asks each peer. The interval grows only while this node is linked and has caught up.
+    fn request_rows(&mut self, context: &mut Context) {
+        let count = context.storage.checkpoint_count();
+        if context
+            .peers
+            .iter()
+            .all(|(_, peer)| peer.checkpoint_count() > count)
+        {
+            self.request.1 = 0;
+        }
+        if context.peers.iter().next().is_some() && context.env.is_due(self.request.0) {
+            schedule_attempt(&mut self.request, &mut context.env);
+            for (_, peer) in context.peers.iter() {
+                send_request(
+                    &mut context.env,
+                    Destination::Member(peer.key),
+                    &LegacyRowsRequest,
+                );
+            }
+        }
+    }
+
+    fn start_next_job(
+        &mut self,
+        context: &mut Context,
+        catalog: &Catalog,
+        table: LegacyTable,
+        legacy_end: u64,
+    ) {
+        let membership = context.storage.chain().membership();
+        let has_rows = |count| {
+            count > legacy_end && membership.get_rules_version_at(count) <= LAST_RULES_VERSION
+        };
+        let env = &mut context.env;
+        if let Some(known) = self.get_certified_rows() {
+            if !known.is_in_view
+                && self.repaired_count.is_none()
+                && let Some(reader) = self.view.read(ViewKind::Confirmed)
+                && has_rows(reader.chain().checkpoint_count())
+            {
+                self.start_job(env, move || {
+                    table
+                        .read_all_rows(&reader)
+                        .map(MigrationJobOutput::ViewRows)
+                });
+            }
+        } else if self.scanned_count < legacy_end {
+            let (history, start_index) = (context.storage.history().clone(), self.scanned_count);
+            let end_index = legacy_end.min(start_index + MAX_SCANNED_CHECKPOINTS);
+            self.start_job(env, move || {
+                let keys = table.scan_history(&history, start_index..end_index)?;
+                Ok(MigrationJobOutput::Keys { keys, end_index })
+            });
+        } else if let Some(snapshot) = catalog
+            .get_intact()
+            .filter(|snapshot| has_rows(get_count(snapshot)))
+        {
+            let (store, snapshot) = (catalog.store().clone(), snapshot.clone());
+            self.start_job(env, move || {
+                let mut rows = LegacyRows::new();
+                for hash in &snapshot.manifest.row_chunks {
+                    store
+                        .read_chunk(hash)?
+                        .visit_rows(|key: &[u8], value: &[u8]| {
+                            if key.starts_with(&[table.key_prefix]) {
+                                rows.insert(key.to_vec(), (table.reset_value)(value));
+                            }
+                            Ok::<_, ViewError>(())
+                        })?;
+                }
+                Ok(MigrationJobOutput::SnapshotRows(rows))
+            });
+        }
+    }
+
+    fn start_job(
+        &mut self,
+        env: &mut Environment,
+        job: impl FnOnce() -> Result<MigrationJobOutput, ViewError> + Send + 'static,
+    ) {
+        self.is_job_running = true;
+        env.start_job(move || SnapshotJobOutput::Migration(job()).into());
+    }
+
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        catalog: &Catalog,
+        candidates: &mut Candidates,
+        result: Result<MigrationJobOutput, ViewError>,
+    ) {
+        self.is_job_running = false;
+        match (result, &mut self.record) {
+            (Ok(MigrationJobOutput::Keys { keys, end_index }), _) => {
+                self.keys.extend(keys);
+                self.scanned_count = end_index;
+            }
+            (Ok(MigrationJobOutput::SnapshotRows(_)), Record::Known(known))
+                if !known.is_provisional => {}
+            (Ok(MigrationJobOutput::SnapshotRows(rows)), _) => {
+                self.adopt_rows(select_rows(&rows, &self.keys), false, Vec::new())
+            }
+            (Ok(MigrationJobOutput::ViewRows(rows)), Record::Known(known))
+                if select_rows(&rows, known.rows.keys()) == known.rows =>
+            {
+                (known.is_in_view, self.is_record_stored) = (true, false);
+            }
+            (Ok(MigrationJobOutput::ViewRows(_)), _) => {
+                self.repair_view(context, catalog, candidates)
+            }
+            (Err(error), _) => {
+                // Pruned history is normal on a device.
+                tracing::debug!("cannot read the legacy rows yet: {error}");
+                schedule_attempt(&mut self.retry, &mut context.env);
+            }
+        }
+    }
+
+    fn repair_view(&mut self, context: &Context, catalog: &Catalog, candidates: &mut Candidates) {
+        tracing::warn!("the view lacks the certified legacy rows, and is replaced");
+        let snapshot_count = catalog.get_newest_count();
+        self.repaired_count = Some(context.storage.checkpoint_count().max(snapshot_count));
+        candidates.discard_captures();
+        match Some(snapshot_count) > find_legacy_end(context.storage.chain()) {
+            true => candidates.record_divergence(snapshot_count),
+            false => self.view.replay_history(),
+        }
+    }
+
+    /// The certified rows with the signature of a confirmer, if this node has them so or is one.
+    fn find_certified_pages(&self, context: &Context) -> Option<Vec<SignedPage>> {
+        let known = self.get_certified_rows()?;
+        match context.storage.is_confirmer(&context.env.key()) {
+            true => Some(sign_rows(&context.env, Provenance::CERTIFIED, &known.rows)),
+            false => Some(known.pages.clone()).filter(|pages| !pages.is_empty()),
+        }
+    }
+
+    pub fn answer_request(&self, call: Call<LegacyRowsRequest>, context: &mut Context) {
+        let pages = self.find_certified_pages(context);
+        call.responder.send_result(&mut context.env, pages.as_ref());
+    }
+
+    pub fn handle_response(
+        &mut self,
+        (_, pages): (LegacyRowsRequest, Vec<SignedPage>),
+        context: &Context,
+    ) {
+        let mut assembly = PageAssembly::default();
+        let mut results = pages
+            .into_iter()
+            .map(|page| assembly.add_page(&context.env.database(), page));
+        if let Some(Ok(signed)) = results.find_map(Result::transpose)
+            && signed.provenance == Provenance::CERTIFIED
+            && context.storage.is_confirmer(&signed.signer)
+            && self.find_certified_pages(context).is_none()
+        {
+            self.adopt_rows(signed.rows, false, signed.pages);
+        }
+    }
+
+    /// Encodes the certified rows as batch records of a bundle, or else the rows that this node shows.
+    pub fn export_pages(&self, context: &Context) -> Vec<Bytes> {
+        let Some((table, legacy_end)) = self.find_table(context.storage.chain()) else {
+            return Vec::new();
+        };
+        let pages = self.find_certified_pages(context).or_else(|| {
+            let reader = self.view.read(ViewKind::Confirmed)?;
+            let has_rows = (2..=LAST_RULES_VERSION).contains(&reader.chain().rules_version());
+            let rows = has_rows.then(|| table.read_all_rows(&reader))?.ok()?;
+            Some(sign_rows(&context.env, Provenance::SHOWN, &rows))
+        });
+        (pages.iter().flatten())
+            .map(|page| encode_batch(legacy_end, page))
+            .collect()
+    }
+
+    /// Handles the batch record `bytes` of a bundle, for which [`is_legacy_page`] holds.
+    pub fn import_page(&mut self, env: &Environment, bytes: &[u8]) -> Result<(), DecodeError> {
+        let (legacy_end, page) = decode_batch(bytes)?;
+        if let Some(signed) = self.assembly.add_page(&env.database(), page)? {
+            self.imported = Some((legacy_end, signed));
+        }
+        Ok(())
+    }
+}
