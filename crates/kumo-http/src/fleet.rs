@@ -22,8 +22,6 @@ pub enum TransferUnit {
     Entries,
     /// Chunks of a snapshot.
     SnapshotChunks,
-    /// Confirmed checkpoints.
-    Checkpoints,
 }
 
 /// One direction of a merge.
@@ -45,7 +43,6 @@ impl From<kumo_node::Transfer> for Transfer {
             unit: match transfer.unit {
                 kumo_node::TransferUnit::Entries => TransferUnit::Entries,
                 kumo_node::TransferUnit::SnapshotChunks => TransferUnit::SnapshotChunks,
-                kumo_node::TransferUnit::Checkpoints => TransferUnit::Checkpoints,
             },
             completed_count: transfer.completed_count,
             total_count: (transfer.completed_count).saturating_add(transfer.remaining_count),
@@ -106,8 +103,10 @@ pub struct FleetItem {
     site: Option<String>,
     /// The version of its program.
     version: Option<String>,
-    /// The newest rules version that its program implements. An earlier release reports none.
+    /// The newest rules version that its program implements.
     newest_rules_version: Option<u32>,
+    /// Whether it was last seen with a release that cannot connect. Its writes merge after its upgrade, or by bundle.
+    needs_upgrade: bool,
     /// Whether it is in contact now.
     connected: Option<bool>,
     /// The last contact in milliseconds since 1970, by this node's clock. It is the present while connected.
@@ -131,7 +130,8 @@ impl From<&FleetMember> for FleetItem {
             roles: state.member.roles.iter().collect(),
             site: state.profile.site.clone(),
             version: state.profile.version.clone(),
-            newest_rules_version: state.newest_rules_version,
+            newest_rules_version: state.profile.rules_version,
+            needs_upgrade: state.profile.needs_upgrade,
             connected: state.contact_age_ms.map(|_| state.is_connected),
             last_contact_ms: state.last_contact_ms,
             last_contact: time.map(|time| format!("{time:.0}")),

@@ -15,7 +15,6 @@ mod events;
 pub mod fleet;
 mod history;
 pub mod hub;
-mod hub_queries;
 mod idempotency_keys;
 pub mod invitations;
 mod ledger;

@@ -7,10 +7,7 @@ use axum::serve::ListenerExt;
 use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node};
 use kumo_platform::tcp::{bind_listener, limit_unsent_bytes};
 
-use crate::{
-    build_router, hub_queries::serve_searches, rules::upgrade_rules_when_supported,
-    server::serve_connections,
-};
+use crate::{build_router, server::serve_connections};
 
 /// Binds the API's address. The returned future answers requests until `node` stops.
 pub fn serve_api(
@@ -35,8 +32,6 @@ pub fn serve_api(
     let router = build_router(node.clone(), directory.read_api_token()?);
     let node = node.clone();
     let server = async move {
-        tokio::spawn(serve_searches(node.clone()));
-        tokio::spawn(upgrade_rules_when_supported(node.clone()));
         serve_connections(listener, router, node.wait_until_stopped()).await;
         Ok(())
     };

@@ -172,7 +172,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
     let chain = reader.as_ref().map(|reader| reader.chain());
     let rules_version = chain.map(|chain| chain.rules_version());
     let rules_notice = match rules_version.filter(|_| state == NodeState::Ready) {
-        Some(version) => describe_old_rules(node, version, replica.roles).await?,
+        Some(version) => describe_old_rules(node, version).await?,
         None => None,
     };
     let plan_notice = chain.and_then(|chain| describe_exceeded_plan(node, chain));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kumo_log::codec;
 use kumo_replica::{ApplicationQuery, Destination, PingRequest, Reply, Request, RpcRequest};
 
-use crate::{Node, NodeError};
+use crate::{Node, NodeError, node::WeakNode};
 
 /// A longer answer is not sent. It leaves room below the size limit of a message.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -59,18 +59,17 @@ impl Node {
         let response = self.call_hub(&PingRequest, timeout).await?;
         Ok(response.map(|response| response.checkpoint_count))
     }
+}
 
-    /// Answers members' calls of [`query_hub`](Self::query_hub) one at a time, until the node stops.
-    /// Call it at most once per node.
-    pub async fn serve_hub_queries<F: Future<Output = Option<Bytes>>>(
-        &self,
-        mut answer_query: impl FnMut(Bytes) -> F,
-    ) {
-        let mut answer = None;
-        while let Ok(Reply::Query(query)) = self.send_request(Request::ServeQuery(answer)).await {
-            answer = answer_query(query)
-                .await
-                .filter(|answer| answer.len() <= MAX_ANSWER_BYTES);
-        }
+/// Answers members' calls of [`Node::query_hub`] one at a time, until the node stops.
+pub(crate) async fn serve_searches(node: WeakNode) {
+    let mut answer = None;
+    while let Some(reply) =
+        (node.upgrade()).map(|node| node.queue_request(Request::ServeQuery(answer.take())))
+        && let Ok(Ok(Reply::Query(query))) = reply.await
+        && let Some(node) = node.upgrade()
+    {
+        answer =
+            (node.answer_search(query).await).filter(|answer| answer.len() <= MAX_ANSWER_BYTES);
     }
 }

@@ -54,6 +54,7 @@ mod marker;
 mod node;
 mod origin;
 mod recovery;
+mod rules_upgrade;
 mod runtime;
 mod searches;
 mod settings;

@@ -155,7 +155,12 @@ impl Node {
         if let Some(requests) = inner.runtime.transport.take_enrolment_requests() {
             tokio::spawn(serve_enrolments(Arc::downgrade(&inner), requests));
         }
-        tokio::spawn(maintain_index(WeakNode(Arc::downgrade(&inner))));
+        let create_weak_node = || WeakNode(Arc::downgrade(&inner));
+        tokio::spawn(maintain_index(create_weak_node()));
+        tokio::spawn(crate::hub_queries::serve_searches(create_weak_node()));
+        tokio::spawn(crate::rules_upgrade::upgrade_rules_when_supported(
+            create_weak_node(),
+        ));
         Ok(Self { inner })
     }
 
@@ -470,6 +475,16 @@ impl Node {
         self.wait_until_stopped().await
     }
 
+    /// Unlike [`Self::send_request`], the result does not keep the node running.
+    pub(crate) fn queue_request(
+        &self,
+        request: Request,
+    ) -> oneshot::Receiver<Result<Reply, crate::runtime::RequestFailure>> {
+        let (sender, receiver) = oneshot::channel();
+        (self.shared().inbox).push_local(LocalWork::Request(request, sender));
+        receiver
+    }
+
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, NodeError> {
         if self.shared().is_stopped() {
             return Err(NodeError::Stopped);
@@ -483,11 +498,7 @@ impl Node {
                 | Request::Call(_)
                 | Request::ServeQuery(_)
         );
-        let (sender, receiver) = oneshot::channel();
-        self.shared()
-            .inbox
-            .push_local(LocalWork::Request(request, sender));
-        let (error, is_uncertain) = match receiver.await {
+        let (error, is_uncertain) = match self.queue_request(request).await {
             Ok(Ok(reply)) => return Ok(reply),
             Ok(Err(failure)) => (failure.error.into(), failure.is_storage_stopped),
             Err(_) => (NodeError::Stopped, true),

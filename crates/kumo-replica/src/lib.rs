@@ -28,7 +28,10 @@ pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
 pub use context::calls::Hop;
 pub use context::jobs::{Job, JobResult};
 pub use context::records::copy_idempotency_records;
-pub use fleet::{FleetMember, MemberProfile, MergeProgress, SiteMerge, Transfer, TransferUnit};
+pub use fleet::{
+    FleetMember, MemberProfile, MergeProgress, OldMembersRequest, SiteMerge, Transfer,
+    TransferUnit, format_names,
+};
 pub use interface::{
     Idempotency, Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
     Time,

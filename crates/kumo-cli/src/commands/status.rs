@@ -245,7 +245,6 @@ fn describe_merge(merge: &SiteMerge) -> String {
         let unit = match transfer.unit {
             TransferUnit::Entries => "entries",
             TransferUnit::SnapshotChunks => "snapshot chunks",
-            TransferUnit::Checkpoints => "checkpoints",
         };
         let [completed, total] = [transfer.completed_count, transfer.total_count].map(HumanCount);
         Some(format!("{verb} {completed} of {total} {unit}, "))

@@ -125,7 +125,7 @@ fn encode_reports(keys: &[PublicKey], site: &str, log_count: u8) -> bytes::Bytes
         log: LogId([index; 16]),
         length: u64::MAX,
     }));
-    let profile = (Some(site), None::<&str>);
+    let profile = (Some(site), None::<&str>, Some(4_u32), false);
     let reports = Vec::from_iter(
         keys.iter()
             .map(|key| (key, 1_u8, Some(profile), Some(&heads), None::<()>)),

@@ -22,7 +22,6 @@ mod member_guards;
 mod members;
 mod mock_peer;
 mod names;
-mod old_admins;
 mod operations;
 mod policies;
 mod preview_tombstones;

@@ -4,12 +4,10 @@ mod legacy_deliveries;
 mod row_conversion;
 
 use kumo_node::DataDirectory;
-use kumo_sync::replication::{Message, Topic};
 use serde_json::{Value, json};
 
 use crate::corrections::correct_all_groups;
 use crate::formats::start_with_first_rules;
-use crate::mock_peer::MockPeer;
 use crate::support::{TIMEOUT, TestNode, wait_until};
 
 const COMMAND: &str = "kumo rules upgrade";
@@ -133,7 +131,7 @@ fn an_admin_device_learns_the_releases_of_the_hubs_from_its_hub() {
 }
 
 #[test]
-fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
+fn the_upgrade_is_refused_until_every_hub_shows_that_it_implements_the_rules() {
     let hub = start_hub();
     let mut old_hub = hub.start_member("old", &["reader"]);
     hub.post(
@@ -141,36 +139,15 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
         &json!({"name": "old", "roles": ["confirmer"]}),
     )
     .expect_ok();
+    let _third_hub = hub.start_member("third", &["reader"]);
+    hub.post(
+        "/v1/members?timeout_ms=60000",
+        &json!({"name": "third", "roles": ["confirmer"]}),
+    )
+    .expect_ok();
     old_hub.terminate();
-    let get_fleet_item = || hub.get_items("/v1/fleet?search=old")[0].take();
-    wait_until("the hub has lost its link", || {
-        get_fleet_item()["connected"] != true
-    });
-    let identity = DataDirectory::new(old_hub.data_directory())
-        .read_identity()
-        .unwrap();
-    let peer = MockPeer::connect(&identity, &hub);
-    // One report of a connected member with no site, backlog or merge.
-    let report = (
-        identity.public_key(),
-        1_u8,
-        Some((None::<&str>, Some("0.1.0"))),
-        None::<u8>,
-        None::<u8>,
-    );
-    peer.send_message(
-        Message::Topic {
-            topic: Topic::FLEET,
-            is_bulk: false,
-            body: kumo_log::codec::encode(&(0_u8, vec![report])).into(),
-        }
-        .encode(),
-    );
-    wait_until("the hub knows the release", || {
-        get_fleet_item()["version"] == "0.1.0"
-    });
     hub.post("/v1/rules/upgrade", &json!({}))
-        .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
+        .assert_error(409, "old_hub", "not shown for old");
 }
 
 #[test]
@@ -188,9 +165,8 @@ fn an_admin_device_without_a_hub_does_not_raise_the_rules() {
     assert_eq!(status["own_unconfirmed_count"], 0);
 }
 
-/// A hub without the HTTP server answers no query, with the same result as a relay of release 0.1.0.
 #[test]
-fn an_admin_device_raises_the_rules_without_an_answer_to_its_query() {
+fn an_admin_device_raises_the_rules_through_an_embedded_hub() {
     let mut hub = start_hub();
     let mut laptop = hub.start_member("laptop", &["admin"]);
     laptop.terminate();

@@ -57,6 +57,7 @@
  * @property {string[]} roles
  * @property {string | null} site
  * @property {string | null} version
+ * @property {boolean} needs_upgrade
  * @property {boolean | null} connected
  * @property {number | null} last_contact_ms
  * @property {number | null} seconds_since_contact

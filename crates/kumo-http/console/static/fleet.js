@@ -73,7 +73,7 @@ export async function renderFleet({ site, search, after, limit }, status) {
     cells: [
       addDetail(member.name, member.roles.join(", ")),
       member.site ?? "",
-      member.version ?? "",
+      member.needs_upgrade ? addDetail("Needs an upgrade", member.version ?? "") : (member.version ?? ""),
       describeContact(member, status),
       member.unconfirmed_count?.toLocaleString() ?? "",
       member.merge ? createMergeSummary("Merging", member.merge) : "",

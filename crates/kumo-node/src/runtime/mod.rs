@@ -35,7 +35,7 @@ use tokio::sync::watch;
 use self::clock::Clock;
 use self::disk_watchdog::{CallCounter, DiskState};
 use self::inbox::Inbox;
-pub(crate) use self::inbox::LocalWork;
+pub(crate) use self::inbox::{LocalWork, RequestFailure};
 use self::priority::Priority;
 pub(crate) use self::startup::start_runtime;
 use crate::SetupError;

@@ -20,6 +20,7 @@ impl Method {
     pub(crate) const OUTCOMES: Self = Self(6);
     pub(crate) const REQUEST_TAGS: Self = Self(16);
     pub(crate) const LEGACY_ROWS: Self = Self(7);
+    pub(crate) const OLD_MEMBERS: Self = Self(8);
 }
 
 /// Who is to answer a request.

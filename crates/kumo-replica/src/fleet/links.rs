@@ -42,6 +42,11 @@ impl LinkMonitor {
         self.observed_keys = keys;
     }
 
+    /// The members whose last connection was refused because of their release.
+    pub fn outdated_keys(&self) -> &BTreeSet<kumo_log::PublicKey> {
+        &self.observed_keys.outdated
+    }
+
     /// Whether this node's route ends at confirmers that are no majority.
     pub fn reaches_minority(&self) -> bool {
         self.observed_keys.minority_confirmer.is_some()

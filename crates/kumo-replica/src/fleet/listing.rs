@@ -1,15 +1,39 @@
 //! The fleet and its merges, as operators see them.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use kumo_chain::Member;
 use kumo_log::{LogId, PublicKey};
+use serde::{Deserialize, Serialize};
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
+use crate::context::Context;
 use crate::context::{environment::Environment, storage::ChainStorage};
+use crate::rpc::{Call, Method, RpcRequest};
 
 /// The most merges in a status.
 const MAX_LISTED_MERGES: usize = 8;
+
+/// Asks a confirmer for the names of the members that have not reported support for this rules version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OldMembersRequest(pub u32);
+
+impl RpcRequest for OldMembersRequest {
+    const METHOD: Method = Method::OLD_MEMBERS;
+    type Response = Vec<String>;
+}
+
+/// Quotes the first ten of `names`, and counts the others.
+pub fn format_names(names: &[String]) -> String {
+    let mut texts = Vec::from_iter(names.iter().take(10).map(|name| format!("{name:?}")));
+    if names.len() > texts.len() {
+        texts.push(format!("and {} more", names.len() - texts.len()));
+    }
+    texts.join(", ")
+}
 
 /// What a node knows about one member.
 #[derive(Clone, Debug)]
@@ -18,8 +42,6 @@ pub struct FleetMember {
     pub member: Member,
     /// Its site and version at the last contact.
     pub profile: MemberProfile,
-    /// The newest rules version that it implemented at the last contact. Earlier releases report none.
-    pub newest_rules_version: Option<u32>,
     /// Whether it is in contact now.
     pub is_connected: bool,
     /// The time since the last contact, which is 0 while it lasts.
@@ -86,7 +108,6 @@ impl FleetMonitor {
             let contact_age_ms = record.get_age_ms(now_ms);
             FleetMember {
                 member: member.clone(),
-                newest_rules_version: record.profile.take_rules_version(),
                 profile: record.profile,
                 is_connected: record.is_connected,
                 contact_age_ms,
@@ -103,6 +124,31 @@ impl FleetMonitor {
             .members()
             .map(describe_member)
             .collect()
+    }
+
+    pub fn answer_old_members_request(&self, call: Call<OldMembersRequest>, context: &mut Context) {
+        let mut members = self.list_members(&context.storage, &context.env);
+        members.retain(|state| state.profile.rules_version < Some(call.request.0));
+        members.sort_by_key(|state| !context.storage.is_confirmer(&state.member.key));
+        let names = members.into_iter().map(|state| state.member.name).collect();
+        call.responder.send_response(&mut context.env, &names);
+    }
+
+    /// Names those of the refused `keys` that have not been upgraded since.
+    pub fn describe_outdated_members(
+        &self,
+        storage: &ChainStorage,
+        keys: &BTreeSet<PublicKey>,
+    ) -> Option<String> {
+        let needs_upgrade = |key: &&PublicKey| {
+            (self.table.records().get(key)).is_some_and(|record| record.profile.needs_upgrade)
+        };
+        let names = Vec::from_iter(
+            keys.iter()
+                .filter(needs_upgrade)
+                .filter_map(|key| storage.find_name(key)),
+        );
+        (!names.is_empty()).then(|| format!("these members run a release that cannot connect: {}; upgrade each, or import its bundle to merge its writes", format_names(&names)))
     }
 
     /// Whether the member `key` has been in contact, and is not now.

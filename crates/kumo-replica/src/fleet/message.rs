@@ -13,8 +13,6 @@ use super::progress::MergeProgress;
 pub(super) const MAX_BACKLOG_LOGS: usize = 64;
 /// The longest site or version.
 const MAX_TEXT_BYTES: usize = 128;
-/// Precedes the rules version in a profile's `version`, a text that earlier releases store and pass on unchanged.
-const RULES_SEPARATOR: &str = "+rules.";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum FleetMessage {
@@ -40,29 +38,33 @@ impl FleetMessage {
     }
 }
 
-/// What a node says about itself.
+/// A member's site and program.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberProfile {
     /// Its site.
     pub site: Option<String>,
     /// The version of its program.
     pub version: Option<String>,
+    /// The newest rules version that its program implements.
+    pub rules_version: Option<u32>,
+    /// Whether it has been seen only with a release that has an older link protocol.
+    pub needs_upgrade: bool,
 }
 
 impl MemberProfile {
     /// The profile of a program of `release` that implements the rules up to `rules_version`.
     pub fn new(site: Option<String>, release: &str, rules_version: u32) -> Self {
-        let version = Some(format!("{release}{RULES_SEPARATOR}{rules_version}"));
-        Self { site, version }
+        Self {
+            site,
+            version: Some(release.to_owned()),
+            rules_version: Some(rules_version),
+            needs_upgrade: false,
+        }
     }
 
-    /// Removes the rules version from `version`, and returns it. Earlier releases report none.
-    pub(super) fn take_rules_version(&mut self) -> Option<u32> {
-        let version = self.version.as_mut()?;
-        let (release, rules_version) = version.split_once(RULES_SEPARATOR)?;
-        let rules_version = rules_version.parse().ok()?;
-        version.truncate(release.len());
-        Some(rules_version)
+    /// Orders what is known about the member's release. An upgrade cannot be undone, so a greater rank is newer.
+    pub(super) fn get_rank(&self) -> (bool, bool) {
+        (self.rules_version.is_some(), self.needs_upgrade)
     }
 }
 

@@ -29,7 +29,7 @@ use kumo_sync::{
 use rand::RngExt;
 
 pub use self::{
-    listing::{FleetMember, SiteMerge},
+    listing::{FleetMember, OldMembersRequest, SiteMerge, format_names},
     message::MemberProfile,
     progress::{MergeProgress, Transfer, TransferUnit},
 };
@@ -105,6 +105,15 @@ impl FleetMonitor {
 
     pub fn set_profile(&mut self, profile: MemberProfile) {
         self.profile = profile;
+    }
+
+    /// Records the members whose connections were refused because of their release.
+    pub fn record_outdated_members(&mut self, keys: &BTreeSet<PublicKey>) {
+        for key in keys {
+            self.table.update_record(*key, |record| {
+                record.profile.needs_upgrade = record.profile.rules_version.is_none();
+            });
+        }
     }
 
     /// Grows with every change of a member's contact, backlog or merge.

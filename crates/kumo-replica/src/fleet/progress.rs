@@ -22,8 +22,6 @@ pub enum TransferUnit {
     Entries,
     /// The chunks of a snapshot.
     SnapshotChunks,
-    /// Checkpoints, from a peer that does not report its confirmed length.
-    Checkpoints,
 }
 
 /// One direction of a merge.
@@ -84,7 +82,6 @@ impl TransferMeter {
         }
         let (min_count, first_position) = match unit {
             TransferUnit::Entries => (MIN_MERGE_ENTRIES, position),
-            TransferUnit::Checkpoints => (2, position),
             TransferUnit::SnapshotChunks => (1, 0),
         };
         if self.start.is_none() && remaining_count < min_count {

@@ -16,6 +16,8 @@ use super::{
 use crate::{Time, context::records::RecordKind};
 
 const MAX_CLOCK_DRIFT_MS: u64 = 2000;
+/// The first byte of a stored [`MemberRecord`]. Up to release 0.2.0, a record starts with 0 or 1.
+const RECORD_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MemberRecord {
@@ -31,6 +33,37 @@ pub(super) struct MemberRecord {
 }
 
 impl MemberRecord {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        if let Some(bytes) = bytes.strip_prefix(&[RECORD_VERSION]) {
+            return codec::decode("member record", bytes).ok();
+        }
+        let (site, version, is_connected, contact_ms, is_estimate, backlog): (
+            _,
+            Option<&str>,
+            _,
+            _,
+            _,
+            _,
+        ) = codec::decode("member record", bytes).ok()?;
+        let version = version
+            .and_then(|version| version.split("+rules.").next())
+            .map(str::to_owned);
+        let profile = MemberProfile {
+            site,
+            version,
+            rules_version: None,
+            needs_upgrade: true,
+        };
+        Some(Self {
+            profile,
+            is_connected,
+            contact_ms,
+            is_estimate,
+            backlog,
+            is_restored: true,
+        })
+    }
+
     /// Returns whether `time_ms` is now the last contact. An estimate replaces no other time.
     pub fn record_contact(&mut self, time_ms: i64, is_estimate: bool) -> bool {
         let is_newer = (self.contact_ms).is_none_or(|known_ms| !is_estimate && time_ms >= known_ms);
@@ -108,8 +141,11 @@ impl MemberTable {
             .max(0);
         table.origin_ms = clock.time_ms.saturating_add(downtime_ms) - table.get_time_ms(time);
         table.restored_origins = clock.peer_origins;
-        for (key, mut record) in RecordKind::FleetMember.read_all::<MemberRecord>(storage) {
-            let Ok(key) = key[1..].try_into().map(PublicKey) else {
+        for (key, bytes) in storage.iter_records(&RecordKind::FleetMember.build_key(&[])) {
+            let (Ok(key), Some(mut record)) = (
+                key[1..].try_into().map(PublicKey),
+                MemberRecord::decode(bytes),
+            ) else {
                 continue;
             };
             if std::mem::take(&mut record.is_connected) {
@@ -146,7 +182,9 @@ impl MemberTable {
         changes.extend(self.unsaved_keys.iter().map(|key| {
             let record_key = RecordKind::FleetMember.build_key(&key.0);
             match self.records.get(key) {
-                Some(record) => RecordChange::put(&record_key, codec::encode(record)),
+                Some(record) => {
+                    RecordChange::put(&record_key, codec::encode(&(RECORD_VERSION, record)))
+                }
                 None => RecordChange::delete(&record_key),
             }
         }));
@@ -239,7 +277,9 @@ impl MemberTable {
                     false
                 }
             };
-            if let Some(profile) = report.profile.filter(|_| is_newest) {
+            if let Some(profile) = report.profile
+                && (profile.get_rank(), is_newest) > (record.profile.get_rank(), false)
+            {
                 record.profile = profile;
             }
             if let Some(backlog) = report.backlog.filter(|_| is_newest) {

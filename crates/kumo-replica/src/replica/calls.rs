@@ -88,6 +88,9 @@ impl Replica {
                 .snapshots
                 .migration
                 .answer_request(call.decode(env)?, context),
+            Method::OLD_MEMBERS => self
+                .fleet
+                .answer_old_members_request(call.decode(env)?, context),
             _ => call.send_failure(env),
         }
         Some(())

@@ -229,7 +229,10 @@ impl Replica {
                 .context
                 .peers
                 .record_bulk_progress(time.monotonic, link),
-            Input::KeysObserved(keys) => self.links.set_observed_keys(keys),
+            Input::KeysObserved(keys) => {
+                self.fleet.record_outdated_members(&keys.outdated);
+                self.links.set_observed_keys(keys);
+            }
             Input::Synced(result) => self.finish_sync(result),
             Input::ViewPublished => {}
             Input::JobFinished(result) => self.route_job_output(*result.0),

@@ -441,6 +441,10 @@ impl StatusSources<'_> {
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));
         problems.extend(self.links.describe_listener_problem());
+        problems.extend(
+            self.fleet
+                .describe_outdated_members(storage, self.links.outdated_keys()),
+        );
         problems.extend(self.snapshots.describe_problems());
         problems.extend(self.divergence.views.describe_problem(storage));
         problems.extend(self.replicator.describe_problems(storage.graph()));
