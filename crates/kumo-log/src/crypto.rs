@@ -21,8 +21,6 @@ pub enum Domain {
     Snapshot = 5,
     /// A member's statement of the legacy rows.
     LegacyRows = 6,
-    /// A confirmer's report of why it has no quorum, or an admin's word that disks are intact.
-    Recovery = 9,
     /// The response to a member's request.
     Response = 15,
     /// A member's announcement of its address.

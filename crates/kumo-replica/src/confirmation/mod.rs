@@ -11,7 +11,7 @@ pub(crate) mod pack_jobs;
 pub(crate) mod partition_merge;
 pub(crate) mod protocol_raise;
 pub(crate) mod quorum_report;
-pub(crate) mod quorum_report_relay;
+pub(crate) mod quorum_requests;
 
 use std::{collections::BTreeMap, time::Duration};
 

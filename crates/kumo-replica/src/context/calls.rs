@@ -21,6 +21,8 @@ impl Method {
     pub(crate) const REQUEST_TAGS: Self = Self(16);
     pub(crate) const LEGACY_ROWS: Self = Self(7);
     pub(crate) const OLD_MEMBERS: Self = Self(8);
+    pub(crate) const QUORUM_REPORT: Self = Self(9);
+    pub(crate) const TRUST_DISK: Self = Self(10);
 }
 
 /// Who is to answer a request.

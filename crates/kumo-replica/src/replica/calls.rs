@@ -5,6 +5,7 @@ use kumo_sync::topology::LinkId;
 use super::Replica;
 use crate::{
     RequestId,
+    confirmation::quorum_requests::answer_trust_request,
     context::calls::RpcCommand,
     membership::proofs::answer_attestation_request,
     membership::revocations::{RevocationRequest, deliver_revocation},
@@ -88,6 +89,8 @@ impl Replica {
                 .snapshots
                 .migration
                 .answer_request(call.decode(env)?, context),
+            Method::QUORUM_REPORT => self.quorum_reports.add_call(call.decode(env)?, env),
+            Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
             Method::OLD_MEMBERS => self
                 .fleet
                 .answer_old_members_request(call.decode(env)?, context),
@@ -130,6 +133,9 @@ impl Replica {
                 context,
                 self.writer.idempotency_records_mut(),
             ),
+            Method::QUORUM_REPORT => self
+                .quorum_reports
+                .handle_response(call.decode()?, call.signer),
             _ => {}
         }
         Some(())

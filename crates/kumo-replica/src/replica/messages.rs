@@ -162,12 +162,7 @@ impl Replica {
         let body = TopicBody { bytes: body, limit };
         match topic {
             Topic::FLEET => self.fleet.handle_message(context, link, body.decode()?),
-            Topic::QUORUM_REPORT if self.is_observer => {}
-            Topic::QUORUM_REPORT if !context.storage.has_chain() => {
-                self.recovery.handle_before_genesis(link, body.bytes)
-            }
             _ if !context.storage.has_chain() => {}
-            Topic::QUORUM_REPORT => self.recovery.handle_recovery(context, link, body.bytes),
             Topic::RPC if is_member => self.route_rpc_message(link, body.decode()?),
             Topic::CHAIN_COMPARISON => self.divergence.handle_comparison(
                 &context.storage,

@@ -21,7 +21,7 @@ use kumo_view::ViewHandle;
 
 use crate::{
     Input, MessageJob, OpenError, Output, ReplicaConfig, RequestId, SnapshotConfig, Status, Time,
-    confirmation::{ConfirmationDriver, anchors::Anchoring, quorum_report_relay::RecoveryRelay},
+    confirmation::{ConfirmationDriver, anchors::Anchoring, quorum_requests::QuorumReports},
     context::{
         Context, environment::Environment, event::Event, group_commit::GroupCommit,
         records::RecordKind, storage::ChainStorage,
@@ -68,7 +68,7 @@ pub struct Replica {
     membership: MembershipChanges,
     missing_logs: MissingLogs,
     readiness: Readiness,
-    recovery: RecoveryRelay,
+    quorum_reports: QuorumReports,
     removed_upload: RemovedUpload,
     replicator: Replicator,
     revocations: Revocations,
@@ -115,7 +115,7 @@ impl Replica {
             missing_logs: MissingLogs::default(),
             readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length)
                 .with_pending_loss(disk.pending_loss),
-            recovery: RecoveryRelay::default(),
+            quorum_reports: QuorumReports::default(),
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),
             revocations: Revocations::open(&storage, &view, &env),
@@ -320,7 +320,7 @@ impl Replica {
             links: &self.links,
             missing_logs: &self.missing_logs,
             readiness: &self.readiness,
-            recovery: &self.recovery,
+            quorum_reports: &self.quorum_reports,
             replicator: &self.replicator,
             snapshots: &self.snapshots,
             stalls: &self.stalls,
@@ -374,7 +374,6 @@ impl Replica {
         self.replicator.remove_link(link);
         self.divergence.remove_link(link);
         self.rpc.remove_link(&mut self.context, link);
-        self.recovery.remove_link(link);
         self.revocations.remove_link(link);
         self.snapshots.remove_link(link);
         self.member_updates.remove_link(link);

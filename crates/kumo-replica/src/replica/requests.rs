@@ -187,7 +187,7 @@ impl Replica {
                 Reply::Fleet(self.fleet.list_members(&context.storage, &context.env))
             }
             Request::TrustHubs(names) => {
-                self.recovery
+                self.quorum_reports
                     .trust_hubs(context, &self.confirmation, &names)?;
                 Reply::Done
             }
@@ -198,7 +198,7 @@ impl Replica {
             }
             Request::TrustDisk { accepts_data_loss } => {
                 let cause = match self.confirmation.machine() {
-                    Some(machine) if machine.is_halted() => self.recovery.describe_quorum(
+                    Some(machine) if machine.is_halted() => self.quorum_reports.describe_quorum(
                         &context.storage,
                         &self.readiness,
                         &self.confirmation,

@@ -8,7 +8,7 @@ use kumo_view::ViewHandle;
 use crate::{
     BlockedWriter,
     confirmation::{
-        ConfirmationDriver, quorum_report::CONFLICT_PROBLEM, quorum_report_relay::RecoveryRelay,
+        ConfirmationDriver, quorum_report::CONFLICT_PROBLEM, quorum_requests::QuorumReports,
     },
     context::{Context, records::RecordKind, storage::ChainStorage},
     fleet::{
@@ -134,7 +134,7 @@ pub(crate) struct StatusSources<'a> {
     pub links: &'a LinkMonitor,
     pub missing_logs: &'a MissingLogs,
     pub readiness: &'a Readiness,
-    pub recovery: &'a RecoveryRelay,
+    pub quorum_reports: &'a QuorumReports,
     pub replicator: &'a Replicator,
     pub snapshots: &'a SnapshotManager,
     pub stalls: &'a StallMonitor,
@@ -208,7 +208,7 @@ impl StatusSources<'_> {
             });
         if !status.has_quorum
             && let Some((_, report)) =
-                self.recovery
+                self.quorum_reports
                     .find_report(storage, self.confirmation, &self.context.env)
         {
             status.resumable_hubs = report.list_resumable_hubs();
@@ -335,7 +335,7 @@ impl StatusSources<'_> {
         if let Some(removal) = self.describe_removal(storage) {
             return removal;
         }
-        if let Some(explanation) = self.recovery.describe_quorum(
+        if let Some(explanation) = self.quorum_reports.describe_quorum(
             storage,
             self.readiness,
             self.confirmation,

@@ -21,7 +21,7 @@ pub(crate) enum Step {
     UpdateLinks,
     CompareChains,
     SendMemberUpdates,
-    RelayQuorumReports,
+    ExchangeQuorumReports,
     ProbeDisk,
     SelectCheckpointSources,
     ReattachEntries,
@@ -67,7 +67,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::UpdateLinks,
     Step::CompareChains,
     Step::SendMemberUpdates,
-    Step::RelayQuorumReports,
+    Step::ExchangeQuorumReports,
     Step::ProbeDisk,
     // 5. Replicate.
     Step::SelectCheckpointSources,

@@ -150,7 +150,10 @@ impl Replica {
             Step::SendMemberUpdates => self
                 .member_updates
                 .send_member_updates(context, &self.snapshots),
-            Step::RelayQuorumReports => self.recovery.advance(context, &self.confirmation),
+            Step::ExchangeQuorumReports => {
+                self.quorum_reports
+                    .advance(context, &self.confirmation, &self.rpc)
+            }
             Step::SelectCheckpointSources => self.replicator.select_checkpoint_sources(
                 &mut context.peers,
                 &mut context.env,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kumo_log::{Hash, PublicKey};
 use kumo_sync::{
     replication::{Access, Peer, Peers, TopicMessage},
-    topology::LinkId,
+    topology::{LinkId, LinkKind},
 };
 use rand::RngExt;
 
@@ -21,7 +21,7 @@ use crate::{
     Reply, RequestId,
     context::{
         Context,
-        calls::{Destination, Hop, OutgoingCall, ReturnAddress},
+        calls::{Destination, Hop, Method, OutgoingCall, ReturnAddress},
         environment::Environment,
     },
 };
@@ -109,6 +109,13 @@ impl RpcRouter {
             self.fail_calls(&mut context.env, |other| other.request_hash == request_hash);
         }
         is_local.then(|| build_delivery(request, Vec::new()))
+    }
+
+    /// Whether a request of `method` has neither completed nor failed.
+    pub fn has_pending_call(&self, method: Method) -> bool {
+        self.pending
+            .iter()
+            .any(|pending| pending.call.method == method)
     }
 
     /// Handles a message of the member on `link`.
@@ -321,25 +328,39 @@ fn select_links(
     origin: Option<LinkId>,
 ) -> Vec<LinkId> {
     let Context { storage, peers, .. } = context;
-    let candidates =
-        (peers.iter()).filter(|(link, peer)| Some(*link) != origin && is_reachable(peer));
+    let iter_candidates =
+        || (peers.iter()).filter(|(link, peer)| Some(*link) != origin && is_reachable(peer));
     match request.content.receiver {
         // Any confirmer may have the link to the device's site.
         Some(device) if !storage.is_confirmer(&device) => {
             let is_from_confirmer = storage.is_confirmer(&request.content.sender);
-            let routes = candidates.filter(|(link, peer)| match storage.is_confirmer(&peer.key) {
-                true => is_from_confirmer && origin.is_none(),
-                false => peer.key == device || (is_from_confirmer && locator(*link, &device)),
-            });
+            let routes =
+                iter_candidates().filter(|(link, peer)| match storage.is_confirmer(&peer.key) {
+                    true => is_from_confirmer && origin.is_none(),
+                    false => peer.key == device || (is_from_confirmer && locator(*link, &device)),
+                });
             routes.map(|(link, _)| link).collect()
         }
         receiver => {
-            let routes = candidates
+            let routes = iter_candidates()
                 .filter(|(link, peer)| Some(peer.key) == receiver || peers.is_upward(*link));
             let route = routes.max_by_key(|(link, peer)| {
                 (Some(peer.key) == receiver, peers.route() == Some(*link))
             });
-            Vec::from_iter(route.map(|(link, _)| link))
+            let is_mesh = |link: &LinkId| {
+                peers
+                    .get(*link)
+                    .is_some_and(|peer| peer.kind == LinkKind::Mesh)
+            };
+            match route {
+                Some((link, _)) => vec![link],
+                None if receiver.is_none() || origin.as_ref().is_some_and(is_mesh) => Vec::new(),
+                // A third confirmer may have the link that this one lacks.
+                None => iter_candidates()
+                    .map(|(link, _)| link)
+                    .filter(is_mesh)
+                    .collect(),
+            }
         }
     }
 }

@@ -24,8 +24,6 @@ impl Topic {
     pub const HISTORY_GAP: Self = Self(3);
     /// A decision of the operator of the sending confirmer.
     pub const OPERATOR_REQUEST: Self = Self(4);
-    /// Why the confirmers have no quorum.
-    pub const QUORUM_REPORT: Self = Self(5);
     /// Tells a removed member which of its entries are rejected.
     pub const REVOCATION: Self = Self(6);
     /// Proves to a removed member that the sender is a member.
