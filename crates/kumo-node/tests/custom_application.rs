@@ -266,3 +266,19 @@ async fn a_new_device_gets_a_view_behind_a_relay_that_is_too_old_to_have_one() {
     let peers = tablet.get_status().await.unwrap().peers;
     assert!(peers.iter().all(|peer| peer.key == relay.public_key()));
 }
+
+#[tokio::test]
+async fn an_embedded_hub_answers_a_devices_request_for_the_missing_logs() {
+    let (_root, _hub, directory) = start_versioned_hub().await;
+    let device = Node::start(&directory, VersionedApplication(2), Default::default()).unwrap();
+    let list_logs = async {
+        loop {
+            match device.list_waivable_logs().await {
+                Ok(logs) => break logs,
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    let logs = tokio::time::timeout(Duration::from_secs(60), list_logs).await;
+    assert!(logs.expect("the hub never answers").is_empty());
+}

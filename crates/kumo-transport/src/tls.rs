@@ -257,3 +257,25 @@ impl ClientCertVerifier for KeyVerifier {
         parse_public_key(key).map(|_| ClientCertVerified::assertion())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_link_protocol_3_is_offered_and_opens_a_link() {
+        let tls = Tls::new(
+            &Keypair::from_seed([1; 32]),
+            &DatabaseId([0; 32]),
+            Protocol::Link,
+        );
+        let offered = &tls.connector.config().alpn_protocols;
+        assert!(matches!(&offered[..], [name] if name.starts_with(b"kumo/3/")));
+        for name in &tls.acceptor.config().alpn_protocols {
+            assert_eq!(
+                Protocol::parse(Some(name)).unwrap() == Protocol::Link,
+                offered.contains(name)
+            );
+        }
+    }
+}

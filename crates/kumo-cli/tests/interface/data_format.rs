@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path, get_hashes};
-use crate::support::TestNode;
+use crate::support::{TestNode, wait_until};
 
 fn read_identity(node: &TestNode) -> Value {
     serde_json::from_slice(&fs::read(node.data_directory().join("identity.json")).unwrap()).unwrap()
@@ -66,4 +66,37 @@ fn a_newer_version_is_refused_and_kept() {
     write_version(&node, 3);
     node.assert_command_fails(&["serve", "--no-discovery"], b"", "run a newer release");
     assert_eq!(read_identity(&node)["version"], 3);
+}
+
+#[test]
+fn killed_nodes_of_release_0_2_0_open_whole_and_merge_by_link_and_by_bundle() {
+    let get_path = |name| get_fixture_path("../rules-4").join(name);
+    for uses_bundles in [false, true] {
+        let [hub, mut tablet] = [
+            ("hub", "0ec559ac18d3e980925edbff99c401c9"),
+            ("tablet", "8cf2db92f74ddd4d168785e01ef70e00"),
+        ]
+        .map(|(name, expected_hash)| {
+            let mut node = copy_fixture(&get_path(name));
+            node.start(&[]);
+            node.wait_until_ready();
+            assert_eq!(get_hashes(&node, "latest")[1], expected_hash);
+            node
+        });
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+        if uses_bundles {
+            for (node, name) in [(&hub, "tablet.bundle"), (&tablet, "hub.bundle")] {
+                node.run_json(&["bundle", "import", get_path(name).to_str().unwrap()]);
+            }
+        } else {
+            tablet.kill();
+            tablet.start(&["--peer", &hub.listen_address]);
+        }
+        for (node, view) in [(&hub, "confirmed"), (&tablet, "latest")] {
+            wait_until("the backlog has merged once", || {
+                node.get(&format!("/v1/stock?view={view}")).body["items"][0]["quantity"]
+                    == json!(75)
+            });
+        }
+    }
 }
