@@ -12,7 +12,31 @@ release applied an entry, and rules 2 read those rows. So a view depends on its 
 Two options were rejected from reading. The union of all hubs' tombstones needs no vote, but lets one hub overrule the others. A log entry
 with the choice would be ordered after the entries that it affects, and old nodes would list it as malformed.
 
-## Design
+## The migration snapshot
+
+The agreement below, of release 0.2.0, took about 1,650 lines with hooks in 32 files. Most of them served a node that had replayed
+without the rows: it traced reads, withheld parts of its view, and needed a vote that it could not win.
+
+Now such a node stops at the start of rules 2. It has no later view, so it cannot sign one, and an ordinary certified snapshot is the vote.
+That is option 2 above without its flaw: killed or wiped hubs cannot outvote anyone.
+
+- A snapshot alone was rejected. A hub that is restored from a backup must replay to regain its outcomes, and rules 5 may delete the
+  tombstones. Hubs therefore extract the rows once, and keep the signed pages of 0.2.0 for bundles and for one request.
+- Only the checkpoint that raises the chain's protocol as the candidate was rejected: a restart loses its capture. Every checkpoint is one until a snapshot is certified.
+- A stopped view cannot be published after a restart, so hubs withhold checkpoints from a device that would stop, until they can supply the rows.
+- A first version let a stopped device download the snapshot at once. That won the race against the request for the rows, and the device lost its history.
+- A first version also marked the rows as set when a batch ended at the start of rules 2, although they were unknown. The count of the `counted` fixture was then rejected.
+
+What it costs, against the agreement:
+
+- If most hubs lost their data, the operator imports a bundle on each. Before, one hub with data decided by itself.
+- A device that imports a preview's bundle and restarts has no view, and accepts no write, until it gets the rows. Before, it refused only what depended on them.
+- A hub with a gap under rules 1 cannot extract the rows. Its devices install the snapshot.
+
+With no data of the preview left there is no fix. In one execution 0.1.0 applies the first resolve, and in the other the preview does. The
+histories are equal byte for byte, and a later count is rejected in the first and applied in the second.
+
+## The agreement of 0.2.0
 
 The input is explicit, and the nodes agree on it instead of on views. [The format](../docs/formats/snapshots.md#legacy-rows) has the rule.
 

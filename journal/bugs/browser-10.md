@@ -9,3 +9,5 @@ A model tester found it. The card ended at 0, and the device's stock was 25.
 **Test.** `the_last_page_of_a_hub_must_end_at_the_confirmed_quantity`, and `known_issue_a_wrong_line_of_a_hub_is_served_if_the_card_ends_right`.
 
 **Cost.** Such a card is unavailable until the hub is upgraded.
+
+The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.

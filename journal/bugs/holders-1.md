@@ -11,3 +11,5 @@
   `a_hub_without_the_previews_data_waits_for_a_bundle_with_the_rows`. In `legacy_dependency.rs`, a preview leader derives the raise.
   `known_issue_a_leader_of_the_preview_raises_the_rules_to_version_2` shows that followers still accept it.
 - **Cost:** those hubs refuse reads of rows until the last hub is upgraded.
+
+The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.

@@ -5,3 +5,5 @@
 - **First fix.** A candidate did not answer such a probe. That missed old candidates, and requests with several hubs.
 - **Fix.** The hubs [give no effect](../protocol-version.md) to a membership entry of format 1, under any rules version.
 - **Test.** `an_admin_of_an_earlier_release_adds_no_hub_past_the_plan`, which was an expected failure under rules 2.
+
+The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.

@@ -7,3 +7,5 @@
 - **Rejected:** withholding the raise's checkpoint from old devices. Old relays and bundles would still deliver it, and an old relay
   without it could pass no confirmation to the upgraded devices of its site.
 - **Test:** none, since it needs an old binary.
+
+The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.

@@ -13,3 +13,5 @@ record, and so never compared views. A node now sends its digest again when it r
 That fix was replaced by [legacy rows](../legacy-rows.md), which a device fetches through a relay of any release. The test is now
 `a_new_device_behind_a_relay_shows_only_the_chosen_outcomes_and_replays_them_offline`. The tester's script waits for an unscheduled
 snapshot, which no longer exists. Without that wait it passes with a killed and a new device, behind an upgraded and a 0dcaae3 relay.
+
+The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.

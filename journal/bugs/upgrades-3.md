@@ -5,3 +5,6 @@
 - **Fix.** A data directory shows whether 0dcaae3 wrote it, and its replay then follows 0dcaae3. A wiped hub's view has no vote against an
   inherited one, and signs no snapshot. See [legacy rows](../legacy-rows.md), also for the cost and for what stays open.
 - **Tests.** `an_upgrade_after_a_crash_keeps_the_outcome_that_a_tombstone_decided`, `replayed_rows_never_outvote_inherited_ones`.
+
+With the [migration snapshot](../legacy-rows.md#the-migration-snapshot), a wiped hub computes no such view at all. The second test is now
+`hubs_without_their_data_certify_nothing_until_a_majority_has_a_bundle_with_the_rows`.

@@ -7,3 +7,5 @@
 - **Test:** `a_removed_device_gets_its_revocation_through_a_former_hub`.
 - **Not fixed:** the tester once saw no answer through a relay beside hubs of an earlier release, and inferred that such
   a hub forwards no query. That was not investigated.
+
+The cases with an old program are closed: it [no longer connects](../link-protocol-3.md), which `scripts/check_upgrade.py` checks.

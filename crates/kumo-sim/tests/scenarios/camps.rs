@@ -305,7 +305,6 @@ fn measure_upload_seconds(has_camp_hub: bool) -> Result<u64, Violation> {
 fn a_hub_on_a_slow_uplink_uploads_its_backlog_once() {
     let [hub_seconds, device_seconds] =
         [true, false].map(|has_camp_hub| measure_upload_seconds(has_camp_hub).unwrap());
-    eprintln!("DBG {hub_seconds} {device_seconds}");
     assert!(
         hub_seconds <= 2 * device_seconds,
         "the hub's upload is slower: {hub_seconds} s, and {device_seconds} s from a device"
