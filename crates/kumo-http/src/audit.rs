@@ -19,7 +19,6 @@ use crate::history::{explain_history_error, respond_with_history};
 use crate::lengths::Lengths;
 use crate::limits::MAX_SUBJECT_ID_COUNT;
 use crate::names::resolve_member_name;
-use crate::operations::read_receipt;
 use crate::read::{List, respond_from_scan};
 use crate::request::{PageQuery, Parameters, PathParameter, ReadQuery, deserialize_from_text};
 use crate::state::ApiState;
@@ -214,7 +213,7 @@ pub async fn list_competitors(
         read.open_view(&state).await?,
         move |context| {
             let reader = context.reader;
-            let position = read_receipt(reader, id, own_key)?.position;
+            let position = kumo_node::read_receipt(reader, id, own_key)?.position;
             let conflict = reader.read_history(position, 1)?.remove(0);
             let last_seen_header = conflict
                 .entry()

@@ -10,7 +10,7 @@ use kumo_ledger::reason::{CONDITION_FAILED, NOT_FOUND};
 use kumo_log::batch::MAX_BATCH_BYTES;
 use kumo_log::{EntryId, Hash, codec};
 use kumo_node::{Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions};
-use kumo_view::{Refusal, ViewKind, ViewReader};
+use kumo_view::{ViewKind, ViewReader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -243,18 +243,9 @@ async fn close_group(
                 return lengths.respond(Receipts::default());
             }
             // A concurrent entry has closed one of the conflicts.
-            Err(NodeError::Request(
-                RequestError::Rejected {
-                    reason: NOT_FOUND, ..
-                }
-                | RequestError::Refused {
-                    refusal:
-                        Refusal {
-                            reason: NOT_FOUND, ..
-                        },
-                    ..
-                },
-            )) if has_view_changed(&state.node, digest).await? => {}
+            Err(NodeError::Request(RequestError::Rejected {
+                reason: NOT_FOUND, ..
+            })) if has_view_changed(&state.node, digest).await? => {}
             result => break result?,
         }
     };

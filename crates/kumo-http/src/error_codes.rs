@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use kumo_chain::ChangeError;
 use kumo_ledger::ParseError;
 use kumo_ledger::query::QueryError;
-use kumo_node::{BundleError, NodeError, RequestError};
+use kumo_node::{BundleError, NodeError, ReceiptError, RequestError};
 use kumo_store::StoreError;
 use kumo_view::ViewError;
 
@@ -18,6 +18,7 @@ impl From<NodeError> for ApiError {
                 Self::from(error).mark_possibly_saved()
             }
             NodeError::Request(error) => error.into(),
+            NodeError::Receipt(error) => error.into(),
             NodeError::View(error) => error.into(),
             NodeError::UnmergedWrites => Self::catching_up(error),
             NodeError::HubBusy => Self::new(StatusCode::SERVICE_UNAVAILABLE, "hub_busy", error),
@@ -31,6 +32,26 @@ impl From<NodeError> for ApiError {
     }
 }
 
+impl From<ReceiptError> for ApiError {
+    fn from(error: ReceiptError) -> Self {
+        match &error {
+            ReceiptError::Detached { operation, .. } => {
+                let detail = operation.as_ref().map(|operation| {
+                    let mut json = Vec::new();
+                    kumo_ledger::write_operation_json(operation, &mut json);
+                    format!("its operation is {}", String::from_utf8_lossy(&json))
+                });
+                Self::new(StatusCode::CONFLICT, "entry_detached", error).with_detail(detail)
+            }
+            ReceiptError::Forked(_) => Self::new(StatusCode::CONFLICT, "log_forked", error),
+            // A 4xx would tell a client that retries a write that it is not saved.
+            ReceiptError::Unverified(_) | ReceiptError::OutcomePending(_) => {
+                Self::catching_up(error)
+            }
+        }
+    }
+}
+
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         let (status, code) = match &error {
@@ -39,15 +60,23 @@ impl From<RequestError> for ApiError {
             }
             RequestError::NotWriter => (StatusCode::FORBIDDEN, "not_writer"),
             RequestError::NotAdmin => (StatusCode::FORBIDDEN, "not_admin"),
-            RequestError::Rejected { reason, .. } => {
+            RequestError::Rejected {
+                reason,
+                message: None,
+                ..
+            } => {
                 let message = format!(
                     "nothing was saved, because the latest view rejects the operation: {reason}"
                 );
                 return Self::new(StatusCode::CONFLICT, reason.name(), message);
             }
-            RequestError::Refused { refusal, .. } => {
-                let message = format!("nothing was saved: {}", refusal.message);
-                return Self::new(StatusCode::CONFLICT, refusal.reason.name(), message);
+            RequestError::Rejected {
+                reason,
+                message: Some(message),
+                ..
+            } => {
+                let message = format!("nothing was saved: {message}");
+                return Self::new(StatusCode::CONFLICT, reason.name(), message);
             }
             RequestError::RetryUndecidable { candidates } => {
                 let ranges = candidates.iter().map(|range| super::error::EntryRange {

@@ -15,7 +15,7 @@ use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
 use super::names::{find_stored_name, resolve_member_name};
-use super::operations::{Receipt, ReceiptStatus, Wait, read_own_receipt, wait_for_saved_entry};
+use super::operations::{Receipt, ReceiptStatus, Wait, wait_for_saved_entry};
 use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
 use super::state::ApiState;
@@ -204,8 +204,8 @@ async fn apply_changes_with(
     match result.map_err(|_| ApiError::catching_up(message).mark_possibly_saved())? {
         Err(NodeError::Request(error @ RequestError::PromotionPending { enrolment, .. })) => {
             let reader = wait_for_saved_entry(&state.node, enrolment, None).await?;
-            let receipt =
-                read_own_receipt(&reader, enrolment).map_err(ApiError::mark_possibly_saved)?;
+            let receipt = kumo_node::read_own_receipt(&reader, enrolment)
+                .map_err(|error| ApiError::from(error).mark_possibly_saved())?;
             respond_as_pending(
                 receipt.into(),
                 Lengths::from(&reader),
@@ -236,7 +236,8 @@ pub async fn respond_when_confirmed(state: &ApiState, id: EntryId, query: &ReadQ
     };
     let reader = wait_for_saved_entry(&state.node, id, Some(timeout)).await?;
     let (receipt, lengths) = (
-        read_own_receipt(&reader, id).map_err(ApiError::mark_possibly_saved)?,
+        kumo_node::read_own_receipt(&reader, id)
+            .map_err(|error| ApiError::from(error).mark_possibly_saved())?,
         Lengths::from(&reader),
     );
     if !receipt.is_confirmed {

@@ -8,11 +8,12 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use bytes::Bytes;
 use kumo_ledger::query::{describe_shortage, has_content_acceptance};
 use kumo_ledger::reason::{INSUFFICIENT_STOCK, NOT_FOUND};
-use kumo_log::{EntryId, Hash, PublicKey};
+use kumo_log::{EntryId, Hash};
 use kumo_node::{
-    Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, is_confirmed,
+    Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, check_attachment,
+    is_confirmed, read_own_receipt, read_own_receipts, read_receipt,
 };
-use kumo_view::{Displacement, Outcome, Reason, ViewError, ViewKind, ViewReader};
+use kumo_view::{Outcome, Reason, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -371,16 +372,14 @@ async fn explain_rejection(
     is_ndjson: bool,
 ) -> Option<String> {
     let (index, reason) = match *error {
-        NodeError::Request(RequestError::Rejected { index, reason })
-            if reason == INSUFFICIENT_STOCK || reason == NOT_FOUND =>
-        {
+        NodeError::Request(RequestError::Rejected {
+            index,
+            reason,
+            ref message,
+        }) if reason == INSUFFICIENT_STOCK || (reason == NOT_FOUND && message.is_none()) => {
             (index, reason)
         }
-        NodeError::Request(RequestError::Refused { index, ref refusal })
-            if refusal.reason == INSUFFICIENT_STOCK =>
-        {
-            (index, refusal.reason)
-        }
+
         _ => return None,
     };
     let (node, cost) = (
@@ -410,7 +409,6 @@ fn convert_write_error(error: NodeError, lines: &[usize]) -> ApiError {
     let line = match &error {
         NodeError::Request(
             RequestError::Rejected { index, .. }
-            | RequestError::Refused { index, .. }
             | RequestError::EntryTooLarge { index, .. }
             | RequestError::RowsTooLarge { index },
         ) => lines.get(*index).copied(),
@@ -431,7 +429,7 @@ pub async fn respond_with_receipts(
         true => respond_from_view(reader, cost, move |reader| read_receipts(reader, saved)).await,
         false => {
             respond_from_view(reader, cost, move |reader| {
-                read_own_receipt(reader, saved.first).map(Receipt::from)
+                Ok(Receipt::from(read_own_receipt(reader, saved.first)?))
             })
             .await
         }
@@ -455,7 +453,7 @@ pub async fn wait_for_saved_entry(
 ) -> ApiResult<ViewReader> {
     let read_latest = || node.read_stored_view(ViewKind::Latest);
     if let Some(reader) = read_latest() {
-        check_attachment(&reader, id).map_err(ApiError::mark_saved)?;
+        check_attachment(&reader, id).map_err(|error| ApiError::from(error).mark_saved())?;
     }
     if let Some(timeout) = confirmation_timeout {
         node.wait_until(timeout, || {
@@ -475,77 +473,6 @@ pub async fn wait_for_saved_entry(
     })
 }
 
-/// The receipt of an entry that this node wrote.
-pub fn read_own_receipt(reader: &ViewReader, id: EntryId) -> ApiResult<kumo_view::Receipt> {
-    check_own_branch(reader, id)?;
-    let receipt = reader.get_receipt(id).map_err(convert_own_receipt_error)?;
-    Ok(receipt.ok_or(NodeError::UnknownEntry(id))?)
-}
-
-/// Fails if the entry `id` in the order may be a write of another copy of this node.
-fn check_own_branch(reader: &ViewReader, id: EntryId) -> ApiResult<()> {
-    match reader.find_displacement(id) {
-        Some(Displacement::Discarded) => Err(ApiError::new(
-            StatusCode::CONFLICT,
-            "log_forked",
-            format!(
-                "another copy of this node forked log {}, and its branch was confirmed, so the write {id} may be lost; \
-                 look for it in `kumo history`",
-                id.log
-            ),
-        )),
-        Some(Displacement::Unverified) => Err(ApiError::catching_up(format!(
-            "a snapshot replaced entry {id}, and no hub has compared it with the confirmed history yet"
-        ))),
-        Some(Displacement::Detached) | None => Ok(()),
-    }
-}
-
-/// Fails if the entry `id` is stored behind a damaged one, which a peer may still supply.
-fn check_attachment(reader: &ViewReader, id: EntryId) -> ApiResult<()> {
-    if reader.get_log_length(&id.log) <= id.index
-        && reader.find_displacement(id) == Some(Displacement::Detached)
-        && (reader.chain().logs().get(&id.log)).is_none_or(|log| !log.is_closed)
-    {
-        let message = format!(
-            "entry {id} is saved behind a damaged entry of its log; follow `kumo status` before you enter it again"
-        );
-        let detail = reader.find_detached_operation(id).map(|operation| {
-            let mut json = Vec::new();
-            kumo_ledger::write_operation_json(&operation, &mut json);
-            format!("its operation is {}", String::from_utf8_lossy(&json))
-        });
-        return Err(
-            ApiError::new(StatusCode::CONFLICT, "entry_detached", message).with_detail(detail),
-        );
-    }
-    Ok(())
-}
-
-/// The receipt of any member's entry, on the node with `own_key`.
-pub fn read_receipt(
-    reader: &ViewReader,
-    id: EntryId,
-    own_key: PublicKey,
-) -> ApiResult<kumo_view::Receipt> {
-    check_attachment(reader, id)?;
-    match reader.chain().logs().get(&id.log) {
-        Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
-        _ => Ok(reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))?),
-    }
-}
-
-/// A node fetches the outcomes of its own entries that a snapshot skipped, so their absence is temporary. A 4xx
-/// would also tell a client that retries a write that it is not saved.
-fn convert_own_receipt_error(error: ViewError) -> ApiError {
-    match error {
-        ViewError::Pruned(entry) => ApiError::catching_up(format!(
-            "{entry} is confirmed, and its outcome is still being fetched from a confirmer"
-        )),
-        error => error.into(),
-    }
-}
-
 /// Like [`respond_with_receipts`], for a request that needed several writes.
 pub async fn respond_with_all_receipts(reader: ViewReader, writes: Vec<SavedEntries>) -> ApiResult {
     let read_all_receipts = move |reader: &ViewReader| {
@@ -559,10 +486,7 @@ pub async fn respond_with_all_receipts(reader: ViewReader, writes: Vec<SavedEntr
 }
 
 fn read_receipts(reader: &ViewReader, saved: SavedEntries) -> ApiResult<Receipts> {
-    check_own_branch(reader, saved.last())?;
-    let receipts = reader
-        .get_receipts(saved.first.log, saved.first.index..saved.last().index + 1)
-        .map_err(convert_own_receipt_error)?;
+    let receipts = read_own_receipts(reader, saved)?;
     let lengths = Lengths::from(reader);
     let items = receipts.into_iter().map(|receipt| WithLengths {
         body: receipt.into(),
@@ -600,7 +524,7 @@ pub async fn get_receipt(
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
     let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {
-        read_receipt(reader, id, own_key).map(Receipt::from)
+        Ok(Receipt::from(read_receipt(reader, id, own_key)?))
     })
     .await
 }

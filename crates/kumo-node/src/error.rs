@@ -26,6 +26,9 @@ pub enum NodeError {
         "this node refuses writes until those of its former chain are merged; run `kumo recover choose-chain` with its unmerged-*.kumo on a hub, or, to do without them, delete that file and run `kumo storage acknowledge-loss --unmerged-writes`"
     )]
     UnmergedWrites,
+    /// An entry that this node has saved has no receipt.
+    #[error(transparent)]
+    Receipt(#[from] crate::ReceiptError),
     /// The view has no such entry.
     #[error("this node has no entry with id {0}")]
     UnknownEntry(EntryId),
@@ -55,6 +58,7 @@ impl NodeError {
                 | Self::Request(
                     RequestError::PromotionPending { .. } | RequestError::PromotionAbandoned { .. }
                 )
+                | Self::Receipt(_)
         )
     }
 }

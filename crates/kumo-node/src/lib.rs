@@ -53,6 +53,7 @@ mod invitation;
 mod marker;
 mod node;
 mod origin;
+mod receipts;
 mod recovery;
 mod rules_upgrade;
 mod runtime;
@@ -78,7 +79,10 @@ pub use kumo_replica::{
     Transfer, TransferUnit, Waiver,
 };
 pub use kumo_transport::is_hub_site;
-pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};
+pub use node::{Node, NodeOptions, SavedEntries, WriteOptions};
+pub use receipts::{
+    ReceiptError, check_attachment, is_confirmed, read_own_receipt, read_own_receipts, read_receipt,
+};
 pub use recovery::{FollowSummary, MergeSummary, RecoveryError, Takeover, follow_chain};
 pub use runtime::allocator::release_thread_memory;
 #[cfg(feature = "mimalloc")]
@@ -92,8 +96,14 @@ pub mod view {
     pub use kumo_view::{
         AdditiveHash, Application, ConfirmedHistory, ConfirmedOutcome, Conflict, Context, Digest,
         Displacement, Event, EventPage, FIRST_RESERVED_KEY_BYTE, HistoryItem, HistorySearch,
-        HistoryService, HubClocks, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Receipt,
-        Reconciler, RequestPart, RowVisitor, Rows, SearchContext, Slot, Transaction, ViewError,
-        ViewKind, ViewReader, ViewStatus, Writer, reference,
+        HistoryService, HubClocks, KeyList, MAX_VALUE_BYTES, MAX_WRITTEN_BYTES, OrderedOperation,
+        Outcome, OutcomeCode, Periods, Preparation, REQUEST_WINDOW_LENGTH, Raise, Reason, Receipt,
+        Reconciler, Refusal, RequestPart, RowReader, RowVisitor, RowWriter, Rows, SearchContext,
+        Slot, Transaction, ViewError, ViewKind, ViewReader, ViewStatus, Writer, WriterView,
+        reference,
     };
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct LibraryManual;

@@ -10,7 +10,7 @@ use kumo_chain::Change;
 use kumo_log::{DatabaseId, EntryId, Keypair, PublicKey};
 use kumo_replica::{ChangeOptions, Idempotency, Reply, Request, RequestError, Status};
 use kumo_transport::{EnrolmentRequest, Transport};
-use kumo_view::{Application, Displacement, Receipt, ViewKind, ViewReader};
+use kumo_view::{Application, ViewKind, ViewReader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
@@ -402,25 +402,6 @@ impl Node {
         reader.map_or_else(|| self.read_view(kind), Ok)
     }
 
-    /// Returns the receipt of entry `id` once it is confirmed, or its tentative one after `timeout`.
-    ///
-    /// An own entry that may be on the losing branch of a fork is unknown.
-    pub async fn wait_for_confirmation(
-        &self,
-        id: EntryId,
-        timeout: Duration,
-    ) -> Result<Receipt, NodeError> {
-        let reader = self
-            .wait_for_view(ViewKind::Latest, timeout, |reader| is_confirmed(reader, id))
-            .await?;
-        if let Some(Displacement::Discarded | Displacement::Unverified) =
-            reader.find_displacement(id)
-        {
-            return Err(NodeError::UnknownEntry(id));
-        }
-        reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))
-    }
-
     /// Calls `probe` now and after each published view, until it returns a value, `timeout` passes or
     /// the node stops.
     pub async fn wait_until<T>(
@@ -565,9 +546,4 @@ async fn serve_enrolments(node: Weak<Inner>, mut requests: mpsc::Receiver<Enrolm
         // A device that has disconnected repeats its request.
         let _ = request.response.send(response);
     }
-}
-
-/// Whether entry `id` is in the confirmed prefix of `reader`'s view.
-pub fn is_confirmed(reader: &ViewReader, id: EntryId) -> bool {
-    reader.chain().get_log_length(&id.log) > id.index
 }

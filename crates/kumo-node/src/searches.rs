@@ -151,7 +151,11 @@ impl Node {
         run_blocking(&self.search_permits().write_checks, move || {
             Ok(
                 match get_service(&reader)?.check_write(&mut operations, precheck, &reader)? {
-                    Some((index, reason)) => Err(RequestError::Rejected { index, reason }),
+                    Some((index, reason)) => Err(RequestError::Rejected {
+                        index,
+                        reason,
+                        message: None,
+                    }),
                     None => Ok(operations),
                 },
             )

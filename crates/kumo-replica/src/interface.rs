@@ -311,20 +311,14 @@ pub enum RequestError {
     #[error("this node does not have the admin role")]
     NotAdmin,
     /// The precheck failed.
-    #[error("the latest view rejects the operation at index {index}: {reason}")]
+    #[error("the latest view rejects the operation at index {index}: {}", message.as_deref().unwrap_or(reason.name()))]
     Rejected {
         /// The operation's index in the request.
         index: usize,
         /// Why the view rejects it.
         reason: Reason,
-    },
-    /// The precheck failed, and the application explains why.
-    #[error("the operation at index {index} is refused: {}", refusal.message)]
-    Refused {
-        /// The operation's index in the request.
-        index: usize,
-        /// The reason and the explanation.
-        refusal: kumo_view::Refusal,
+        /// The application's explanation.
+        message: Option<String>,
     },
     /// The write may be a retry of an attempt that neither this node nor the view has a record of.
     #[error(

@@ -29,6 +29,8 @@ pub struct ClusterConfig {
     pub rules_version: Option<u32>,
     /// Whether the nodes run a minimal application at rules version 1, and not the ledger.
     pub has_custom_application: bool,
+    /// Whether every second write has a key that its node issued.
+    pub has_issued_keys: bool,
     /// The engine's settings in the genesis record.
     pub parameters: kumo_chain::Parameters,
     /// Writers of the genesis record.
@@ -136,6 +138,7 @@ impl ClusterConfig {
             defect: None,
             rules_version: None,
             has_custom_application: false,
+            has_issued_keys: false,
             parameters: Default::default(),
         }
     }

@@ -21,6 +21,6 @@ pub use config::{ClusterConfig, Defect, NetworkConfig};
 pub use run::{
     FIRST_DAMAGE_SEED, FIRST_FORK_SEED, has_single_founder, run_seed, run_seed_with_camps,
     run_seed_with_custom_application, run_seed_with_defect, run_seed_with_enforced_plan,
-    run_seed_without_plan,
+    run_seed_with_periods, run_seed_without_plan,
 };
 pub use violation::{Property, Violation};

@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use kumo_sim::{
-    run_seed, run_seed_with_camps, run_seed_with_custom_application, run_seed_without_plan,
+    run_seed, run_seed_with_camps, run_seed_with_custom_application, run_seed_with_periods,
+    run_seed_without_plan,
 };
 use parking_lot::Mutex;
 
@@ -32,6 +33,9 @@ struct Arguments {
     /// Runs a custom application at rules version 1. Odd seeds start at protocol version 1.
     #[arg(long, conflicts_with_all = ["camps", "no_plan"])]
     custom_application: bool,
+    /// Use short periods, and idempotency keys that the nodes issue.
+    #[arg(long, conflicts_with = "custom_application")]
+    periods: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
@@ -60,6 +64,8 @@ fn main() -> ExitCode {
             let has_camps = arguments.camps.unwrap_or(seed % 4 == 1);
             let run = if arguments.no_plan {
                 run_seed_without_plan
+            } else if arguments.periods {
+                run_seed_with_periods
             } else if arguments.custom_application {
                 run_seed_with_custom_application
             } else if has_camps {

@@ -63,6 +63,19 @@ pub fn run_seed_with_custom_application(seed: u64) -> Result<Statistics, Violati
     })
 }
 
+/// Like [`run_seed`], with short periods and keys that the nodes issue. An even seed has the ledger's newest rules, and
+/// an odd one a custom application.
+pub fn run_seed_with_periods(seed: u64) -> Result<Statistics, Violation> {
+    catch_panic(|| {
+        simulate(seed, true, |config| {
+            config.has_custom_application = seed % 2 == 1;
+            config.rules_version = Some(config.application().rules_version());
+            config.parameters.period_length = [4, 20, 100][seed as usize % 3];
+            config.has_issued_keys = true;
+        })
+    })
+}
+
 /// Like [`run_seed`], but a database that grows from one founder refuses promotions past its plan, as in
 /// production. `has_camps` and `has_plan` select [`run_seed_with_camps`] and [`run_seed_without_plan`].
 pub fn run_seed_with_enforced_plan(

@@ -1,5 +1,6 @@
 //! Random ledger operations on few keys, so that their order decides their outcomes.
 
+use kumo_replica::{Reply, Request};
 use rand::{Rng, RngExt};
 
 use crate::config::choose;
@@ -22,8 +23,20 @@ pub(crate) fn write_randomly(
     let operations: Vec<_> = (0..operation_count)
         .map(|_| draw_operation(random))
         .collect();
+    let mut issued_key = None;
+    if cluster.config.has_issued_keys && random.random() {
+        let request = Request::IssueKey {
+            operation_count,
+            body: Default::default(),
+        };
+        match cluster.run_command(node, request)? {
+            _ if !cluster.nodes[node].is_responsive() => return Ok(()),
+            Ok(Reply::IssuedKey(key)) => issued_key = Some(key),
+            _ => {}
+        }
+    }
     cluster
-        .write_operations(node, &operations, random.random_bool(0.2))
+        .write_with_key(node, &operations, random.random_bool(0.2), issued_key)
         .map(drop)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kumo_sim::{
     Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property,
     has_single_founder, run_seed, run_seed_with_camps, run_seed_with_defect,
-    run_seed_with_enforced_plan, run_seed_without_plan,
+    run_seed_with_enforced_plan, run_seed_with_periods, run_seed_without_plan,
 };
 
 /// Seeds that failed on some earlier commit. Any change of the protocol's timing changes what a seed does,
@@ -306,6 +306,18 @@ fn a_false_cause_of_a_stall_is_caught() {
 fn runs_with_a_custom_application_keep_the_promises() {
     for seed in 0..8 {
         if let Err(violation) = kumo_sim::run_seed_with_custom_application(seed) {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}
+
+#[test]
+fn runs_with_short_periods_and_issued_keys_keep_every_promise() {
+    for seed in (0..8)
+        .chain(FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + 2)
+        .chain(FIRST_FORK_SEED..FIRST_FORK_SEED + 2)
+    {
+        if let Err(violation) = run_seed_with_periods(seed) {
             panic!("seed {seed}: {violation}");
         }
     }

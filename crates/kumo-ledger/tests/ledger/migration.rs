@@ -256,6 +256,12 @@ fn earlier_retry_is_a_duplicate_and_later_flags() {
             ("duplicate", false, [9, 0])
         );
         later.start_periods(2);
+        if !is_first_attempt_before_raise {
+            // The engine keeps the fingerprints of the attempts that follow the raise.
+            assert_eq!(later.merge(&retry), "duplicate");
+            assert_eq!(later.get_exact_balances(), [9, 0]);
+            continue;
+        }
         assert_eq!(
             (later.merge(&retry), later.list_tables()),
             (APPLIED, "s".into())

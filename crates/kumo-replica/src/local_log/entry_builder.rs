@@ -65,14 +65,18 @@ fn check_evaluation(
     bytes: &[u8],
     index: usize,
 ) -> Result<(), RequestError> {
-    let reason = match (evaluation.outcome.reason(), evaluation.refusal.clone()) {
+    let reason = match (evaluation.outcome.reason(), &evaluation.refusal) {
         // A retry is saved whole, because only the first entries of its write may have survived.
         (Some(Reason::DUPLICATE), _) => None,
-        (_, Some(refusal)) => return Err(RequestError::Refused { index, refusal }),
+        (_, Some(refusal)) => Some(refusal.reason),
         (Some(reason), None) => Some(reason),
         (None, None) => guard.find_refusal(bytes)?,
     };
     reason.map_or(Ok(()), |reason| {
-        Err(RequestError::Rejected { index, reason })
+        Err(RequestError::Rejected {
+            index,
+            reason,
+            message: (evaluation.refusal.clone()).map(|refusal| refusal.message),
+        })
     })
 }

@@ -174,7 +174,7 @@ impl Checker {
         for (item, entry) in items.iter().zip(ordered) {
             let (actual, expected) = (
                 (item.id, item.outcome),
-                (entry.id, model.apply_entry(&entry)?),
+                (entry.id, model.apply_entry(&entry, None)?),
             );
             check_item(item.position, actual, expected)?;
             lengths.insert(entry.id.log, entry.id.index + 1);
@@ -366,7 +366,7 @@ impl Checker {
                 .effects
                 .iter()
                 .any(|effect| effect.entry == entry.id);
-            let outcome = match model.apply_entry(entry)? {
+            let outcome = match model.apply_entry(entry, Some(&chain))? {
                 _ if is_change && !has_effect => Outcome::Rejected(Reason::INVALID_CHANGE),
                 outcome => outcome,
             };

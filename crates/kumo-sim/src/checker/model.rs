@@ -87,10 +87,15 @@ impl Model {
         Ok(ordered)
     }
 
-    /// Applies `entry`, which follows exactly this state's checkpoints.
-    pub fn apply_entry(&mut self, entry: &ModelEntry) -> Result<Outcome, Violation> {
+    /// Applies `entry`, which follows exactly this state's checkpoints. `next_chain` confirms it.
+    pub fn apply_entry(
+        &mut self,
+        entry: &ModelEntry,
+        next_chain: Option<&ChainState>,
+    ) -> Result<Outcome, Violation> {
+        let membership = next_chain.unwrap_or(&self.chain).membership();
         let count = self.chain.checkpoint_count();
-        let mut writer = Writer::from_membership(self.chain.membership(), entry.writer, count);
+        let mut writer = Writer::from_membership(membership, entry.writer, count);
         // The key may have regained its role between this state and the revocation.
         if let Some((_, lengths)) =
             (self.revocation.as_ref()).filter(|(key, _)| *key == entry.writer)

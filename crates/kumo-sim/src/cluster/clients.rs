@@ -41,6 +41,17 @@ impl Cluster {
         operations: &[impl AsRef<str>],
         precheck: bool,
     ) -> Result<WriteId, Violation> {
+        self.write_with_key(node, operations, precheck, None)
+    }
+
+    /// Like [`Self::write_operations`], with an `issued_key` instead of the client's own.
+    pub(crate) fn write_with_key(
+        &mut self,
+        node: NodeId,
+        operations: &[impl AsRef<str>],
+        precheck: bool,
+        issued_key: Option<Idempotency>,
+    ) -> Result<WriteId, Violation> {
         let write = WriteId(self.checker.ledger.writes.len());
         let encode = |(offset, json): (usize, &str)| {
             let json = format!(r#"{{"note":"{}",{}"#, format_tag(write, offset), &json[1..]);
@@ -49,10 +60,11 @@ impl Cluster {
         };
         let texts = operations.iter().map(AsRef::as_ref).enumerate();
         let key = Hash::compute("simulated request", &[&write.0.to_le_bytes()]);
+        let idempotency = issued_key.unwrap_or(Idempotency { key, body: key });
         let request = Request::Write {
             operations: texts.map(encode).collect::<Result<_, _>>()?,
             precheck,
-            idempotency: Some(Idempotency { key, body: key }),
+            idempotency: Some(idempotency),
         };
         self.submit_write(node, request, operations.len())
     }
@@ -238,6 +250,8 @@ impl Cluster {
                     .is_some();
                 let state = &self.nodes[node];
                 let is_excused = match error {
+                    // The node has a record of each write that it has saved.
+                    RequestError::RetryUndecidable { .. } => *previous == WriteState::Unknown,
                     RequestError::Storage(_) => {
                         is_stopped
                             || state.is_disk_failing
