@@ -40,6 +40,7 @@ impl Stream {
 }
 
 /// A Zipf distribution with exponent 1 over `0..count`.
+#[derive(Clone)]
 pub(super) struct Zipf {
     sampler: WeightedAliasIndex<f64>,
     weight_sum: f64,
@@ -54,6 +55,23 @@ impl Zipf {
             sampler,
             weight_sum,
         }
+    }
+
+    /// Divides the indexes into `part_count` sets of nearly equal probability, and returns a sampler of each.
+    /// No index may have a probability above that of a set.
+    pub(super) fn split_evenly(&self, index_count: usize, part_count: usize) -> Vec<Zipf> {
+        let mut parts = vec![(0.0, vec![0.0; index_count]); part_count];
+        for index in 0..index_count {
+            parts.sort_by(|left, right| f64::total_cmp(&left.0, &right.0));
+            let (sum, weights) = &mut parts[0];
+            weights[index] = self.get_probability(index);
+            *sum += weights[index];
+        }
+        let create_part = |(_, weights)| Zipf {
+            sampler: WeightedAliasIndex::new(weights).expect("each part has an index"),
+            weight_sum: self.weight_sum,
+        };
+        parts.into_iter().map(create_part).collect()
     }
 
     pub(super) fn sample(&self, generator: &mut ChaCha8Rng) -> usize {
@@ -101,6 +119,7 @@ pub(super) struct ScarceLot {
 }
 
 /// Names and distributions that all streams of one workload share.
+#[derive(Clone)]
 pub(super) struct Catalog {
     /// The share of all operations that are counts.
     pub(super) count_percent: u8,
@@ -111,9 +130,9 @@ pub(super) struct Catalog {
     pub(super) sites: Zipf,
     pub(super) items: Zipf,
     pub(super) lots: Zipf,
-    quantities: Zipf,
-    words: Zipf,
-    vocabulary: Vec<String>,
+    pub(super) quantities: Zipf,
+    pub(super) words: Zipf,
+    pub(super) vocabulary: Vec<String>,
     /// Tasks of the setup that several offline devices try to claim.
     pub(super) contested_tasks: Vec<Uuid>,
     pub(super) scarce_lots: Vec<ScarceLot>,

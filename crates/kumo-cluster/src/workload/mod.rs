@@ -41,6 +41,11 @@ pub trait Workload: Send + Sync {
     /// Opens the operations of the device `name`. The stream is empty if it has none.
     fn open_device(&self, name: &str) -> io::Result<OperationLines>;
 
+    /// Returns the **shard** of the fleet device `name`. Devices of different shards share no counted stock row.
+    fn get_shard(&self, _name: &str) -> usize {
+        0
+    }
+
     /// Returns the lengths of [`Workload::open_earlier`] and [`Workload::open_device`] for `name`.
     fn count_operations(&self, name: &str) -> io::Result<[usize; 2]> {
         Ok([

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::catalog::{Catalog, LOT_COUNT, SITE_COUNT, Stream};
 use super::device::DeviceOperations;
@@ -21,6 +22,7 @@ const MAX_SYNC_GROUP_SIZE: usize = 12;
 /// How long the truck is away.
 pub const OFFLINE_DAYS: u16 = 4;
 const COUNT_PERCENT: u8 = 2;
+const MAX_SHARD_COUNT: usize = 8;
 const MAX_SCALE: f64 = 100.0;
 
 /// The fraction of the truck's operations that compete for a scarce lot or a task.
@@ -114,6 +116,8 @@ pub struct StandardWorkload {
     missed_operation_count: usize,
     earlier_days: usize,
     catalog: Arc<Catalog>,
+    /// For each shard, the catalog with only its items.
+    shard_catalogs: Vec<Arc<Catalog>>,
     /// Set for rich data.
     languages: Option<Arc<Languages>>,
 }
@@ -166,7 +170,31 @@ impl StandardWorkload {
                 .missed_operations
                 .unwrap_or(fleet_device_count * backlog_length),
             catalog: Arc::new(catalog),
+            shard_catalogs: Vec::new(),
         })
+    }
+
+    /// Divides the items among [shards](Workload::get_shard) of the fleet. The fleet's distribution stays the same.
+    pub fn with_shards(mut self) -> Self {
+        let catalog = &self.catalog;
+        let is_even = |&count: &usize| {
+            self.fleet_device_count.is_multiple_of(count)
+                && catalog.items.get_probability(0) * count as f64 <= 1.0
+        };
+        let shard_count = (1..=MAX_SHARD_COUNT).rfind(is_even).unwrap_or(1);
+        let parts = catalog
+            .items
+            .split_evenly(catalog.item_names.len(), shard_count)
+            .into_iter();
+        self.shard_catalogs = parts
+            .map(|items| {
+                Arc::new(Catalog {
+                    items,
+                    ..Catalog::clone(catalog)
+                })
+            })
+            .collect();
+        self
     }
 
     /// Returns the number of devices, the truck's included.
@@ -293,8 +321,35 @@ impl StandardWorkload {
         if self.data == DataKind::Field {
             return Box::new(self.create_field_stream(stream, contested_fraction));
         }
-        let (catalog, generator) = (self.catalog.clone(), stream.create_generator(self.seed));
+        let (shard_catalog, clerk_count) = match stream {
+            Stream::Device(index) if index < self.fleet_device_count => (
+                self.shard_catalogs.get(self.compute_shard(index)),
+                self.count_device_operations(index) / OPERATIONS_PER_DEVICE,
+            ),
+            _ => (None, 1),
+        };
+        let (catalog, mut generator) = (
+            shard_catalog.unwrap_or(&self.catalog).clone(),
+            stream.create_generator(self.seed),
+        );
         match self.languages.clone() {
+            // A rich stream has few sites and items, so a device that does the work of several interleaves as many streams.
+            Some(languages) if clerk_count > 1 => {
+                let create_stream = |_| {
+                    RichOperations::new(
+                        catalog.clone(),
+                        languages.clone(),
+                        ChaCha8Rng::from_rng(&mut generator),
+                        contested_fraction,
+                    )
+                };
+                let mut streams = Vec::from_iter((0..clerk_count).map(create_stream));
+                Box::new(
+                    (0..clerk_count)
+                        .cycle()
+                        .map_while(move |index| streams[index].next()),
+                )
+            }
             Some(languages) => Box::new(RichOperations::new(
                 catalog,
                 languages,
@@ -308,6 +363,10 @@ impl StandardWorkload {
                 contested_fraction,
             )),
         }
+    }
+
+    fn compute_shard(&self, device_index: usize) -> usize {
+        device_index % self.shard_catalogs.len().max(1)
     }
 
     fn count_earlier_operations(&self, device_index: usize) -> usize {
@@ -374,6 +433,10 @@ impl Workload for StandardWorkload {
         Ok(Box::new(self.generate_device(device_index).map(Ok)))
     }
 
+    fn get_shard(&self, name: &str) -> usize {
+        self.compute_shard(parse_device_index(name).unwrap_or(0))
+    }
+
     fn count_operations(&self, name: &str) -> io::Result<[usize; 2]> {
         let device_index = parse_device_index(name).unwrap_or(self.device_count);
         Ok([
@@ -384,143 +447,4 @@ impl Workload for StandardWorkload {
 }
 
 #[cfg(test)]
-mod tests {
-    use kumo_ledger::{Ledger, parse_operation};
-    use kumo_log::{EntryId, LogId, PublicKey};
-    use kumo_view::{Application, Context, Writer, reference::Replay};
-    use serde_json::Value;
-
-    use super::*;
-
-    fn create_workload(seed: u64) -> StandardWorkload {
-        StandardWorkload::new(&WorkloadArgs {
-            seed,
-            ..WorkloadArgs::default()
-        })
-        .unwrap()
-    }
-
-    #[test]
-    fn default_size_is_the_truck_merge() {
-        let workload = create_workload(1);
-        assert_eq!(workload.get_device_count(), 1_200);
-        assert_eq!(workload.missed_operation_count, 9_360_000);
-        let scenario = workload.get_scenario();
-        assert_eq!(
-            scenario.offline_sync_groups.concat(),
-            scenario.offline_devices
-        );
-        assert_eq!(scenario.offline_devices.len(), 30);
-        assert_eq!(workload.generate_device(1_199).count(), 8_000);
-    }
-
-    #[test]
-    fn streams_depend_only_on_seed_and_device() {
-        let generate = |seed, index| {
-            create_workload(seed)
-                .generate_device(index)
-                .collect::<Vec<_>>()
-        };
-        assert_eq!(generate(1, 5), generate(1, 5));
-        assert_ne!(generate(1, 5), generate(2, 5));
-        assert_ne!(generate(1, 5), generate(1, 6));
-    }
-
-    #[test]
-    fn operation_mix_matches_the_specification() {
-        let lines = create_workload(1).generate_device(1_199);
-        let operations: Vec<Value> = lines
-            .map(|line| serde_json::from_str(&line).unwrap())
-            .collect();
-        let is_stock =
-            |operation: &&Value| operation["type"].as_str().unwrap().starts_with("stock.");
-        let has_note = |operation: &&Value| operation.get("note").is_some();
-        assert!((5_400..5_800).contains(&operations.iter().filter(is_stock).count()));
-        assert!((700..900).contains(&operations.iter().filter(has_note).count()));
-    }
-
-    #[test]
-    fn about_three_percent_of_the_backlog_are_rejected_after_the_missed_work() {
-        let args = WorkloadArgs {
-            scale: 0.1,
-            devices: Some(40),
-            ..WorkloadArgs::default()
-        };
-        let workload = StandardWorkload::new(&args).unwrap();
-        let mut replay = Replay::new(&Ledger);
-        let mut count_rejected = |name: String, lines: OperationLines| {
-            let writer = Writer::new(PublicKey([0; 32]), name, Ledger.rules_version());
-            let context = Context::new(
-                EntryId {
-                    log: LogId([0; 16]),
-                    index: 0,
-                },
-                &writer,
-            );
-            let operations = lines.map(|line| parse_operation(line.unwrap().as_bytes()).unwrap());
-            operations
-                .filter(|bytes| !replay.apply_operation(&context, bytes, false).is_applied())
-                .count()
-        };
-        assert_eq!(
-            count_rejected("hub-00".into(), workload.open_setup().unwrap()),
-            0
-        );
-        let names = workload.list_writers().into_iter();
-        let counts: Vec<usize> = names
-            .map(|name| count_rejected(name.clone(), workload.open_device(&name).unwrap()))
-            .collect();
-        let rejected_count: usize = counts[10..].iter().sum();
-        assert!(
-            (600..900).contains(&rejected_count),
-            "{rejected_count} of 24,000"
-        );
-    }
-
-    #[test]
-    fn rich_operations_are_valid_and_continue_the_earlier_ones() {
-        let create = |age_days| {
-            let (data, defaults) = (DataKind::Rich, WorkloadArgs::default());
-            StandardWorkload::new(&WorkloadArgs {
-                data,
-                age_days,
-                ..defaults
-            })
-            .unwrap()
-        };
-        let (young, aged) = (create(4), create(8));
-        let lines: Vec<String> = young.generate_device(3).collect();
-        for line in lines
-            .iter()
-            .cloned()
-            .chain(young.generate_setup().take(100))
-        {
-            assert!(parse_operation(line.as_bytes()).is_ok(), "{line}");
-        }
-        assert!(lines.iter().any(|line| line.contains("kv.put")));
-        assert_eq!(young.open_earlier("device-0003").unwrap().count(), 0);
-        let earlier = aged.open_earlier("device-0003").unwrap();
-        assert_eq!(Vec::from_iter(earlier.map(Result::unwrap)), lines);
-        assert_ne!(Vec::from_iter(aged.generate_device(3)), lines);
-    }
-
-    #[test]
-    fn invalid_sizes_name_the_option() {
-        let create_error = |args| StandardWorkload::new(&args).err().unwrap().to_string();
-        let defaults = WorkloadArgs::default;
-        assert!(
-            create_error(WorkloadArgs {
-                scale: f64::NAN,
-                ..defaults()
-            })
-            .contains("--scale")
-        );
-        assert!(
-            create_error(WorkloadArgs {
-                devices: Some(1),
-                ..defaults()
-            })
-            .contains("--devices")
-        );
-    }
-}
+mod tests;

@@ -198,7 +198,7 @@ impl Benchmark {
                     )
                 }
                 None => {
-                    let standard = StandardWorkload::new(&args.size)?;
+                    let standard = StandardWorkload::new(&args.size)?.with_shards();
                     (
                         Arc::new(standard.clone()),
                         standard.clone(),

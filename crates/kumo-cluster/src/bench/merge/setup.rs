@@ -14,6 +14,7 @@ use super::Benchmark;
 use crate::bench::wait_until_quiet;
 use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
+use crate::tasks::map_concurrently;
 use crate::workload::{OperationLines, Workload};
 
 /// In a larger local fleet, devices write the missed work in waves of this size and are stopped in
@@ -24,6 +25,8 @@ const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
 
 /// The fleet's clocks advance this often while it writes.
 const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
+
+type OpenLines = fn(&dyn Workload, &str) -> io::Result<OperationLines>;
 
 /// The result of the setup.
 pub(super) struct Setup {
@@ -138,12 +141,9 @@ impl Benchmark {
 
     /// Has each fleet device write what `open_lines` returns for it. Returns the number of operations.
     ///
-    /// Connected devices see each other's writes within seconds. So they write in turn: days of work that were written
-    /// concurrently would flag most counted rows.
-    async fn write_fleet_work(
-        &self,
-        open_lines: fn(&dyn Workload, &str) -> io::Result<OperationLines>,
-    ) -> anyhow::Result<u64> {
+    /// Connected devices see each other's writes within seconds. So those of one shard write in turn: days of work that
+    /// were written concurrently would flag most counted rows.
+    async fn write_fleet_work(&self, open_lines: OpenLines) -> anyhow::Result<u64> {
         let nodes = self.cluster.get_nodes();
         let has_waves = self.fleet.len() > MAX_FLEET_SIZE_WITHOUT_WAVES && nodes[0].is_local();
         let mut writers = self.fleet.clone();
@@ -154,23 +154,10 @@ impl Benchmark {
         });
         let mut operation_count = 0;
         for wave in writers.chunks(if has_waves { WAVE_SIZE } else { usize::MAX }) {
-            let mut length = self.start_caught_up(wave).await?;
-            for &node in wave {
-                let client = &nodes[node].client;
-                client.wait_for_confirmed_length(length).await?;
-                let lines = open_lines(&*self.workload, client.get_name())?;
-                operation_count += self.write_device_work(client, lines).await?;
-                length = client.wait_for_confirmed_length(0).await?.confirmed_length;
-                if self.fleet.len() <= WAVE_SIZE || Some(&node) == wave.last() {
-                    print_step(format_args!(
-                        "{operation_count} of the fleet's operations are confirmed"
-                    ));
-                }
-            }
-            // A writer has seen its operations confirmed, but no hub's view need have them yet.
-            self.cluster
-                .wait_for_confirmed_length(self.cluster.list_hubs(), length)
-                .await?;
+            operation_count += self.write_wave(wave, open_lines).await?;
+            print_step(format_args!(
+                "{operation_count} of the fleet's operations are confirmed"
+            ));
             if has_waves {
                 self.cluster.stop_nodes(wave.iter().copied());
             }
@@ -178,17 +165,58 @@ impl Benchmark {
         Ok(operation_count)
     }
 
-    /// Writes `lines` at `client`, and meanwhile advances the fleet's clocks by the time that they take in the field.
-    async fn write_device_work(
+    /// Starts the devices of `wave`, and has them write. Returns the number of operations.
+    async fn write_wave(&self, wave: &[usize], open_lines: OpenLines) -> anyhow::Result<u64> {
+        let (start_length, line_count) = (
+            self.start_caught_up(wave).await?,
+            Arc::new(AtomicU64::new(0)),
+        );
+        let mut shards = HashMap::<usize, Vec<NodeClient>>::new();
+        for client in wave.iter().map(|&node| self.cluster.get_client(node)) {
+            shards
+                .entry(self.workload.get_shard(client.get_name()))
+                .or_default()
+                .push(client.clone());
+        }
+        let write_shard = |clients: Vec<NodeClient>| {
+            let (workload, saved, line_count) = (
+                self.workload.clone(),
+                self.saved.clone(),
+                line_count.clone(),
+            );
+            async move {
+                let mut length = start_length;
+                for client in clients {
+                    client.wait_for_confirmed_length(length).await?;
+                    let line_count = line_count.clone();
+                    let lines = open_lines(&*workload, client.get_name())?
+                        .inspect(move |_| _ = line_count.fetch_add(1, Ordering::Relaxed));
+                    saved.write_confirmed(&client, Box::new(lines)).await?;
+                    length = client.wait_for_confirmed_length(0).await?.confirmed_length;
+                }
+                Ok(length)
+            }
+        };
+        let write = map_concurrently(shards.into_values(), usize::MAX, write_shard);
+        let length = self
+            .advance_clocks_during(write, &line_count)
+            .await?
+            .into_iter()
+            .max();
+        // A writer has seen its operations confirmed, but no hub's view need have them yet.
+        self.cluster
+            .wait_for_confirmed_length(self.cluster.list_hubs(), length.unwrap_or(0))
+            .await?;
+        Ok(line_count.load(Ordering::Relaxed))
+    }
+
+    /// Runs `write`, and meanwhile advances the fleet's clocks by the time that `line_count` operations take in the field.
+    async fn advance_clocks_during<T>(
         &self,
-        client: &NodeClient,
-        lines: OperationLines,
-    ) -> anyhow::Result<u64> {
-        let (start_seconds, line_count) =
-            (self.clocks.get_fleet_seconds(), Arc::new(AtomicU64::new(0)));
-        let counter = line_count.clone();
-        let lines = lines.inspect(move |_| _ = counter.fetch_add(1, Ordering::Relaxed));
-        let mut write = pin!(self.saved.write_confirmed(client, Box::new(lines)));
+        write: impl Future<Output = anyhow::Result<T>>,
+        line_count: &AtomicU64,
+    ) -> anyhow::Result<T> {
+        let (start_seconds, mut write) = (self.clocks.get_fleet_seconds(), pin!(write));
         loop {
             let result = tokio::time::timeout(CLOCK_INTERVAL, &mut write).await;
             let seconds =
