@@ -3,6 +3,7 @@
 //! A batch is its directory, then its entries by **crew**: a set of logs whose entries refer to each
 //! other. A crew's entries are interleaved in causal order, which makes their heads predictable.
 
+mod counters;
 mod directory;
 mod heads;
 mod payload;
@@ -202,6 +203,7 @@ impl EntryCodec {
             heads,
             payloads,
         } = self;
+        payloads.counters.crew = cursors.iter().map(|cursor| cursor.slot).min().unwrap_or(0);
         let mut schedule = Schedule::start(&mut model.predictor, logs, cursors, slices);
         let mut recent = RecentEntries::default();
         let mut checkpoint_count = 0;

@@ -6,11 +6,13 @@ use kumo_log::codec::{check_limit, write_varint};
 use kumo_log::field::{FIRST_BYTES_TAG, Value, read_field};
 use kumo_log::{DecodeError, Payload, RequestFields};
 
+use super::counters::Counters;
 use super::directory::Slot;
 use super::requests::RequestModel;
 use super::subjects::{SubjectKey, Subjects, Usage};
 use crate::model::{
-    CodedValue, Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, Part, hash_parts,
+    CodedValue, Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, Part, Predictor,
+    hash_parts,
 };
 
 /// Set in a shape's first byte if the body is opaque.
@@ -37,9 +39,17 @@ struct OperationState {
     /// The hashes of the last two values, the most recent first.
     previous_hashes: [u64; 2],
     previous_tag: u8,
+    /// Whether another field has the current one's tag, and either follows it directly or precedes it indirectly. So is the
+    /// source of a handoff, both in its offer and in its acceptance.
+    is_secondary: bool,
 }
 
 impl OperationState {
+    /// A subject remembers a secondary field under a tag of its own.
+    fn get_subject_tag(&self, tag: u8) -> u8 {
+        if self.is_secondary { tag | 0x80 } else { tag }
+    }
+
     fn get_class(&self, tag: u8) -> u64 {
         hash_parts([
             get_column(tag),
@@ -81,6 +91,9 @@ fn get_cache_index(slot: Slot, tag: u8) -> usize {
 }
 
 pub struct PayloadModel {
+    pub counters: Counters,
+    /// By tag: the fields of the current operation, and those that are coded.
+    field_counts: [[u16; 256]; 2],
     subjects: Subjects,
     requests: RequestModel,
     /// A direct-mapped cache, by log and tag.
@@ -96,6 +109,8 @@ pub struct PayloadModel {
 impl Default for PayloadModel {
     fn default() -> Self {
         Self {
+            counters: Counters::default(),
+            field_counts: [[0; _]; _],
             subjects: Subjects::default(),
             requests: RequestModel::default(),
             last_fields: vec![LastField::default(); 1 << CACHE_INDEX_BITS],
@@ -156,7 +171,13 @@ impl PayloadModel {
             subject: None,
             previous_hashes: [NO_CONTEXT; 2],
             previous_tag: 0,
+            is_secondary: false,
         };
+        self.counters.start_operation(operation_type);
+        self.field_counts = [[0; _]; _];
+        for &tag in &self.shape[1..] {
+            self.field_counts[0][usize::from(tag)] += 1;
+        }
         for position in 1..self.shape.len() {
             let tag = self.shape[position];
             let (integer, bytes) = match read_field(&mut body) {
@@ -164,6 +185,8 @@ impl PayloadModel {
                 Ok((_, Value::Bytes(bytes))) => (0, bytes),
                 Err(_) => (0, &[][..]),
             };
+            state.is_secondary = self.shape.get(position + 1) == Some(&tag)
+                || (self.field_counts[1][usize::from(tag)] > 0 && state.previous_tag != tag);
             self.body.push(tag);
             let hash = match tag < FIRST_BYTES_TAG {
                 true => self.code_integer(model, &state, tag, integer),
@@ -171,6 +194,7 @@ impl PayloadModel {
             };
             state.previous_hashes = [hash, state.previous_hashes[0]];
             state.previous_tag = tag;
+            self.field_counts[1][usize::from(tag)] += 1;
             model.record_cost(Part::Field {
                 tag,
                 operation_type,
@@ -224,29 +248,37 @@ impl PayloadModel {
     ) -> u64 {
         let predictor = &mut model.predictor;
         let context = Domain::Recollection.hash_member(state.get_class(tag));
-        let integer = match self.subjects.get_subject(state.subject) {
-            None => predictor.code_integer(&state.build_contexts(tag), integer),
-            Some(subject) => {
-                // A version or serial number of a subject often follows from the entry that created it.
-                let (slot, index) = subject.first_use;
-                let offset = &mut self.last_fields[get_cache_index(slot, tag)].index_offset;
-                let remembered = subject.get_field(tag).map(u64::from);
-                let expected = remembered.unwrap_or(offset.wrapping_add(index.into()));
-                let is_plausible = remembered.is_some() || (1 << 12..1 << 63).contains(offset);
-                let integer = match is_plausible
-                    && predictor
-                        .code_flag([context, remembered.is_some().into()], integer == expected)
-                {
-                    true => expected,
-                    false => predictor.code_integer(&state.build_contexts(tag), integer),
-                };
-                if integer >= 1 << 12 {
-                    *offset = integer.wrapping_sub(index.into());
+        let [field_counts, coded_counts] = &self.field_counts;
+        let key =
+            self.counters
+                .compute_key(tag, coded_counts[usize::from(tag)].into(), field_counts);
+        let code_directly =
+            |predictor: &mut Predictor| match self.subjects.get_subject(state.subject) {
+                None => predictor.code_integer(&state.build_contexts(tag), integer),
+                Some(subject) => {
+                    // A version or serial number of a subject often follows from the entry that created it.
+                    let (slot, index) = subject.first_use;
+                    let offset = &mut self.last_fields[get_cache_index(slot, tag)].index_offset;
+                    let remembered = subject.get_field(tag).map(u64::from);
+                    let expected = remembered.unwrap_or(offset.wrapping_add(index.into()));
+                    let is_plausible = remembered.is_some() || (1 << 12..1 << 63).contains(offset);
+                    let integer = match is_plausible
+                        && predictor
+                            .code_flag([context, remembered.is_some().into()], integer == expected)
+                    {
+                        true => expected,
+                        false => predictor.code_integer(&state.build_contexts(tag), integer),
+                    };
+                    if integer >= 1 << 12 {
+                        *offset = integer.wrapping_sub(index.into());
+                    }
+                    subject.set_field(tag, integer as u32);
+                    integer
                 }
-                subject.set_field(tag, integer as u32);
-                integer
-            }
-        };
+            };
+        let integer = self
+            .counters
+            .code_integer(predictor, tag, key, integer, code_directly);
         write_varint(&mut self.body, integer);
         hash_parts([tag.into(), integer])
     }
@@ -268,7 +300,7 @@ impl PayloadModel {
             return Ok(UNIQUE_VALUE);
         };
         if let Some(subject) = self.subjects.get_subject(state.subject) {
-            subject.set_field(tag, id);
+            subject.set_field(state.get_subject_tag(tag), id);
         }
         if is_transient
             && state
@@ -277,6 +309,9 @@ impl PayloadModel {
         {
             self.subjects.record_use((tag, id), state.usage);
             state.subject = Some((tag, id));
+        }
+        if !is_transient {
+            self.counters.add_name(tag, id.into());
         }
         Ok(if is_transient {
             UNIQUE_VALUE
@@ -297,7 +332,7 @@ impl PayloadModel {
         let remembered = self
             .subjects
             .get_subject(state.subject)
-            .and_then(|subject| subject.get_field(tag));
+            .and_then(|subject| subject.get_field(state.get_subject_tag(tag)));
         let id = (is_transient || remembered.is_some())
             .then(|| model.find_id(column, bytes))
             .flatten();

@@ -61,7 +61,7 @@ impl Clock {
 
 /// The uncoded entries of one log in a batch.
 pub struct Cursor {
-    slot: Slot,
+    pub slot: Slot,
     slice_indexes: VecDeque<usize>,
     /// The offset of the next entry in the first of those slices.
     offset: usize,

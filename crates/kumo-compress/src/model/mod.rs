@@ -26,7 +26,7 @@ pub use literal::MAX_REFERENCE_BYTES;
 pub use math::{count_bits, hash_parts};
 pub use predictor::{Contexts, NO_CONTEXT, Predictor};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Separates the contexts of the kinds of symbols. The discriminants are part of the format.
 #[derive(Clone, Copy)]
@@ -49,6 +49,7 @@ pub enum Domain {
     Key,
     Segment,
     Request,
+    Counter,
 }
 
 impl Domain {

@@ -10,11 +10,19 @@ pub const INTEGER: u8 = 0;
 pub const STRING: u8 = 1;
 /// The remaining bytes.
 pub const REMAINDER: u8 = 2;
+/// A varint that exceeds the base value's by 1. This kind and the later ones imply their integer.
+const INCREMENT: u8 = 3;
+/// This plus `n` is the varint `n`.
+const FIRST_CONSTANT: u8 = 4;
+/// This plus `n` is the base value's leading integer `n`.
+const FIRST_COPY: u8 = 6;
 pub const MAX_SEGMENT_COUNT: usize = 32;
 
 const MAX_KNOWN_LAYOUTS: usize = 8;
 /// A value that seems to start with more integers than this is taken as binary data.
-const MAX_LEADING_INTEGERS: usize = 10;
+const MAX_LEADING_INTEGERS: usize = 16;
+/// A value that starts with this many integers is a **record**, most of whose integers are small or rarely change.
+pub const MIN_RECORD_INTEGERS: usize = 5;
 
 /// A part of a value.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -37,6 +45,70 @@ pub fn read_segment<'a>(kind: u8, input: &mut &'a [u8]) -> Option<Segment<'a>> {
         _ => (0, std::mem::take(input)),
     };
     Some(Segment { integer, bytes })
+}
+
+/// The integers at the start of a base value, then zeros.
+#[derive(Default)]
+pub struct BaseIntegers([u64; MAX_LEADING_INTEGERS]);
+
+impl BaseIntegers {
+    pub fn new(mut value: &[u8]) -> Self {
+        let mut integers = Self::default();
+        for (integer, value) in integers
+            .0
+            .iter_mut()
+            .zip(std::iter::from_fn(|| read_varint(&mut value).ok()))
+        {
+            *integer = value;
+        }
+        integers
+    }
+
+    /// Returns the integer that `kind` implies for the segment at `index`.
+    #[inline]
+    pub fn find_implied_integer(&self, kind: u8, index: usize) -> Option<u64> {
+        match kind {
+            ..INCREMENT => None,
+            INCREMENT => Some(self.0[index % MAX_LEADING_INTEGERS].wrapping_add(1)),
+            FIRST_CONSTANT..FIRST_COPY => Some((kind - FIRST_CONSTANT).into()),
+            FIRST_COPY.. => Some(self.0[usize::from(kind - FIRST_COPY) % MAX_LEADING_INTEGERS]),
+        }
+    }
+
+    /// If `value` is a record, changes `layout` so that it implies as many integers as it can. One symbol then
+    /// replaces most of them.
+    pub fn refine_layout(&self, layout: &mut [u8], mut value: &[u8]) {
+        let leading_count = count_leading_integers(layout).min(MAX_LEADING_INTEGERS);
+        if leading_count < MIN_RECORD_INTEGERS {
+            return;
+        }
+        for (index, kind) in layout[..leading_count].iter_mut().enumerate() {
+            let integer = read_varint(&mut value).ok();
+            let kinds = [
+                FIRST_COPY + index as u8,
+                FIRST_CONSTANT,
+                FIRST_CONSTANT + 1,
+                INCREMENT,
+            ];
+            // A counter often moves to a later integer when its period ends.
+            let mut kinds = kinds.into_iter().chain(
+                (1..index as u8)
+                    .rev()
+                    .take(2)
+                    .map(|index| FIRST_COPY + index),
+            );
+            *kind = kinds
+                .find(|&kind| self.find_implied_integer(kind, index) == integer)
+                .unwrap_or(INTEGER);
+        }
+    }
+}
+
+pub fn count_leading_integers(layout: &[u8]) -> usize {
+    layout
+        .iter()
+        .take_while(|&&kind| kind != STRING && kind != REMAINDER)
+        .count()
 }
 
 /// Returns what follows a segment of `kind` in `input`, unless that is implausible: a string must be text.

@@ -4,7 +4,10 @@ use kumo_log::DecodeError;
 use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag, write_varint};
 
 use super::keys::KeyFeatures;
-use super::layout::{INTEGER, LayoutCache, MAX_SEGMENT_COUNT, STRING, read_segment};
+use super::layout::{
+    BaseIntegers, INTEGER, LayoutCache, MAX_SEGMENT_COUNT, MIN_RECORD_INTEGERS, STRING,
+    count_leading_integers, read_segment,
+};
 use crate::model::{
     Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, Part, count_bits, hash_parts,
 };
@@ -58,6 +61,7 @@ struct RowState {
 #[derive(Default)]
 pub struct ValueModel {
     layouts: LayoutCache,
+    input_layout: Vec<u8>,
     layout: Vec<u8>,
     layout_hash: u64,
     integers: [IntegerColumn; MAX_SEGMENT_COUNT],
@@ -80,18 +84,18 @@ impl ValueModel {
     ) -> Result<&[u8], DecodeError> {
         model.clear_if_full();
         let mut row = self.start_row(key, features, base_value.is_some());
-        self.code_layout(model, &mut row, value)?;
+        let base_integers = BaseIntegers::new(base_value.unwrap_or_default());
+        self.code_layout(model, &mut row, &base_integers, value)?;
         let table = features.table as u8;
         model.record_cost(Part::Layouts { table });
         self.value.clear();
-        let leading_count = self
-            .layout
-            .iter()
-            .position(|&kind| kind != INTEGER)
+        let leading_count = Some(count_leading_integers(&self.layout))
+            .filter(|&count| count < self.layout.len().min(MIN_RECORD_INTEGERS))
             .unwrap_or(0);
         let mut string_count = 0;
         for index in 0..self.layout.len() {
-            let kind = self.layout[index];
+            let implied_integer = base_integers.find_implied_integer(self.layout[index], index);
+            let kind = implied_integer.map_or(self.layout[index], |_| INTEGER);
             let segment = read_segment(kind, &mut value).unwrap_or_default();
             let base = base_value
                 .as_mut()
@@ -104,13 +108,15 @@ impl ValueModel {
                 } else {
                     index
                 };
-                let integer = self.code_integer(
-                    model,
-                    &row,
-                    position,
-                    base.map(|base| base.integer),
-                    segment.integer,
-                );
+                let integer = implied_integer.unwrap_or_else(|| {
+                    self.code_integer(
+                        model,
+                        &row,
+                        position,
+                        base.map(|base| base.integer),
+                        segment.integer,
+                    )
+                });
                 write_varint(&mut self.value, integer);
                 model.reserve_output((self.value.len() - start) as u64)?;
                 if integer < 1 << 12 {
@@ -181,14 +187,16 @@ impl ValueModel {
         &mut self,
         model: &mut Model,
         row: &mut RowState,
+        base_integers: &BaseIntegers,
         value: &[u8],
     ) -> Result<(), DecodeError> {
         let table = row.features.table;
-        let layout = if model.is_encoder() {
-            self.layouts.infer_layout(table, value)
-        } else {
-            &[]
-        };
+        self.input_layout.clear();
+        if model.is_encoder() {
+            self.input_layout
+                .extend(self.layouts.infer_layout(table, value));
+            base_integers.refine_layout(&mut self.input_layout, value);
+        }
         let column = hash_parts([Domain::Segment.hash_member(0), table]);
         let contexts = Contexts::new(
             column,
@@ -199,7 +207,7 @@ impl ValueModel {
         let coded = model.code_value(
             Origin::from_column(column),
             &contexts,
-            layout,
+            &self.input_layout,
             &mut self.layout,
         )?;
         check_limit("segment_count", self.layout.len() as u64, MAX_SEGMENT_COUNT)?;

@@ -1,4 +1,4 @@
-//! Streams of format version 1, which every later release must decode.
+//! Streams of format version 2, which every release with link protocol 3 must decode. No stream is stored.
 //!
 //! They are long enough for every adaptive shortcut to start. Their content uses no random generator, so it
 //! does not depend on a library's version.
@@ -104,9 +104,9 @@ fn parse_messages(fixture: &[u8]) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn an_entry_stream_of_version_1_is_decoded() {
+fn an_entry_stream_of_version_2_is_decoded() {
     let mut decoder = EntryDecoder::new(DATABASE);
-    let messages = parse_messages(include_bytes!("../fixtures/entries-1"));
+    let messages = parse_messages(include_bytes!("../fixtures/entries-2"));
     let batches = messages
         .iter()
         .map(|bytes| decoder.decode_batch(bytes, MAX_BATCH_BYTES).unwrap());
@@ -114,9 +114,9 @@ fn an_entry_stream_of_version_1_is_decoded() {
 }
 
 #[test]
-fn a_row_stream_of_version_1_is_decoded() {
+fn a_row_stream_of_version_2_is_decoded() {
     let mut decoder = RowDecoder::new();
-    let messages = parse_messages(include_bytes!("../fixtures/rows-1"));
+    let messages = parse_messages(include_bytes!("../fixtures/rows-2"));
     for (index, [base, view]) in build_views().array_windows().enumerate() {
         let rows = decoder
             .decode_piece(&list_rows(base), &messages[index])

@@ -129,7 +129,7 @@ fn a_damaged_piece_fails_or_yields_sorted_rows() {
 fn another_format_version_is_reported() {
     let error = DecodeError::UnsupportedVersion {
         format: "compressed stream",
-        version: 2,
+        version: 1,
     };
-    assert_eq!(RowDecoder::new().decode_piece(&[], &[2, 0]), Err(error));
+    assert_eq!(RowDecoder::new().decode_piece(&[], &[1, 0]), Err(error));
 }

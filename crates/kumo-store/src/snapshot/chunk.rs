@@ -8,7 +8,8 @@ use kumo_log::{
 
 use super::{
     key_columns::{KEY_COLUMN_COUNT, join_suffixes, split_suffixes},
-    rows::{COLUMN_COUNT, LONG_VALUES, SUFFIXES},
+    rows::{COLUMN_COUNT, LONG_VALUES, SUFFIXES, VALUE_LENGTHS},
+    value_columns::{VALUE_COLUMN_COUNT, join_values, split_values},
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -17,9 +18,12 @@ const COMPRESSION_LEVEL: i32 = 1;
 const LONG_VALUE_COMPRESSION_LEVEL: i32 = 4;
 /// Key columns are tried if the compressed suffixes have at least this size.
 const MIN_SPLIT_SUFFIX_BYTES: usize = 4096;
+/// Value columns are tried if the long values have at least this size, and at most this many bytes per row.
+const MIN_SPLIT_VALUE_BYTES: usize = 4096;
+const MAX_SPLIT_BYTES_PER_ROW: usize = 24;
 /// The most uncompressed bytes in a chunk. One row may have a value of 8 MiB.
 const MAX_CONTENT_BYTES: usize = 16 << 20;
-const MAX_COLUMN_COUNT: usize = 64;
+const MAX_COLUMN_COUNT: usize = COLUMN_COUNT + KEY_COLUMN_COUNT + VALUE_COLUMN_COUNT;
 
 /// The uncompressed content of a chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,12 +59,14 @@ impl Chunk {
             && stored[SUFFIXES].len() >= MIN_SPLIT_SUFFIX_BYTES
             && let Ok(key_columns) = split_suffixes(&self.columns)
         {
-            let compress = |column: &Vec<u8>| compress_column(column, COMPRESSION_LEVEL);
-            let key_columns: Vec<_> = key_columns.iter().map(compress).collect();
-            if key_columns.iter().map(Vec::len).sum::<usize>() < stored[SUFFIXES].len() {
-                stored[SUFFIXES] = compress(&Vec::new());
-                stored.extend(key_columns);
-            }
+            replace_if_smaller(&mut stored, SUFFIXES, &key_columns);
+        }
+        if self.columns.len() == COLUMN_COUNT
+            && (MIN_SPLIT_VALUE_BYTES..=MAX_SPLIT_BYTES_PER_ROW * self.columns[VALUE_LENGTHS].len())
+                .contains(&self.columns[LONG_VALUES].len())
+            && let Ok(value_columns) = split_values(&self.columns)
+        {
+            replace_if_smaller(&mut stored, LONG_VALUES, &value_columns);
         }
         stored.insert(0, vec![FORMAT_VERSION]);
         stored.concat().into()
@@ -96,6 +102,12 @@ impl Chunk {
                 .columns
                 .push(column.ok_or(DecodeError::Invalid("compressed column"))?);
         }
+        if [COLUMN_COUNT + VALUE_COLUMN_COUNT, MAX_COLUMN_COUNT].contains(&chunk.columns.len()) {
+            let value_columns = chunk
+                .columns
+                .split_off(chunk.columns.len() - VALUE_COLUMN_COUNT);
+            chunk.columns[LONG_VALUES] = join_values(&chunk.columns, &value_columns)?;
+        }
         if chunk.columns.len() == COLUMN_COUNT + KEY_COLUMN_COUNT {
             let key_columns = chunk.columns.split_off(COLUMN_COUNT);
             chunk.columns[SUFFIXES] = join_suffixes(&chunk.columns, &key_columns)?;
@@ -104,6 +116,19 @@ impl Chunk {
         is_expected
             .then_some(chunk)
             .ok_or(DecodeError::Invalid("chunk hash"))
+    }
+}
+
+/// Empties the stored column at `index` and appends its `parts`, if those are smaller.
+fn replace_if_smaller(stored: &mut Vec<Vec<u8>>, index: usize, parts: &[Vec<u8>]) {
+    let parts = Vec::from_iter(
+        parts
+            .iter()
+            .map(|part| compress_column(part, COMPRESSION_LEVEL)),
+    );
+    if parts.iter().map(Vec::len).sum::<usize>() < stored[index].len() {
+        stored[index] = compress_column(&[], COMPRESSION_LEVEL);
+        stored.extend(parts);
     }
 }
 

@@ -8,6 +8,7 @@ mod chunk;
 mod cursor;
 mod key_columns;
 mod rows;
+mod value_columns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,4 +1,3 @@
-
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::{Application, Context, Writer, reference::Replay};

@@ -1,0 +1,76 @@
+//! The byte budgets of the ledger's rules, with the production codecs on a scaled workload.
+
+use clap::Parser;
+use kumo_compress::EntryEncoder;
+use kumo_ledger::rows::Table;
+use kumo_log::batch::Batch;
+use kumo_microbench::merge::{BacklogArgs, DATABASE, Fleet, FleetArgs, generate_batches};
+use kumo_store::snapshot::RowChunker;
+
+fn create_fleet(arguments: &str) -> Fleet {
+    Fleet::new(FleetArgs::parse_from(
+        format!("fleet {arguments}").split(' '),
+    ))
+    .unwrap()
+}
+
+fn measure_upload_bytes(arguments: &str) -> usize {
+    let mut fleet = create_fleet(&format!(
+        "--items 20 --truck-devices 6 --backlog 8000 {arguments}"
+    ));
+    let batches = generate_batches(&mut fleet, &BacklogArgs::parse_from(["backlog"])).unwrap();
+    let mut encoder = EntryEncoder::new(DATABASE);
+    let encode_batch = |bytes: Vec<u8>| {
+        encoder
+            .encode_batch(&Batch::decode(bytes.into()).unwrap().into_parts().1)
+            .len()
+    };
+    batches.into_iter().map(encode_batch).sum()
+}
+
+/// Returns the stored bytes of the chunks of open tasks and handoffs, and of all other chunks.
+fn measure_snapshot_bytes(arguments: &str) -> [usize; 2] {
+    let mut fleet = create_fleet(arguments);
+    fleet.write_missed_work().unwrap();
+    let (mut rows, mut byte_counts) = (fleet.view.rows().iter().peekable(), [0; 2]);
+    while let Some(&(first_key, _)) = rows.peek() {
+        let mut chunker = RowChunker::default();
+        while rows
+            .next_if(|(key, value)| chunker.push_row(key, value))
+            .is_some()
+        {}
+        byte_counts
+            [usize::from(![Table::Task as u8, Table::Transit as u8].contains(&first_key[0]))] +=
+            chunker.finish_chunk().unwrap().compress().len();
+    }
+    byte_counts
+}
+
+#[test]
+fn the_upload_with_console_keys_is_no_larger_than_under_rules_2_without_keys() {
+    let [actual, budget] =
+        ["--keys issued", "--keys none --rules-version 2"].map(measure_upload_bytes);
+    assert!(
+        actual <= budget,
+        "the upload has {actual} bytes; the budget is {budget}"
+    );
+}
+
+/// The standard workload leaves ever more tasks and handoffs open. No rule may delete those, so they count as they are
+/// after four days.
+#[test]
+fn the_standard_snapshot_fits_into_12_megabytes_at_any_age() {
+    const SCALE_DIVISOR: usize = 100;
+    let (item_count, missed_count) = (2_000 / SCALE_DIVISOR, 9_360_000 / SCALE_DIVISOR);
+    let arguments = format!(
+        "--items {item_count} --missed-operations {missed_count} --backlog 80 --devices 42"
+    );
+    let sizes = [4, 15, 29]
+        .map(|age_days| measure_snapshot_bytes(&format!("{arguments} --age-days {age_days}")));
+    let totals = sizes.map(|[_, byte_count]| (sizes[0][0] + byte_count) * SCALE_DIVISOR);
+    assert!(
+        totals.iter().all(|&total| total <= 12_000_000),
+        "{totals:?}"
+    );
+    assert!(totals[2] <= totals[1] + totals[1] / 10, "{totals:?}");
+}
