@@ -52,6 +52,8 @@ pub(super) struct Measurement {
     pub(super) after: Vec<NodeCounters>,
     /// The first sample is from the heal, and the last from the end.
     pub(super) link_samples: Vec<LinkSample>,
+    /// The traffic once every node is idle, which includes the reconciles that follow the merge.
+    pub(super) idle_link_sample: LinkSample,
     pub(super) progress: Progress,
     pub(super) probes: ProbeResults,
     pub(super) fault: Option<FaultReport>,
@@ -129,6 +131,7 @@ impl Benchmark {
             before,
             after,
             link_samples,
+            idle_link_sample: self.sample_links(),
             progress,
             probes,
             fault,

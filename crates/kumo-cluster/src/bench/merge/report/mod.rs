@@ -99,6 +99,7 @@ struct TruckLink {
     /// Without anything that the transport adds. Release 0.1.0 does not count them.
     upload_message_bytes_per_operation: Option<f64>,
     truck_download_bytes: u64,
+    truck_download_bytes_until_idle: u64,
     /// The transmission time of those bytes in the slower direction, with outages, if the link has a rate.
     truck_link_floor_seconds: Option<f64>,
 }
@@ -342,7 +343,11 @@ impl Benchmark {
             after?.checked_sub(*before?)
         };
         let message_bytes: Option<u64> = self.truck.iter().map(count_message_bytes).sum();
+        let idle_bytes = (measurement.idle_link_sample.1.iter())
+            .zip(&measurement.link_samples[0].1)
+            .map(|(last, first)| last.received - first.received);
         TruckLink {
+            truck_download_bytes_until_idle: idle_bytes.max().unwrap_or(0),
             truck_upload_bytes: upload_bytes,
             upload_message_bytes_per_operation: message_bytes
                 .map(|bytes| bytes as f64 / setup.backlog_count.max(1) as f64),

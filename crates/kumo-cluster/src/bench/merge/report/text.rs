@@ -60,10 +60,11 @@ impl TruckLink {
         let floor =
             (self.truck_link_floor_seconds).map(|seconds| format!(", floor {seconds:.1} s"));
         let text = format!(
-            "{:.2} bytes per operation up{}, {:.2} MB down{}",
+            "{:.2} bytes per operation up{}, {:.2} MB down ({:.2} until idle){}",
             self.upload_bytes_per_operation,
             messages.unwrap_or_default(),
             self.truck_download_bytes as f64 / 1e6,
+            self.truck_download_bytes_until_idle as f64 / 1e6,
             floor.unwrap_or_default()
         );
         ("Truck link", text)
