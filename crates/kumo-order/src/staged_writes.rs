@@ -98,10 +98,12 @@ impl StagedWrites {
 
     /// Adds the operations up to `end`. An unknown log gets the lowest rank, so that its heads decide its position.
     pub fn extend_log(&mut self, end: Head) {
-        match self.logs.get_mut(&end.log) {
-            Some(part) => part.length = part.length.max(end.length),
-            None => self.add_previous_log(end, 0),
-        }
+        let (rank, length) = (WITHDRAWN_RANK, end.length);
+        let part = self
+            .logs
+            .entry(end.log)
+            .or_insert(WrittenPart { rank, length });
+        part.length = part.length.max(length);
     }
 
     /// Forgets the operations of `log`, whose indexes now name the entries of another branch.

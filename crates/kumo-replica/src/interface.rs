@@ -456,7 +456,7 @@ pub enum RequestError {
     },
     /// A member that may have stored the missing entries of the log has not reported that it lacks them.
     #[error(
-        "member {name:?} may store the entries of log {log}; connect it, and upgrade it if it runs an earlier release. If its device is destroyed, repeat the waiver with `--destroyed {name:?}`, and remove the member only afterwards"
+        "member {name:?} may store the entries of log {log}; connect it, and read its status. If its device is destroyed, repeat the waiver with `--destroyed {name:?}`, and remove the member only afterwards"
     )]
     CopyPossible {
         /// The log to be waived.

@@ -18,7 +18,8 @@ const MAX_LINE_CHARACTERS: usize = 240;
 /// Runs kumo's protocol, storage and view code under random faults, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed. From 10^9 on, runs aim at forked writers, and from 10^12 on at damaged disks.
+    /// The first seed. From 10^9 on, runs aim at forked writers, from 10^12 on at damaged disks, and from
+    /// 2 * 10^12 on at writes whose two copies are destroyed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The number of consecutive seeds.

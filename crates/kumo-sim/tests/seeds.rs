@@ -126,6 +126,15 @@ fn fixed_seeds_with_a_forked_writer_keep_every_promise() {
 }
 
 #[test]
+fn fixed_seeds_with_destroyed_writes_keep_every_promise() {
+    check_seeds(
+        (0..24)
+            .chain([105, 121, 130, 162, 222, 327, 358, 435])
+            .map(|index| 2_000_000_000_000 + index),
+    );
+}
+
+#[test]
 fn fixed_seeds_with_damaged_writers_keep_every_promise() {
     check_seeds(FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + SEEDS_PER_TEST / 5);
 }

@@ -787,8 +787,11 @@ fn write_membership_entry(
         .log;
     let graph = storage.graph();
     let mut heads = graph.snapshot().compute_heads(Some(own_log));
-    let ends = writer.local_heads().iter_ends(u64::MAX);
-    heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
+    // A waiver must not wait for the writes that it releases.
+    if !matches!(changes, [Change::WaiveEntries(_), ..]) {
+        let ends = writer.local_heads().iter_ends(u64::MAX);
+        heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
+    }
     heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
     heads.dedup_by_key(|head| head.log);
     let entry = MembershipEntry::new(storage.chain().membership(), changes.to_vec());

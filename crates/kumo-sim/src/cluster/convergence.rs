@@ -183,22 +183,24 @@ impl Cluster {
         let count_staged_writes = |view: &ViewReader| -> u64 {
             let graph = process.replica.storage().graph();
             let logs = graph.into_iter().flat_map(|graph| graph.iter_logs());
-            logs.filter(|(_, header, _)| Some(header.writer) == process.staged_writer)
-                .map(|(log, _, lengths)| {
-                    // Only a write whose reply or record may be lost is optional.
-                    let ledger = &self.checker.ledger;
-                    let required = ledger.iter_saved(node).filter(|(id, end)| {
-                        let write = ledger.get(*id);
-                        end.log == log
-                            && (write.can_retry || write.is_expected_on_disk)
-                            && matches!(write.request, Request::Write { .. })
-                    });
-                    (required.map(|(_, end)| end.length))
-                        .fold(view.get_log_length(&log), u64::max)
-                        .clamp(lengths.held, lengths.stored)
-                        - lengths.held
-                })
-                .sum()
+            logs.filter(|(_, header, _)| {
+                header.writer == self.nodes[node].key && process.may_show_staged_writes()
+            })
+            .map(|(log, _, lengths)| {
+                // Only a write whose reply or record may be lost is optional.
+                let ledger = &self.checker.ledger;
+                let required = ledger.iter_saved(node).filter(|(id, end)| {
+                    let write = ledger.get(*id);
+                    end.log == log
+                        && (write.can_retry || write.is_expected_on_disk)
+                        && matches!(write.request, Request::Write { .. })
+                });
+                (required.map(|(_, end)| end.length))
+                    .fold(view.get_log_length(&log), u64::max)
+                    .clamp(lengths.held, lengths.stored)
+                    - lengths.held
+            })
+            .sum()
         };
         let length = process.view.read(ViewKind::Latest).map(|view| {
             (

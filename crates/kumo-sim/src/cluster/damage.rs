@@ -64,7 +64,8 @@ impl Cluster {
     }
 
     /// Kills the process of `node`, and flips a bit of each copy of `pattern` in the files whose path starts with `prefix`.
-    pub fn damage_bytes(&mut self, node: NodeId, prefix: &str, pattern: &[u8]) {
+    /// Returns whether there was a copy.
+    pub fn damage_bytes(&mut self, node: NodeId, prefix: &str, pattern: &[u8]) -> bool {
         self.stop_node(node, false);
         let (disk, mut is_found) = (self.nodes[node].disk.clone(), false);
         for (path, length) in
@@ -81,7 +82,7 @@ impl Cluster {
                 is_found |= disk.flip_bit(&path, offset * 8);
             }
         }
-        assert!(is_found, "no file under {prefix:?} has the pattern");
+        is_found
     }
 
     /// Kills the process of `node`, and deletes its stored record with `key`.

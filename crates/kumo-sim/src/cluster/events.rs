@@ -228,10 +228,7 @@ impl Cluster {
             return Ok(Default::default());
         };
         self.statistics.checked_view_count += 1;
-        // A peer may later return staged writes that the node has reported as lost.
-        let process = self.get_process(node);
-        let has_staged_writes =
-            process.staged_writer.is_some() || !process.replica.storage().list_losses().is_empty();
+        let has_staged_writes = self.get_process(node).may_show_staged_writes();
         let state = &self.nodes[node];
         let allowance = crate::checker::StagedAllowance {
             key: state.key,

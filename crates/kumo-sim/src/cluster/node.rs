@@ -98,6 +98,13 @@ pub(crate) struct Process {
     pub requests: BTreeMap<RequestId, PendingRequest>,
 }
 
+impl Process {
+    /// Whether its own writes waited at its start, or it has reported a loss of writes that a peer may return.
+    pub fn may_show_staged_writes(&self) -> bool {
+        self.staged_writer.is_some() || !self.replica.storage().list_losses().is_empty()
+    }
+}
+
 impl Node {
     pub fn new(name: String, keypair: Keypair) -> Self {
         Self {

@@ -111,6 +111,13 @@ impl Cluster {
                 ));
             }
             self.run_for(WAIVER_DELAY)?;
+            // A crash that was scheduled during the faults may have happened only now.
+            if (0..self.nodes.len())
+                .any(|node| self.is_member(node) && self.nodes[node].process.is_none())
+            {
+                self.converge()?;
+                self.run_for(WAIVER_DELAY)?;
+            }
             self.checker
                 .ledger
                 .forget_unconfirmed_reads(&self.checker.chain().clone());
@@ -122,8 +129,28 @@ impl Cluster {
                 .iter()
                 .flat_map(|status| status.needed_waivers.clone());
             let changes = Vec::from_iter(waivers.map(kumo_chain::Change::WaiveEntries));
-            // The hubs cannot tell which logs are missing until the writers have continued theirs.
+            let has_gap = |log: &kumo_log::LogId| {
+                (statuses.iter().flat_map(|status| &status.needed_waivers))
+                    .any(|waiver| waiver.log == *log)
+            };
+            // A hub may have staged the entries of a gap, so its waiver comes first.
+            let hub_writers = self
+                .get_status(self.list_confirmers()[0])
+                .map(|status| status.blocked_writers);
+            let waivable = hub_writers
+                .into_iter()
+                .flatten()
+                .filter(|writer| writer.is_waivable());
+            let logs = Vec::from_iter(
+                waivable
+                    .flat_map(|writer| writer.missing_logs)
+                    .filter(|log| !has_gap(log)),
+            );
             if !changes.is_empty() {
+                if !logs.is_empty() && self.waive_logs(self.list_confirmers()[0], &logs)?.is_ok() {
+                    self.converge()?;
+                    continue;
+                }
                 self.statistics.count_event("waiver of ranges");
                 let request = Request::ChangeMembership(changes, Default::default());
                 let reply = self.run_command(self.list_confirmers()[0], request)?;

@@ -13,6 +13,8 @@ use crate::{Cluster, NodeId, Violation};
 
 /// How long a group stays isolated. The longer ones exceed the replica's timeouts.
 const ISOLATION_SECONDS: [u64; 8] = [0, 0, 1, 1, 6, 6, 6, 35];
+/// From this seed on, an offline writer loses both copies of a write, instead of one bit.
+const FIRST_DESTRUCTION_SEED: u64 = 2_000_000_000_000;
 /// The pauses between two records of a bundle.
 const RECORD_INTERVALS_MS: [u64; 4] = [0, 0, 300, 6000];
 
@@ -47,8 +49,12 @@ pub(super) fn damage_offline_writer(
     cluster.isolate_nodes(&[node]);
     write_randomly(cluster, node, random)?;
     cluster.run_for(Duration::from_millis(300))?;
-    cluster.stop_node(node, random.random());
-    cluster.flip_bit(node, choose(random, &["history/", "wal/"]));
+    if cluster.config.seed >= FIRST_DESTRUCTION_SEED {
+        destroy_own_run(cluster, node, random)?;
+    } else {
+        cluster.stop_node(node, random.random());
+        cluster.flip_bit(node, choose(random, &["history/", "wal/"]));
+    }
     cluster.set_clock_offset(node, -1000 * cluster.now().as_millis() as i64);
     boot_offline(cluster, &[node], random)?;
     if random.random() {
@@ -56,6 +62,26 @@ pub(super) fn damage_offline_writer(
     }
     if node < cluster.config.hub_count && cluster.nodes[node].is_responsive() {
         cluster.change_membership(node, Vec::new())?;
+    }
+    Ok(())
+}
+
+/// Has `node` write again, and then damages both copies of one of its earlier unconfirmed runs.
+fn destroy_own_run(
+    cluster: &mut Cluster,
+    node: NodeId,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let key = cluster.nodes[node].key;
+    let runs = (cluster.get_storage(node))
+        .and_then(|storage| storage.load_unconfirmed_runs(key, usize::MAX).ok());
+    let run = (runs.into_iter().flatten())
+        .filter(|run| run.header.writer == key)
+        .choose(random);
+    write_randomly(cluster, node, random)?;
+    cluster.run_for(Duration::from_millis(300))?;
+    if let Some(run) = run {
+        cluster.damage_bytes(node, "", &run.end_hash.0);
     }
     Ok(())
 }

@@ -55,7 +55,7 @@ fn the_loss_of_a_write_that_was_unconfirmed_for_a_second_is_always_reported() ->
         cluster.stop_node(DEVICE, true);
         cluster.delete_file(DEVICE, "wal/");
         let key = cluster.get_keypair(DEVICE).public_key();
-        cluster.damage_bytes(DEVICE, "integrity/", &key.0);
+        assert!(cluster.damage_bytes(DEVICE, "integrity/", &key.0));
         cluster.start_node(DEVICE)?;
         let losses = cluster.get_storage(DEVICE).unwrap().list_losses();
         assert_eq!(losses.len(), 1, "seed {seed}");

@@ -25,7 +25,7 @@ fn a_damaged_write_is_restored_with_its_id_its_position_and_its_idempotency_key(
                 writes.push(save_operations(&mut cluster, node, &[operation])?);
             }
         }
-        cluster.damage_bytes(node, "wal/", damaged_key.as_bytes());
+        assert!(cluster.damage_bytes(node, "wal/", damaged_key.as_bytes()));
         restart_node(&mut cluster, node, true)?;
         let problems = get_status(&cluster, node).problems.concat();
         assert!(problems.contains("own writes are complete"), "{problems}");

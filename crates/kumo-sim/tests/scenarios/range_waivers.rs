@@ -39,7 +39,7 @@ fn destroy_writes(config: ClusterConfig) -> Result<(Cluster, Vec<WriteId>), Viol
         cluster.stop_node(node, false);
     }
     for prefix in ["wal/", "integrity/"] {
-        cluster.damage_bytes(DEVICE, prefix, DESTROYED_ITEM.as_bytes());
+        assert!(cluster.damage_bytes(DEVICE, prefix, DESTROYED_ITEM.as_bytes()));
     }
     cluster.heal_network();
     restart_node(&mut cluster, DEVICE, false)?;
