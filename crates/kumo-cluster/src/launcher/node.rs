@@ -96,6 +96,7 @@ impl Node {
         if !directory.is_initialized() {
             self.remove_boot_marker(genesis);
             directory.initialize(&self.create_identity(genesis), &settings)?;
+            self.set_first_format_version()?;
             if !is_new_key {
                 self.remove_boot_marker(genesis);
             }
@@ -109,6 +110,14 @@ impl Node {
             directory.write_settings(&settings)?;
         }
         Ok(())
+    }
+
+    /// Lets a program of any release start on the new directory. A newer one raises the version.
+    fn set_first_format_version(&self) -> anyhow::Result<()> {
+        let path = self.data_directory.join("identity.json");
+        let mut identity: serde_json::Value = serde_json::from_slice(&fs::read(&path)?)?;
+        identity["version"] = 1.into();
+        Ok(fs::write(path, identity.to_string())?)
     }
 
     /// Sets `planned_hubs = 1`, so that the only hub resumes by itself. Release 0.1.0 refuses that setting.
