@@ -31,7 +31,8 @@ checkpoints and differ later.
 - A stored run has 8 more bytes. A coded upload has 8 bytes for each change of term, and nothing per run: the flag is the last bit of the
   signature, which is always 0. A first version coded a separate flag, which changed the pinned stream fixture.
 - A term takes about 11 bytes in the chain state, which keeps the newest 4,096.
-- The start of a term is an effect, but does not stop the leader's pipeline as other effects do.
+- The start of a term is an effect, but does not stop the leader's pipeline as other effects do. History repair still required a
+  certificate for every checkpoint with an effect, so a wiped hub could stall; 3 of 1,600 simulator seeds found that.
 
 ## Limits
 

@@ -442,7 +442,7 @@ pub(crate) fn read_checkpoint_items(
             let previous = last_certified
                 .replace(items.len())
                 .map(|index| &mut items[index]);
-            if let Some(item) = previous.filter(|item| item.checkpoint.effects.is_empty()) {
+            if let Some(item) = previous.filter(|item| !item.checkpoint.has_effects()) {
                 item.certificate = None;
             }
         }
@@ -514,7 +514,7 @@ fn encode_partial_pack(
 /// Membership changes count with their decoded size, which can be 30 times their encoding.
 fn estimate_header_bytes(record: &HistoryRecord) -> usize {
     let checkpoint = &record.checkpoint;
-    if !checkpoint.effects.is_empty() {
+    if checkpoint.has_effects() {
         return 80 + checkpoint.estimate_memory_bytes();
     }
     let head_count: usize = checkpoint.inner_cuts.iter().map(Vec::len).sum();

@@ -6,7 +6,7 @@ pub(crate) mod gap_query;
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
+use kumo_chain::{ChainState, ConfirmerSet, Role};
 use kumo_log::{Hash, PublicKey};
 use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
 use kumo_sync::replication::TopicMessage;
@@ -421,7 +421,7 @@ pub(crate) fn handle_history_request(
         let Ok(record) = storage.history().read_record(index) else {
             break;
         };
-        let is_needed = byte_count >= certificate_offset || !record.checkpoint.effects.is_empty();
+        let is_needed = byte_count >= certificate_offset || record.checkpoint.has_effects();
         if is_needed && record.certificate.is_some() {
             certificate_offset = byte_count + CERTIFICATE_INTERVAL_BYTES;
         }
@@ -472,11 +472,10 @@ pub(crate) fn verify_past_certificate(
     item: &CheckpointItem,
     env: &Environment,
 ) -> Result<(), IntakeError> {
-    let Checkpoint {
-        index, ref effects, ..
-    } = item.checkpoint;
+    let index = item.checkpoint.index;
     let Some(certificate) = &item.certificate else {
-        let is_optional = effects.is_empty() && index.saturating_add(1) < chain.checkpoint_count();
+        let is_optional =
+            !item.checkpoint.has_effects() && index.saturating_add(1) < chain.checkpoint_count();
         return is_optional
             .then_some(())
             .ok_or(IntakeError::Mismatch(index));

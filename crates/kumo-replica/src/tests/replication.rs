@@ -186,3 +186,29 @@ fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
         );
     }
 }
+
+#[test]
+fn a_refetched_checkpoint_that_only_starts_a_term_needs_no_certificate() {
+    let node = Fixture::new(HUB);
+    let build_checkpoint = |chain: &kumo_chain::ChainState| kumo_chain::Checkpoint {
+        index: chain.checkpoint_count(),
+        parent: chain.last_hash(),
+        confirmed_length: 0,
+        logs: Vec::new(),
+        inner_cuts: Vec::new(),
+        pack_hash: Default::default(),
+        effects: Vec::new(),
+    };
+    let mut checkpoint = build_checkpoint(node.context.storage.chain());
+    checkpoint.start_term(0);
+    let chain = node.context.storage.chain().apply(&checkpoint).unwrap();
+    let chain = chain.apply(&build_checkpoint(&chain)).unwrap();
+    let item = kumo_sync::replication::CheckpointItem {
+        checkpoint,
+        pack: Default::default(),
+        is_partial: false,
+        certificate: None,
+    };
+    crate::replication::history_repair::verify_past_certificate(&chain, &item, &node.context.env)
+        .unwrap();
+}
