@@ -77,8 +77,25 @@ The download takes 21 s on a field link, and runs beside an upload of 24 s. None
 - **A row counts the policies in force,** so a movement in a database without any reads one more row instead of three.
 - **Old requests are still recorded until period 2.** With a read-only table, two attempts that both followed the raise
   counted twice.
-- **A version 1 acceptance cannot be corrected before its offer.** The goods model found that this closed the conflict,
-  posted nothing and could flag no row.
+
+The goods model then found three wrong, unflagged rows:
+
+- A version 1 acceptance that was corrected before its offer posted nothing, and could flag no row. I first made that a
+  rejection, but then the other movements of its batch could never be corrected. Only the precheck refuses it now.
+- A movement posted 0 because of a count that a waiver later dropped. An outdated posting of 0 now flags its row.
+- An old correction that followed an old void had no rows to flag. A void of an old conflict now flags them.
+
+## Bugs of earlier rules that came back
+
+I ran the reproduction scripts of the earlier ledger bugs against these rules. Five had returned with the simplification.
+
+| Bug | Fix |
+| --- | --- |
+| Without checksums, a claim acted on another task with the same UUID name. | Only a name that ends with a UUID has no stamp. A rejected creation with other content stamps the open task, which rejects operations that recorded none. That costs no bytes unless names collide. |
+| A concurrent receipt hid the shortfall that a correction revealed. | The correction's writer requests a recount, unless the row has a rejected inflow that could explain the shortfall. |
+| A client's own correction adjusted a row to cover its repeated issue, and the units stayed. | Such an adjustment flags its row. |
+| Correcting a second import counted its receipts twice. | It only flags, whichever version wrote it. |
+| A version 1 acceptance of an ended handoff could not be corrected. | The correction embeds the offer from history, and flags its rows. |
 
 ## Escrow shares
 

@@ -210,7 +210,7 @@ fn convert_stock_row(
 fn convert_stamp(key: &[u8], stamp: u64, identity: Identity) -> Result<u64, ViewError> {
     let [name] = decode_key(key)?;
     Ok(match identity {
-        _ if frozen::has_uuid(name.as_bytes()) => 0,
+        _ if crate::rows::is_unique_name(name.as_bytes()) => 0,
         Identity::ZERO => stamp,
         identity => convert_identity(identity.to_bytes()),
     })

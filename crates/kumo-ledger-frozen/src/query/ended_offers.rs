@@ -82,6 +82,21 @@ fn list_corrected_ids(bytes: &[u8]) -> Vec<Option<EntryId>> {
     ids
 }
 
+/// A version after 4 has no row for any ended handoff, and versions 1 and 2 did not record an acceptance's source.
+fn needs_history(
+    conflict: &Conflict<'_>,
+    rules_version: u32,
+    overlay: &mut RowOverlay<'_>,
+) -> bool {
+    match rules_version {
+        ..=4 => ExactExecutor::needs_history(conflict, overlay),
+        _ => {
+            !Prefix::is_next(conflict.operation)
+                && contains_operation(conflict.operation, |operation| operation.is_handoff_end())
+        }
+    }
+}
+
 /// The history of the handoffs of which a conflict has only the name. Without it, such a conflict stays open
 /// when it is corrected.
 #[derive(Default)]
@@ -115,7 +130,7 @@ impl EndedOffers {
                 };
                 Ok(())
             });
-            if !names.is_empty() && ExactExecutor::needs_history(&conflict, &mut overlay) {
+            if !names.is_empty() && needs_history(&conflict, rules_version, &mut overlay) {
                 search
                     .steps
                     .extend(names.iter().map(|name| (name.clone(), BTreeMap::new())));
@@ -230,7 +245,11 @@ impl EndedOffers {
         {
             let key = Conflict::encode_key(id);
             if let Some(row) = rows.get(&key)?
-                && ExactExecutor::needs_history(&Conflict::decode(&key, &row)?, &mut overlay)
+                && needs_history(
+                    &Conflict::decode(&key, &row)?,
+                    rows.find_rules_version().unwrap_or(4),
+                    &mut overlay,
+                )
             {
                 return Ok(true);
             }
@@ -242,7 +261,8 @@ impl EndedOffers {
     pub fn attach_offers(&self, bytes: Vec<u8>) -> Vec<u8> {
         let ids = list_corrected_ids(&bytes).into_iter();
         let offers = Vec::from_iter(ids.map(|id| id.map_or(Vec::new(), |id| self.list_offers(id))));
-        if offers.iter().all(Vec::is_empty) {
+        // The entries of a group have their offers already when the node checks the write.
+        if offers.iter().all(Vec::is_empty) || Prefix::is_next(&bytes) {
             return bytes;
         }
         let encode_state = |offers| {
@@ -257,6 +277,20 @@ impl EndedOffers {
             states: Some(&states),
         }
         .encode_entry(&bytes)
+    }
+
+    /// Returns the bytes of each offer that [`attach_offers`](Self::attach_offers) has added to the entry `bytes`.
+    pub fn list_attached_offers(bytes: &[u8]) -> Vec<&[u8]> {
+        let mut prefix = Prefix::split_entry(bytes)
+            .map(|(prefix, _)| prefix)
+            .unwrap_or_default();
+        std::iter::from_fn(|| prefix.take_state().ok()?)
+            .flat_map(|state| {
+                codec::decode::<Vec<EndedOffer<'_>>>("ended offers", state.names)
+                    .unwrap_or_default()
+            })
+            .map(|offer| offer.operation)
+            .collect()
     }
 
     /// Returns the last offer of `name` before `position`, if it had ended and no earlier one has another route.

@@ -9,13 +9,14 @@ use kumo_view::{Reason, ViewError, ViewReader};
 use crate::reason::NOT_FOUND;
 
 pub fn needs_check(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
-    reader.rules_version() == 4
+    reader.rules_version() >= 4
         && (has_waybill_step(operations, reader)
             || operations.iter().any(|bytes| has_correction(bytes)))
 }
 
 fn has_waybill_step(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
-    reader.chain().genesis().rules_version <= 2
+    reader.rules_version() == 4
+        && reader.chain().genesis().rules_version <= 2
         && operations
             .iter()
             .any(|bytes| has_offer(bytes) || has_content_acceptance(bytes))

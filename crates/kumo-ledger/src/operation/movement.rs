@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use super::SiteList;
-use crate::rows::{StockKey, TransitLine};
+use crate::rows::{StockKey, TransitLine, WriterPeriod};
 
 /// An operation that moves goods between stock, transit and loss accounts.
 #[derive(Clone)]
@@ -149,6 +149,14 @@ pub struct Posting<'a> {
     pub delta: i64,
     /// The row's counts in the writer period.
     pub observed_counts: u64,
+}
+
+impl Posting<'_> {
+    /// Whether it is 0 because of a count that a waiver or a fork may have left out of the order.
+    #[inline(always)]
+    pub(crate) fn may_rely_on_lost_count(&self, writer: WriterPeriod) -> bool {
+        writer.is_outdated && self.delta != self.nominal_delta
+    }
 }
 
 impl<'a> Movement<'a> {

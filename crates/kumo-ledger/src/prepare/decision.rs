@@ -1,16 +1,98 @@
 //! Embeds the target of a decision.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use kumo_ledger_frozen::query::EndedOffers;
 use kumo_view::{Conflict, ViewError};
 
 use super::Preparer;
-use crate::operation::{Action, Decision, DecisionKind, Observed, Target};
+use crate::operation::{
+    Action, Decision, DecisionKind, Movement, Observed, Operation, Posting, Target,
+    decode_operations,
+};
 use crate::reason::NOT_FOUND;
-use crate::rows::DecisionRow;
+use crate::rows::{DecisionRow, RecountCauses, StockKey};
+use crate::{MAX_LIST_LENGTH, tag};
 
 /// Beyond this size, an entry embeds no more conflicts. It leaves room for the other fields of 1,000 decisions.
 const MAX_EMBEDDING_BYTES: usize = crate::MAX_OPERATION_BYTES - (64 << 10);
 
+fn list_postings<'a>(operations: &[Operation<'a>]) -> impl Iterator<Item = Posting<'a>> {
+    let movements = operations
+        .iter()
+        .filter_map(|operation| match &operation.action {
+            Action::Move(movement) => Some(movement),
+            _ => None,
+        });
+    movements.flat_map(Movement::postings)
+}
+
+/// Returns the rows from which a batch takes goods, if it resolves a conflict and so may repeat its movements.
+pub(super) fn list_repeated_outflows<'a>(operations: &[Operation<'a>]) -> BTreeSet<StockKey<'a>> {
+    if operations
+        .iter()
+        .all(|operation| operation.type_tag != tag::CONFLICT_RESOLVE)
+    {
+        return BTreeSet::new();
+    }
+    list_postings(operations)
+        .filter(|posting| posting.delta < 0)
+        .map(|posting| posting.key)
+        .collect()
+}
+
+/// Appends to the target of a correction the offers that were found in history for its ends of handoffs, and attached
+/// to the client's entry `bytes`.
+pub(super) fn embed_ended_offers<'a>(decision: &mut Decision<'a>, bytes: &'a [u8]) {
+    let Some(Target { operations, .. }) = decision
+        .target
+        .as_mut()
+        .filter(|_| decision.kind == DecisionKind::Correct)
+    else {
+        return;
+    };
+    let get_name = |operation: &Operation<'a>| match operation.action {
+        Action::EndHandoff(end) => Some(end.name),
+        _ => None,
+    };
+    let names: BTreeSet<_> = operations.iter().filter_map(get_name).collect();
+    if !names.is_empty() {
+        let offers = BTreeSet::from_iter(EndedOffers::list_attached_offers(bytes))
+            .into_iter()
+            .flat_map(decode_operations)
+            .flatten();
+        operations.extend(offers.filter(|offer| {
+            matches!(&offer.action, Action::Move(movement)
+            if movement.shipment().is_some_and(|shipment| names.contains(shipment.name)))
+        }));
+        operations.truncate(MAX_LIST_LENGTH);
+    }
+}
+
 impl Preparer<'_> {
+    /// A client's own correction may adjust a row only to let its repeated outflow pass, which adds no goods.
+    pub(super) fn observe_adjustment(&self, adjustment: &Movement<'_>, observed: &mut Observed) {
+        if adjustment
+            .postings()
+            .any(|posting| posting.delta > 0 && self.repeated_outflows.contains(&posting.key))
+        {
+            observed.recount_causes |= RecountCauses::SHORTFALL;
+        }
+    }
+
+    /// Whether correcting `target` takes more than a row has, and no conflict could supply that.
+    fn leaves_shortfall(&mut self, target: &Target<'_>) -> bool {
+        let mut deltas = BTreeMap::<_, i64>::new();
+        for posting in list_postings(&target.operations) {
+            let delta = deltas.entry(posting.key).or_default();
+            *delta = delta.saturating_add(posting.delta);
+        }
+        deltas.into_iter().any(|(key, delta)| {
+            let row = self.executor.find_stock(key);
+            delta < 0 && row.balance.saturating_add(delta) < 0 && !row.has_rejected_inflow
+        })
+    }
+
     /// Returns the bytes of the entry that `decision` means, or none if the writer cannot decide that entry.
     pub(super) fn find_target(&mut self, decision: &Decision<'_>) -> Result<Vec<u8>, ViewError> {
         let (id, key) = (decision.id, Conflict::encode_key(decision.id));
@@ -58,6 +140,15 @@ impl Preparer<'_> {
             || self.output.len() + target_bytes.len() <= MAX_EMBEDDING_BYTES;
         decision.target = Some(Target::from_entry(target_bytes))
             .filter(|target| has_room && !target.operations.is_empty());
+        // A concurrent receipt would otherwise hide that the shelf had unrecorded goods.
+        if decision.kind == DecisionKind::Correct
+            && decision
+                .target
+                .as_ref()
+                .is_some_and(|target| self.leaves_shortfall(target))
+        {
+            observed.recount_causes |= RecountCauses::SHORTFALL;
+        }
         observed.counter = self
             .find_decision_row(decision)
             .map(|row| row.decision_count);

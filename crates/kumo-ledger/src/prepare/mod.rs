@@ -7,14 +7,14 @@ mod decision;
 mod outflow;
 mod shipment;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
-use kumo_ledger_frozen::formats::has_uuid;
 use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Reason, Transaction, ViewError, WriterView};
 
 use crate::operation::{Action, Count, Instance, Movement, Observed, Operation, visit_entry};
-use crate::rows::{RecountCauses, Reservation, Table, Task};
+use crate::rows::{RecountCauses, Reservation, StockKey, Table, Task};
 use crate::rules::{Executor, quote_name};
 use crate::{MAX_RECORDING_DELAY_SECONDS, tag};
 
@@ -36,7 +36,8 @@ pub(crate) fn prepare_entry(
         executor: Executor::new_precheck(context, transaction),
         view,
         output: Vec::with_capacity(2 * bytes.len()),
-        is_resent: bytes[1] != 0,
+        repeated_outflows: decision::list_repeated_outflows(&operations),
+        bytes,
     };
     let mut type_value = context.period() as u64 + 1;
     if !batch_fields.is_empty() {
@@ -60,8 +61,10 @@ struct Preparer<'a> {
     executor: Executor<'a>,
     view: WriterView<'a>,
     output: Vec<u8>,
-    /// Whether the client has sent the bytes of an earlier entry.
-    is_resent: bool,
+    /// See [`decision::list_repeated_outflows`].
+    repeated_outflows: BTreeSet<StockKey<'a>>,
+    /// The client's entry.
+    bytes: &'a [u8],
 }
 
 impl Preparer<'_> {
@@ -86,6 +89,9 @@ impl Preparer<'_> {
                 }
                 self.check_movement_names(movement, transit.as_ref().map(|&(slot, _)| slot))?;
                 self.observe_stock(movement, observed);
+                if operation.type_tag == tag::STOCK_ADJUST {
+                    self.observe_adjustment(movement, observed);
+                }
                 if let Some((slot, value)) = &transit {
                     self.observe_shipment(movement, *slot, value, observed);
                 }
@@ -98,6 +104,7 @@ impl Preparer<'_> {
             Action::Decide(decision) => {
                 target_bytes = self.find_target(decision)?;
                 self.observe_decision(decision, &target_bytes, observed);
+                decision::embed_ended_offers(decision, self.bytes);
             }
             Action::ChangeTask(name, _) => self.observe_task(name, observed),
             Action::ReleaseReservation(name) => self.observe_reservation(name, observed),
@@ -164,18 +171,20 @@ impl Preparer<'_> {
     }
 
     fn observe_count(&mut self, count: &mut Count<'_>, observed: &mut Observed) {
+        // Only an entry from history has a prefix or a writer period.
+        let is_resent = self.bytes[1] != 0;
         let (row, period) = (self.executor.find_stock(count.stock), self.executor.period);
         count.observed_counts = row.count_since(row.counts, period);
         observed.counter = Some(row.count_since(row.reports, period));
         let shown_quantity = count
             .observed_balance
-            .filter(|&quantity| quantity != row.quantity() as i64 && !self.is_resent);
+            .filter(|&quantity| quantity != row.quantity() as i64 && !is_resent);
         count.observed_balance = shown_quantity.or(Some(row.balance));
         let is_other_instance = observed
             .client_instance
             .take()
             .is_some_and(|instance| instance != row.compute_instance());
-        if shown_quantity.is_some() || is_other_instance || self.is_resent {
+        if shown_quantity.is_some() || is_other_instance || is_resent {
             observed.recount_causes |= RecountCauses::STALE_COUNT;
         }
     }
@@ -186,7 +195,8 @@ impl Preparer<'_> {
             observed
                 .client_instance
                 .take_if(|instance| *instance == task.compute_instance());
-            observed.instance = (!has_uuid(name)).then_some(Instance::Stamp(task.stamp));
+            observed.instance =
+                (!task.is_identified_by(name)).then_some(Instance::Stamp(task.stamp));
         }
     }
 

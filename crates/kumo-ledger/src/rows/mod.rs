@@ -20,6 +20,7 @@ pub use self::policy::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
+pub(crate) use self::task::is_unique_name;
 pub use self::transit::{ReceiptRow, TransitLine, TransitRow};
 
 /// The first byte of a key.

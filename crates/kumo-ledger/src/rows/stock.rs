@@ -102,8 +102,10 @@ pub struct StockRow {
     pub causes: RecountCauses,
     /// The early receipts from or to the row.
     pub early_receipt_count: u64,
-    /// Whether a shipment from or to the row has recently returned to its source.
-    pub has_return: bool,
+    /// Whether an inflow was rejected since the last count that missed nothing.
+    pub has_rejected_inflow: bool,
+    /// Whether a shipment from or to the row has recently returned, or had an early receipt beside open lines.
+    pub may_have_stray_receipt: bool,
     /// Unix seconds, or 0 without a count.
     count_time: u64,
     /// The id of the last entry that added a cause. The log is text, which the row codec stores in a dictionary.
@@ -140,8 +142,9 @@ impl StockRow {
             reserved: integers[8],
             flags: get_counter(9, 10),
             causes: RecountCauses::from_bits_retain(integers[11] as u16),
-            early_receipt_count: integers[13] >> 1,
-            has_return: integers[13] & 1 != 0,
+            early_receipt_count: integers[13] >> 2,
+            has_rejected_inflow: integers[13] & 2 != 0,
+            may_have_stray_receipt: integers[13] & 1 != 0,
             flag_index: integers[14],
             flag_log: value.try_into().unwrap_or_default(),
         })
@@ -163,7 +166,9 @@ impl StockRow {
             self.flags.previous,
             self.causes.bits().into(),
             self.shortfall(),
-            self.early_receipt_count << 1 | u64::from(self.has_return),
+            self.early_receipt_count << 2
+                | u64::from(self.has_rejected_inflow) << 1
+                | u64::from(self.may_have_stray_receipt),
             self.flag_index,
         ];
         let mut length = encode_integers(&integers, !self.causes.is_empty(), buffer);
@@ -198,7 +203,7 @@ impl StockRow {
         causes.set(RecountCauses::SHORTFALL, self.balance < 0);
         causes.set(
             RecountCauses::STRAY_RECEIPT,
-            self.has_return && self.early_receipt_count > 0,
+            self.may_have_stray_receipt && self.early_receipt_count > 0,
         );
         causes | self.causes
     }
@@ -270,7 +275,7 @@ impl StockRow {
             for counter in [&mut self.reports, &mut self.counts, &mut self.flags] {
                 *counter = counter.advance(period_count);
             }
-            self.has_return &= period_count == 1 || self.early_receipt_count > 0;
+            self.may_have_stray_receipt &= period_count == 1 || self.early_receipt_count > 0;
         }
     }
 

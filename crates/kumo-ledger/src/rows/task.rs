@@ -5,11 +5,22 @@ use kumo_log::DecodeError;
 
 use crate::operation::Instance;
 
+/// Whether `name` ends with a UUID.
+#[inline]
+pub(crate) fn is_unique_name(name: &[u8]) -> bool {
+    name.last_chunk::<36>()
+        .is_some_and(|end| end[8] == b'-' && end[23] == b'-' && frozen::has_uuid(end))
+        || name
+            .last_chunk::<32>()
+            .is_some_and(|end| end.iter().all(u8::is_ascii_hexdigit))
+}
+
 /// An open task.
 #[derive(Clone, Copy)]
 #[allow(missing_docs)]
 pub struct Task<'a> {
-    /// Identifies the entry that created the row. It is 0 if the name has a UUID, or rules version 1 did.
+    /// Identifies the entry that created the row. It is 0 if rules version 1 did, or the name ends with a UUID
+    /// and has not been used twice.
     pub stamp: u64,
     pub site: &'a [u8],
     pub title: &'a [u8],
@@ -41,6 +52,12 @@ impl<'a> Task<'a> {
     /// Returns the API's `instance`.
     pub fn compute_instance(&self) -> u64 {
         super::hash_instance(&(self.stamp, self.site, self.title))
+    }
+
+    /// Whether an operation on this row needs to record no instance besides its `name`.
+    #[inline]
+    pub(crate) fn is_identified_by(&self, name: &[u8]) -> bool {
+        self.stamp == 0 && is_unique_name(name)
     }
 
     /// Whether this row of `name` is the `instance` that a writer recorded, under any version of the rules.

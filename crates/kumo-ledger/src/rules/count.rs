@@ -5,7 +5,7 @@ use kumo_view::Reason;
 use super::{Executor, Mode, describe_stock};
 use crate::operation::{Count, Observed, ReconcileLine};
 use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_OWNER};
-use crate::rows::{RecountCauses, Table};
+use crate::rows::{RecountCauses, StockRow, Table};
 
 impl Executor<'_> {
     pub(super) fn count_stock(&mut self, count: &Count<'_>, observed: &Observed) {
@@ -32,16 +32,12 @@ impl Executor<'_> {
             Mode::Reject(Reason::DUPLICATE) => causes |= RecountCauses::POSSIBLE_RETRY,
             Mode::Reject(_) => causes |= RecountCauses::REJECTED_ENTRY,
             Mode::Apply | Mode::Precheck => {
-                self.check_count(
-                    count,
-                    has_missed_count && !writer.is_outdated,
-                    row.reserved.min(row.quantity()),
-                );
+                self.check_count(count, has_missed_count && !writer.is_outdated, &row);
                 let mut observed_balance = count.observed_balance.unwrap_or(row.balance);
                 if !causes.intersects(RecountCauses::CONCURRENT | RecountCauses::STALE_COUNT) {
                     observed_balance = row.balance;
                     row.remove_causes(RecountCauses::all());
-                    row.has_return = false;
+                    (row.may_have_stray_receipt, row.has_rejected_inflow) = (false, false);
                     row.set_counted_at(time);
                 }
                 let delta = count.counted as i64 - observed_balance;
@@ -56,13 +52,15 @@ impl Executor<'_> {
         self.write_stock(slot, &row);
     }
 
-    fn check_count(&mut self, count: &Count<'_>, is_concurrent: bool, reserved: u64) {
+    fn check_count(&mut self, count: &Count<'_>, is_concurrent: bool, row: &StockRow) {
         if is_concurrent {
             self.reject(CONCURRENT_COUNT, || {
                 format!("{} has been counted since", describe_stock(count.stock))
             });
         }
-        if self.mode == Mode::Precheck && count.counted < reserved {
+        // A flagged row must be countable.
+        let reserved = row.reserved.min(row.quantity());
+        if self.mode == Mode::Precheck && count.counted < reserved && !row.needs_recount() {
             self.reject(INSUFFICIENT_STOCK, || format!(
                 "{reserved} of {} are reserved; release them, or save the count without the precheck", describe_stock(count.stock)));
         }

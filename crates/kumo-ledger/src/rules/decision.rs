@@ -5,11 +5,19 @@ use kumo_view::{Conflict, Reason};
 
 use super::Executor;
 use crate::operation::{
-    Action, Decision, DecisionKind, EARLIER_RULES_PERIOD, Movement, MovementKind, Observed,
-    Operation, Posting, Target,
+    Action, Condition, Decision, DecisionKind, EARLIER_RULES_PERIOD, Movement, MovementKind,
+    Observed, Operation, Posting, Target, decode_operations,
 };
 use crate::reason::NOT_FOUND;
 use crate::rows::{DecisionRow, RecountCauses, TransitLine, WriterPeriod};
+
+/// The conflict of a decision's target.
+#[derive(Clone, Copy)]
+struct OpenConflict {
+    reason: Reason,
+    /// Whether its correction flags its rows instead of posting to them.
+    only_flags: bool,
+}
 
 /// What a decision does with one operation of its target.
 #[derive(Clone, Copy)]
@@ -20,8 +28,28 @@ struct Repost {
     flags_every_row: bool,
     /// Whether a receipt is posted only if its goods are in transit.
     needs_transit: bool,
+    /// Whether the rows of a handoff's end are flagged through its offer.
+    has_ended_offer: bool,
+    /// Set on each row that the target takes goods from.
+    outflow_causes: RecountCauses,
     writer_period: WriterPeriod,
     target_index: usize,
+}
+
+/// Whether `bytes` are a batch that imports opening stock.
+fn is_import(bytes: &[u8]) -> bool {
+    let is_marker = |condition: &Condition<'_>| {
+        condition
+            .key
+            .starts_with(crate::IMPORT_MARKER_PREFIX.as_bytes())
+    };
+    decode_operations(bytes)
+        .into_iter()
+        .flatten()
+        .any(|operation| match operation.action {
+            Action::Transact(conditions, _) => conditions.iter().any(is_marker),
+            _ => false,
+        })
 }
 
 impl Executor<'_> {
@@ -44,15 +72,17 @@ impl Executor<'_> {
                     self.transaction.delete(conflict_slot);
                 }
                 let target = Target::from_entry(conflict.operation);
-                let mut rejection = conflict.outcome.decode(&crate::Ledger).reason();
-                // Another import may have recorded the same shelves, so its correction only flags them.
-                if decision.kind == DecisionKind::Correct
-                    && super::earlier::is_earlier_import(conflict.operation)
-                {
-                    rejection = None;
-                }
+                let rejection = conflict.outcome.decode(&crate::Ledger).reason();
                 if !target.operations.is_empty() {
-                    self.decide_target(decision, observed, &target, rejection);
+                    // Another import may have recorded the same shelves, so its correction only flags them.
+                    let only_flags =
+                        decision.kind == DecisionKind::Correct && is_import(conflict.operation);
+                    self.decide_target(
+                        decision,
+                        observed,
+                        &target,
+                        rejection.map(|reason| OpenConflict { reason, only_flags }),
+                    );
                 }
             }
             (None, Some(target)) => self.decide_target(decision, observed, target, None),
@@ -60,18 +90,18 @@ impl Executor<'_> {
         }
     }
 
-    /// `rejection` is the reason of the target's conflict, if that is open.
     fn decide_target(
         &mut self,
         decision: &Decision<'_>,
         observed: &Observed,
         target: &Target<'_>,
-        rejection: Option<Reason>,
+        conflict: Option<OpenConflict>,
     ) {
         let slot = self
             .transaction
             .resolve_key(&DecisionRow::encode_key(decision.id));
         let old_row: Option<DecisionRow> = self.read_record(slot);
+        let only_flags = conflict.is_some_and(|conflict| conflict.only_flags);
         let is_void = decision.kind != DecisionKind::Correct;
         let is_conflicting = old_row.as_ref().is_some_and(|row| {
             row.is_void || (is_void && observed.counter != Some(row.decision_count))
@@ -89,29 +119,39 @@ impl Executor<'_> {
             is_outdated: self.context.writer.periods.is_period_outdated(period),
         };
         let repost = Repost {
-            sign: match (is_void, rejection) {
+            sign: match (is_void, conflict) {
                 _ if self.is_rejected() || is_conflicting => 0,
                 (true, None) => -1,
                 (false, Some(_)) => 1,
                 _ => 0,
             },
             is_void,
-            // An expired row may have had a decision on an outdated target.
+            // An expired row may have had a decision on an outdated target. A correction that was written under
+            // earlier rules embeds no rows, so it could not flag them if it contradicts a void.
             flags_every_row: is_conflicting
-                || (writer_period.is_outdated && rejection.is_none() && old_row.is_none()),
-            needs_transit: rejection == Some(NOT_FOUND),
+                || (is_void && period == EARLIER_RULES_PERIOD)
+                || only_flags
+                || (writer_period.is_outdated && conflict.is_none() && old_row.is_none()),
+            needs_transit: conflict.is_some_and(|conflict| conflict.reason == NOT_FOUND),
+            has_ended_offer: false,
+            outflow_causes: observed.recount_causes,
             writer_period,
             target_index: 0,
         };
         let (decision_count, mut omitted_indexes) = old_row
             .map(|row| (row.decision_count, row.omitted_indexes))
             .unwrap_or_default();
+        if only_flags {
+            omitted_indexes = (0..target.operations.len() as u64).collect();
+        }
+        let offer_names = self.flag_ended_offers(decision, target);
         for (target_index, operation) in target.operations.iter().enumerate() {
             let is_omitted = omitted_indexes
                 .binary_search(&(target_index as u64))
                 .is_ok();
             let repost = Repost {
                 sign: if is_omitted { 0 } else { repost.sign },
+                has_ended_offer: matches!(operation.action, Action::EndHandoff(end) if offer_names.contains(end.name)),
                 target_index,
                 ..repost
             };
@@ -173,8 +213,13 @@ impl Executor<'_> {
                         is_posted = this.repost_movement(receipt, repost)
                     });
                 }
-                // No row could be flagged instead, so the conflict must stay open.
-                if repost.sign > 0 && !is_posted && end.destination.is_none() {
+                // No row could be flagged instead, so the precheck keeps the conflict open.
+                if self.mode == super::Mode::Precheck
+                    && repost.sign > 0
+                    && !is_posted
+                    && end.destination.is_none()
+                    && !repost.has_ended_offer
+                {
                     self.reject(NOT_FOUND, || format!("no handoff named {} is open; correct its offer first, or resolve this conflict", super::quote_name(end.name)));
                 }
                 end.destination
@@ -219,10 +264,16 @@ impl Executor<'_> {
         self.update_stock(posting.key, &mut |this, row| {
             let is_counted = row.has_missed_count(posting.observed_counts, repost.writer_period);
             let mut causes = this.entry_causes;
+            if repost.sign > 0 && posting.delta < 0 && !is_counted {
+                causes |= repost.outflow_causes;
+            }
             if repost.flags_every_row
                 || (is_counted && (repost.is_void || repost.writer_period.is_outdated))
             {
                 causes |= RecountCauses::DECISION;
+            }
+            if posting.may_rely_on_lost_count(repost.writer_period) {
+                causes |= RecountCauses::UNCERTAIN_TIME;
             }
             row.add_causes(causes, this.context.id);
             row.reports.current += u64::from(repost.is_void);

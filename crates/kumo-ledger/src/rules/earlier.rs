@@ -1,26 +1,15 @@
 //! What entries of rules versions 1 to 4 need besides their postings, if they are ordered after the raise.
 
-use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
+use std::collections::BTreeSet;
+
 use kumo_ledger_frozen::formats::{self as frozen, Identity, Prefix, Tombstone};
 use kumo_log::EntryId;
 use kumo_view::{Conflict, Reason, RequestPart, Rows, ViewError, Writer};
 
 use super::Executor;
 use crate::migration::LAST_PERIOD_WITH_EARLIER_ROWS;
-use crate::operation::{Action, EARLIER_RULES_PERIOD, get_writer_period, visit_operations};
+use crate::operation::{Action, Decision, Target};
 use crate::rows::{RecountCauses, StockKey, convert_identity, decode_key, decode_record};
-
-/// Whether `bytes` are a batch with which an earlier release imported opening stock as receipts.
-pub(super) fn is_earlier_import(bytes: &[u8]) -> bool {
-    let mut has_marker = false;
-    get_writer_period(bytes) == EARLIER_RULES_PERIOD
-        && visit_operations(bytes, |operation| {
-            has_marker |= matches!(&operation.action, Action::Transact(conditions, _)
-                if conditions.iter().any(|condition| condition.key.starts_with(IMPORT_MARKER_PREFIX.as_bytes())));
-        })
-        .is_ok()
-        && has_marker
-}
 
 /// The key of the row in which earlier rules record `request` of the member named `writer`, and its bit in that row.
 fn locate_request(writer: &[u8], request: RequestPart) -> (Vec<u8>, u64) {
@@ -80,6 +69,27 @@ impl Executor<'_> {
             ),
             _ => frozen::compute_row_stamp(b"", self.context.id),
         }
+    }
+
+    /// Flags the rows of each offer that `decision` embeds after the operations of its `target`, and returns their names.
+    pub(super) fn flag_ended_offers<'b>(
+        &mut self,
+        decision: &Decision<'b>,
+        target: &Target<'_>,
+    ) -> BTreeSet<&'b [u8]> {
+        let mut names = BTreeSet::new();
+        for operation in decision
+            .target
+            .iter()
+            .flat_map(|embedded| &embedded.operations)
+            .skip(target.operations.len())
+        {
+            if let Action::Move(offer) = &operation.action {
+                self.flag_route(offer, RecountCauses::DECISION);
+                names.extend(offer.shipment().map(|shipment| shipment.name));
+            }
+        }
+        names
     }
 
     /// Whether the conflict `id` is open, or has left its rows in a tombstone.

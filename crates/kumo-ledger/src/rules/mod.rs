@@ -210,6 +210,9 @@ impl<'a> Executor<'a> {
             Action::EndHandoff(end) => self.end_handoff(end, operation),
             Action::Count(count) => self.count_stock(count, observed),
             Action::Decide(decision) => self.execute_decision(decision, observed),
+            Action::CreateTask { task, site, title } if self.is_rejected() => {
+                self.record_rejected_task(task, site, title)
+            }
             _ if self.is_rejected() => self.skip_slots(operation),
             Action::CreateTask { task, site, title } => self.create_task(task, site, title),
             Action::ChangeTask(task, change) => self.change_task(task, *change, observed),

@@ -41,9 +41,14 @@ impl Executor<'_> {
         if row.has_missed_count(posting.observed_counts, self.writer_period) {
             causes |= RecountCauses::CONCURRENT;
         }
+        if posting.may_rely_on_lost_count(self.writer_period) {
+            causes |= RecountCauses::UNCERTAIN_TIME;
+        }
         row.add_causes(causes, self.context.id);
         row.reports.current += 1;
-        if !self.is_rejected() {
+        if self.is_rejected() {
+            row.has_rejected_inflow |= posting.delta > 0;
+        } else {
             if posting.nominal_delta < 0 {
                 self.withdraw_stock(posting, movement, operation, &mut row);
             }

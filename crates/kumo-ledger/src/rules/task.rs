@@ -1,11 +1,11 @@
-//! Tasks and their owners. A name with a UUID identifies its task by itself, and any other needs the row's stamp.
+//! Tasks and their owners. A name that ends with a UUID identifies its task. Any other needs the row's stamp.
 
-use kumo_ledger_frozen::formats::has_uuid;
+use kumo_ledger_frozen::formats::{Prefix, has_uuid};
 
 use super::{Executor, quote_name};
-use crate::operation::{Observed, TaskChange};
+use crate::operation::{EARLIER_RULES_PERIOD, Observed, TaskChange};
 use crate::reason::{ALREADY_CLAIMED, ALREADY_EXISTS, NOT_FOUND, NOT_OWNER};
-use crate::rows::{Table, Task};
+use crate::rows::{Table, Task, is_unique_name};
 
 impl Executor<'_> {
     pub(super) fn create_task(&mut self, name: &[u8], site: &[u8], title: &[u8]) {
@@ -15,7 +15,10 @@ impl Executor<'_> {
                 format!("a task named {} is open", quote_name(name))
             });
         }
-        let stamp = if has_uuid(name) {
+        // The later entries of a version 2 backlog expect no stamp if any part of the name is a UUID.
+        let is_version_2 =
+            self.writer_period.period == EARLIER_RULES_PERIOD && !Prefix::is_next(self.bytes);
+        let stamp = if is_unique_name(name) || (is_version_2 && has_uuid(name)) {
             0
         } else {
             self.compute_stamp()
@@ -32,13 +35,28 @@ impl Executor<'_> {
         );
     }
 
+    /// A rejected creation shows that a unique name has two tasks. The open one gets a stamp, so that the operations
+    /// which may mean the other are `not_found`.
+    pub(super) fn record_rejected_task(&mut self, name: &[u8], site: &[u8], title: &[u8]) {
+        let (slot, stamp) = (
+            self.take_slot(|| Table::Task.encode_key(&[name])),
+            self.compute_stamp(),
+        );
+        if let Some(Ok(task)) = self.transaction.get(slot).map(Task::decode)
+            && task.is_identified_by(name)
+            && (task.site, task.title) != (site, title)
+        {
+            let value = Task { stamp, ..task }.encode();
+            self.transaction.put(slot, &value);
+        }
+    }
+
     pub(super) fn change_task(&mut self, name: &[u8], change: TaskChange<'_>, observed: &Observed) {
         let slot = self.take_slot(|| Table::Task.encode_key(&[name]));
         let (writer, is_admin) = (self.writer(), self.context.writer.is_admin);
-        let is_observed = |task: &Task<'_>| {
-            observed
-                .instance
-                .is_none_or(|instance| task.is_instance(name, instance) || has_uuid(name))
+        let is_observed = |task: &Task<'_>| match observed.instance {
+            None => task.stamp == 0 || !is_unique_name(name),
+            Some(instance) => task.is_instance(name, instance) || task.is_identified_by(name),
         };
         let Some(task) = self
             .transaction

@@ -167,6 +167,18 @@ impl Executor<'_> {
                 });
             }
         }
+        // An early receipt beside an open line of its name probably has a mistyped site, item or lot.
+        if row.lines.len() > 1 && row.open_lines().next().is_some() {
+            for key in row
+                .lines
+                .iter()
+                .filter(|line| line.quantity < 0)
+                .take(crate::MAX_LIST_LENGTH)
+                .flat_map(TransitLine::stock_keys)
+            {
+                self.update_stock(key, &mut |_, row| row.may_have_stray_receipt = true);
+            }
+        }
         if row.lines.is_empty() {
             return self.transaction.delete(slot);
         }
@@ -204,7 +216,7 @@ impl Executor<'_> {
                 .transit_postings()
                 .flat_map(|posting| posting.stock_keys())
             {
-                self.update_stock(key, &mut |_, row| row.has_return = true);
+                self.update_stock(key, &mut |_, row| row.may_have_stray_receipt = true);
             }
         }
     }

@@ -176,3 +176,51 @@ fn each_entry_of_a_stolen_tablet_gets_its_own_decision() {
     );
     assert_eq!(view.get_exact_balances(), [95, 0]);
 }
+
+#[test]
+fn concurrent_receipt_does_not_hide_the_shortfall_of_a_correction() {
+    let (view, conflict) = create_conflict();
+    let correction = view.write_offline("ana", build_decision("conflict.correct", &conflict));
+    let mut view = view.with_stock(100);
+    view.merge(&correction);
+    assert_eq!(view.get_state("north"), (98, RecountCauses::SHORTFALL));
+}
+
+#[test]
+fn shortfall_that_another_conflict_explains_leaves_no_flag() {
+    let mut view = View::new().with_stock(10);
+    let mut truck = view.clone();
+    let transfer = json!({"type": "stock.move", "from": "north", "to": "south", "item": "rice", "quantity": 10});
+    let conflicts = [
+        transfer,
+        build_stock("issue", json!({"site": "south", "quantity": 4})),
+    ]
+    .map(|operation| truck.write("bo", operation));
+    view.write(
+        "ana",
+        build_stock("reserve", json!({"reservation": "r", "quantity": 1})),
+    );
+    assert_eq!(
+        conflicts.each_ref().map(|entry| view.merge(entry)),
+        ["insufficient_stock"; 2]
+    );
+    for conflict in conflicts.iter().rev() {
+        view.write("ana", build_decision("conflict.correct", conflict));
+    }
+    assert_eq!(view.get_exact_balances(), [0, 6]);
+}
+
+#[test]
+fn adjustment_that_covers_a_repeated_movement_flags_its_row() {
+    let (mut view, conflict) = create_conflict();
+    let adjustment = build_stock("adjust", json!({"delta": 2}));
+    view.write(
+        "ana",
+        build_batch([
+            build_decision("conflict.resolve", &conflict),
+            adjustment,
+            build_issue(6),
+        ]),
+    );
+    assert_eq!(view.get_state("north"), (0, RecountCauses::SHORTFALL));
+}

@@ -271,14 +271,63 @@ fn earlier_retry_is_a_duplicate_and_later_flags() {
 }
 
 #[test]
-fn correction_of_an_earlier_import_only_flags() {
-    let mut view = View::with_version(2);
-    let marker = json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": 9}]});
-    let import = build_batch([marker, build_stock("receive", json!({"quantity": 9}))]);
-    let second = view.write_offline("bo", import.clone());
-    view.write("ana", import);
+fn correction_of_an_import_only_flags() {
+    for version in [2, 5] {
+        let mut view = View::with_version(version);
+        let marker = json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": 9}]});
+        let import = build_batch([marker, build_stock("receive", json!({"quantity": 9}))]);
+        let second = view.write_offline("bo", import.clone());
+        view.write("ana", import);
+        if version < 5 {
+            view.raise_rules();
+        }
+        assert_eq!(view.merge(&second), "condition_failed");
+        view.write("ana", build_decision("conflict.correct", &second));
+        assert_eq!(view.get_state("north"), (9, RecountCauses::DECISION));
+        view.force("ana", build_decision("entry.reverse", &second));
+        assert_eq!(view.get_state("north").0, 9);
+    }
+}
+
+#[test]
+fn opposite_decisions_of_a_backlog_flag_their_row() {
+    let mut view = View::with_version(4).with_stock(10);
+    view.write("ana", build_task("create", "t"));
+    let conflict = view.write_offline(
+        "bo",
+        build_batch([build_task("claim", "t"), build_issue(1)]),
+    );
+    view.write("ana", build_task("claim", "t"));
+    view.merge(&conflict);
+    let decisions = ["conflict.resolve", "conflict.correct"]
+        .map(|name| view.write_offline("bo", build_decision(name, &conflict)));
     view.raise_rules();
-    assert_eq!(view.merge(&second), "condition_failed");
-    view.write("ana", build_decision("conflict.correct", &second));
-    assert_eq!(view.get_state("north"), (9, RecountCauses::DECISION));
+    assert_eq!(
+        decisions.map(|decision| view.merge(&decision)),
+        [APPLIED, "not_found"]
+    );
+    assert_eq!(view.get_state("north"), (10, RecountCauses::DECISION));
+}
+
+#[test]
+fn batch_with_a_repeated_name_only_acceptance_is_corrected_without_the_precheck() {
+    let mut view = create_database(1);
+    let conflict = view.write_offline(
+        "cy",
+        build_batch([build_handoff_end("accept", "WB-1"), build_issue(5)]),
+    );
+    view.write("bo", build_handoff_end("accept", "WB-1"));
+    view.raise_rules();
+    view.merge(&conflict);
+    view.assert_refused(
+        "ana",
+        build_decision("conflict.correct", &conflict),
+        "not_found",
+    );
+    assert_eq!(
+        view.force("ana", build_decision("conflict.correct", &conflict))
+            .1,
+        APPLIED
+    );
+    assert_eq!(view.get_exact_balances(), [65, 28]);
 }

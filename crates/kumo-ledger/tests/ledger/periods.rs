@@ -77,3 +77,21 @@ fn empty_row_stays_while_it_is_flagged_or_has_an_early_receipt() {
         assert_eq!(view.list_tables(), tables);
     }
 }
+
+#[test]
+fn outdated_movement_that_relies_on_a_count_flags_its_row() {
+    let mut view = View::new().with_stock(100);
+    let mut device = view.clone();
+    // A waiver leaves this count out of the order.
+    device.write("ana", build_count(90));
+    let issue = device.write(
+        "bo",
+        build_stock("issue", json!({"quantity": 10, "before_count": ["north"]})),
+    );
+    view.start_periods(2);
+    view.merge(&issue);
+    assert_eq!(
+        view.get_state("north"),
+        (100, RecountCauses::UNCERTAIN_TIME)
+    );
+}

@@ -39,7 +39,7 @@ fn entries_and_rows_of_every_table_are_unchanged() {
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [12058812751956616801, 16078278695062272936]);
+    assert_eq!(hashes, [12058812751956616801, 13086217895948409903]);
 }
 
 #[test]
@@ -60,9 +60,9 @@ fn converted_rows_are_unchanged() {
         hashes,
         [
             17523293487940448425,
-            11051400207850176335,
-            6345353968826237314,
-            15349516530421409405
+            16654701635970825917,
+            14723253486388508920,
+            10468648003774802381
         ]
     );
 }

@@ -72,6 +72,9 @@ fn holder_that_sees_missing_goods_cannot_draw_them() {
     view.write("ana", build_reservation("r", 6));
     assert_eq!(view.force("ana", build_count(2)).1, APPLIED);
     view.assert_refused("bo", build_draw(3), "insufficient_stock");
+    view.assert_refused("ana", build_count(1), "insufficient_stock");
+    view.force("ana", build_issue(1));
+    view.write("ana", build_count(1));
 }
 
 #[test]

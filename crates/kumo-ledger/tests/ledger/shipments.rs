@@ -206,3 +206,19 @@ fn join_closes_a_mistyped_receipt_and_its_dispatch() {
     view.assert_refused("bo", build_handoff("accept", "S-1", 40), "not_found");
     assert_eq!(view.merge(&cancellation), "not_found");
 }
+
+#[test]
+fn receipt_with_a_mistyped_lot_flags_its_row_in_either_order() {
+    for is_received_first in [false, true] {
+        let mut view = View::new().with_stock(100);
+        let receipt = merge_objects(build_handoff("accept", "S-1", 40), json!({"lot": "A"}));
+        let mut entries = [build_handoff("offer", "S-1", 40), receipt]
+            .map(|operation| view.write_offline("ana", operation));
+        entries.rotate_left(is_received_first.into());
+        assert_eq!(entries.map(|entry| view.merge(&entry)), [APPLIED; 2]);
+        assert_eq!(
+            view.get_row(["south", "rice", "A"]).recount_causes(),
+            RecountCauses::STRAY_RECEIPT
+        );
+    }
+}

@@ -130,3 +130,28 @@ fn entry_that_reads_too_many_bytes_is_overflow() {
     );
     view.write("ana", build_deletions(key_count));
 }
+
+#[test]
+fn operations_on_a_rejected_task_leave_another_with_its_uuid_alone() {
+    for suffix in ["", "/task 1"] {
+        let (name, mut view) = (
+            &format!("0b9f1c52-7d4e-4a31-9c55-3e1f6a7b8c90{suffix}"),
+            View::new(),
+        );
+        let mut tablet = view.clone();
+        let backlog =
+            ["create", "claim", "complete"].map(|verb| tablet.write("bo", build_task(verb, name)));
+        view.write(
+            "ana",
+            merge_objects(
+                build_task("create", name),
+                json!({"title": "Repair the pump"}),
+            ),
+        );
+        assert_eq!(
+            backlog.map(|entry| view.merge(&entry)),
+            ["already_exists", "not_found", "not_found"]
+        );
+        view.write("bo", build_task("claim", name));
+    }
+}

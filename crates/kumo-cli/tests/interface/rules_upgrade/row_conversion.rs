@@ -124,3 +124,20 @@ fn device_that_was_away_under_version_4_merges_without_flagging_idle_rows() {
         "{stock}"
     );
 }
+
+#[test]
+fn correction_of_a_name_only_acceptance_flags_the_rows_of_its_offer_in_history() {
+    let mut hub = super::start_hub();
+    let offer = hub.get_items("/v1/handoffs?search=WB-1")[0].take();
+    hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-1"})]);
+    raise_rules(&mut hub);
+    let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    assert!(crate::corrections::correct_all_groups(&hub) > 1);
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+    let flagged = hub.get_quantities("?needs_recount=true");
+    for site in ["from", "to"] {
+        let names = [site, "item", "lot"].map(|name| offer[name].as_str().unwrap());
+        assert!(flagged.get(names.join("/")).is_some(), "{flagged}");
+    }
+}
