@@ -74,6 +74,22 @@ fn raise_to_rules_5(hub: &TestNode) {
     });
 }
 
+/// Counts the entries of the history that have `value` at the JSON `pointer`.
+fn count_entries(node: &TestNode, pointer: &str, value: &str) -> usize {
+    let items = node.get_items("/v1/history?limit=10000");
+    let values = items
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter_map(|item| item.pointer(pointer));
+    values.filter(|actual| *actual == value).count()
+}
+
+/// Nodes also write operations of their own, such as the evidence for their clocks.
+fn count_attempts(node: &TestNode) -> usize {
+    count_entries(node, "/operation/type", "stock.receive")
+}
+
 fn assert_rice(node: &TestNode, quantity: u64) {
     let row = &node.get_items("/v1/stock?item=rice")[0];
     assert!(
@@ -150,7 +166,7 @@ fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
     device.wait_until_ready();
     post_both(&device);
     device.reconnect(&hub);
-    assert_eq!(hub.count_operations(), 4);
+    assert_eq!(count_attempts(&hub), 4);
     let hashes = [&hub, &device]
         .map(|node| node.get("/v1/digest?strong=true").expect_ok()["rows_hash"].take());
     assert!(hashes[0].is_string() && hashes[0] == hashes[1]);
@@ -184,7 +200,7 @@ fn a_key_from_before_the_previous_period_is_undecidable_only_without_its_process
     let (log, _) = first["id"].as_str().unwrap().split_once(':').unwrap();
     assert_eq!(
         response.body["error"]["candidates"],
-        json!([{"log": log, "first_index": 0, "end_index": 2}])
+        json!([{"log": log, "first_index": 0, "end_index": count_entries(&hub, "/log", log)}])
     );
     assert_rice(&hub, 20);
 }
@@ -210,6 +226,6 @@ fn a_retry_across_the_raise_to_rules_5_counts_once() {
     post_with_key(&device, "backlog", &operation).expect_ok();
     device.wait_for_same_view(&hub);
     hub.run_json(&["bundle", "import", bundle_path]);
-    wait_until("the hub has every attempt", || hub.count_operations() == 4);
+    wait_until("the hub has every attempt", || count_attempts(&hub) == 4);
     assert_rice(&hub, 20);
 }
