@@ -116,11 +116,14 @@ impl FailedRequest<'_> {
                     && !self.has_shown_outcome()
                     && self.may_have_skipped_entry()
             }
-            // A node that lost its disk may have no view until it reaches a peer.
+            // A node that lost its disk may have no view until it reaches a peer, and the view of a readmitted
+            // writer may lack its role.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
                 let last = self.find_last_success(|event| matches!(event.request, Write { .. }));
                 let time = last.map_or(0.0, |event| event.interval.start);
-                is_unresponsive || self.has_fault_since(time, FaultKind::loses_disk)
+                is_unresponsive
+                    || self.has_fault_since(time, FaultKind::loses_disk)
+                    || self.may_lack_writer_role()
             }
             (_, _, "catching_up") => is_unresponsive || self.find_confirmed_length().is_none(),
             (Write { .. } | MismatchedRetry { .. }, _, "not_writer") => self.may_lack_writer_role(),

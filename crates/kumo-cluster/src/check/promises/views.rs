@@ -120,7 +120,8 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
     }
     let (history, mut start) = (&index.record.history, 0);
     let ends = (index.record.checkpoints.iter()).map(|checkpoint| checkpoint.confirmed_length);
-    for end in [0].into_iter().chain(ends) {
+    checker.check_events(&events_by_length.remove(&0).unwrap_or_default());
+    for end in ends {
         checker.apply_checkpoint(&history[start as usize..end as usize], end);
         if end as usize == history.len() {
             checker.remaining_row_visits = usize::MAX;
