@@ -26,3 +26,29 @@ problem stays listed and the command is repeated.
 
 The automatic waiver counts 30 days of scans made in a working majority, stored hourly. Wall clocks may be wrong, and a hub that
 was cut off or suspended could not have received the entry. The timer only makes the leader append the entry.
+
+## Entries within a log
+
+If both copies of an entry are destroyed, the rest of its log cannot attach ([K5](bugs/k5.md)). Only the last option was built.
+
+| Option | Result |
+| --- | --- |
+| A checkpoint that skips indexes | Packs, offers, the graph and receipts all assume consecutive indexes, and no hub can store a run behind a gap. |
+| An entry that sets the chain hash to the next run's `previous_hash` | Equal hashes no longer mean equal entries. A node with the original would keep its own outcomes. |
+| Copy the rest to a new log | Tried earlier, and undone: the ids change. |
+| **The writer signs the log again, with placeholders** | Runs, packs and the order are unchanged. The original becomes a losing branch, which every node already handles. |
+
+That option was once rejected because it is a fork. The waiver is therefore a change of the chain state, after which no fork proof applies
+to the log. The writer signs each part only once the previous one is confirmed, so a copy that wins the race displaces only placeholders.
+The price is that the writer's key must still exist.
+
+A destroyed entry and one whose copy returns tomorrow look the same when the admin decides. The holder of such a copy saves it as an entry that
+the view rejects, and a row per waived log makes several holders' copies one conflict. If the originals win the race, each holder adds a
+`duplicate` per waived operation.
+
+Two mistakes were found by tests:
+
+- A holder recorded its copy in the WAL, but the history is synced first. A power loss between the two kept the checkpoint that discards
+  the copy, and lost the record. The holder now syncs the WAL before that checkpoint.
+- The waiver followed its admin's earlier writes, like any membership change. On the damaged node it waited for itself, in about 20 of the
+  first 600 seeds that destroy both copies.

@@ -14,6 +14,8 @@
   confirming without it.
 - **What avoids the wait.** Each needs knowledge that a default cannot have. `durable_marker_directory` names a medium that is
   never restored. `--planned-hubs 1` promises that no other hubs exist. `trust-disk` says that the disk was not restored.
+- **What shortens it.** `kumo init` offers the durable marker, and every node's status names one command for an admin
+  (`the_status_names_one_command_that_resumes_after_a_power_cut_of_most_hubs`).
 - **Rejected.** A timeout and a small default plan were the causes of [K9](k9.md) and [K1](k1.md).
 - **Tests.** `known_issue_a_stopped_and_a_rebooted_hub_of_three_need_an_operator` and
   `known_issue_a_rebooted_single_hub_without_a_plan_needs_an_operator` are expected to fail.

@@ -169,11 +169,16 @@ impl Cluster {
         ensure!(process.is_readable, Liveness, "node {node} is catching up");
         let is_recovering = status.confirmer_state == Some(ConfirmerState::Recovering);
         ensure!(!is_recovering, Liveness, "node {node} is recovering");
-        let held_count = process
-            .replica
-            .storage()
-            .graph()
-            .map_or(0, |graph| graph.counts().held);
+        // Placeholders wait while a hub has staged the originals. `confirm_blocked_writes` waives what those lack.
+        let has_gap = |log: &_| {
+            (status.needed_waivers.iter()).any(|waiver| waiver.log == *log)
+                && self.checker.chain().membership().get_waiver(log).is_some()
+        };
+        let logs =
+            (process.replica.storage().graph().into_iter()).flat_map(|graph| graph.iter_logs());
+        let held_count: u64 = (logs.filter(|(log, ..)| !has_gap(log)))
+            .map(|(.., lengths)| lengths.held - lengths.confirmed)
+            .sum();
         ensure!(
             held_count == 0,
             Liveness,
@@ -270,7 +275,7 @@ impl Cluster {
         // `confirm_blocked_writes` repeats this check after it has waived what such a write waits for.
         let is_blocked = |id: EntryId| {
             let process = self.nodes[node].process.as_ref();
-            let process = process.filter(|process| process.staged_writer.is_some());
+            let process = process.filter(|process| process.may_show_staged_writes());
             let graph = process.and_then(|process| process.replica.storage().graph());
             graph.is_some_and(|graph| {
                 (graph.get_held_length(&id.log)..graph.get_stored_length(&id.log))

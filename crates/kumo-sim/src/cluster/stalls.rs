@@ -133,7 +133,7 @@ impl Cluster {
                 (statuses.iter().flat_map(|status| &status.needed_waivers))
                     .any(|waiver| waiver.log == *log)
             };
-            // A hub may have staged the entries of a gap, so its waiver comes first.
+            // A hub may have staged the entries of a gap, so its waiver comes first. It may also have to wait for the gap.
             let hub_writers = self
                 .get_status(self.list_confirmers()[0])
                 .map(|status| status.blocked_writers);
@@ -147,7 +147,10 @@ impl Cluster {
                     .filter(|log| !has_gap(log)),
             );
             if !changes.is_empty() {
-                if !logs.is_empty() && self.waive_logs(self.list_confirmers()[0], &logs)?.is_ok() {
+                if round % 2 == 0
+                    && !logs.is_empty()
+                    && self.waive_logs(self.list_confirmers()[0], &logs)?.is_ok()
+                {
                     self.converge()?;
                     continue;
                 }
@@ -167,7 +170,8 @@ impl Cluster {
                 self.statistics.count_event("waiver");
                 let reply =
                     self.run_command(self.list_confirmers()[0], Request::WaiveLogs(logs.into()))?;
-                reply.map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
+                (reply.inspect_err(|_| self.log_statuses()))
+                    .map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
             }
             self.converge()?;
             self.check_histories()?;

@@ -118,3 +118,18 @@ fn a_restored_device_guarantees_nothing_until_a_hub_answers() -> TestResult {
     assert!(is_issue_guaranteed(&mut cluster)?);
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_hub_stays_current_on_a_complete_copy_of_its_files() -> TestResult {
+    let mut cluster = start_cluster(1, 0)?;
+    confirm_write(&mut cluster, HUB)?;
+    cluster.stop_node(HUB, false);
+    let copy = cluster.back_up_disk(HUB);
+    cluster.restore_files(HUB, &copy);
+    cluster.start_node(HUB)?;
+    assert_eq!(
+        get_status(&cluster, HUB).confirmer_state,
+        Some(ConfirmerState::Current)
+    );
+    finish_scenario(&mut cluster)
+}
