@@ -25,6 +25,8 @@ pub const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(120);
 /// The most entries that one scan reads: two default periods. A row that needs more stays flagged.
 const MAX_SCANNED_ENTRIES: usize = 1 << 25;
+/// The most postings and counts in memory, about 150 MB. Past it, the largest rows wait for another scan.
+const MAX_RECORD_COUNT: usize = 1 << 20;
 /// The entries that a new leader searches for an `occurred_at` that its predecessor may not have checked.
 const INITIAL_ENTRY_COUNT: usize = 1 << 19;
 /// With more changed rows, reading the whole stock table is faster than reading each.
@@ -134,11 +136,20 @@ impl NewEntries {
 /// The ledger's [`Reconciler`]. Its memory is proportional to the number of flagged rows.
 #[derive(Clone, Default)]
 pub struct StockReconciler {
+    max_record_count: Option<usize>,
     observed_checkpoint_count: Option<u64>,
     rows: BTreeMap<Vec<u8>, WatchedRow>,
 }
 
 impl StockReconciler {
+    /// Returns a reconciler whose scans keep about `max_record_count` postings and counts, instead of 2^20.
+    pub fn with_record_limit(max_record_count: usize) -> Self {
+        Self {
+            max_record_count: Some(max_record_count),
+            ..Self::default()
+        }
+    }
+
     fn observe_row(
         &mut self,
         key: &[u8],
@@ -147,11 +158,9 @@ impl StockReconciler {
         period: i64,
         now: Duration,
     ) {
-        // Without a recent count, a scan would read its whole limit in vain.
+        // A replay cannot improve a row that has only other causes, and would misplace a stale count.
         let is_replayable = row.was_counted()
-            && (row.count_period >= period - 1
-                || row.causes.contains(RecountCauses::CONCURRENT)
-                || is_dated);
+            && (row.causes.is_empty() || row.causes.contains(RecountCauses::CONCURRENT));
         let is_unchanged =
             |watched: &WatchedRow| RowVersion::new(row, watched.version.period) == watched.version;
         let watched = self.rows.get(key);
@@ -239,7 +248,12 @@ impl Reconciler for StockReconciler {
                 rows.insert(key.clone(), read_row(history.rows(), key)?);
             }
         }
-        let mut plan = plan::plan_reconciles(history, &rows, clocks)?;
+        let mut plan = plan::plan_reconciles(
+            history,
+            &rows,
+            clocks,
+            self.max_record_count.unwrap_or(MAX_RECORD_COUNT),
+        )?;
         plan.deferred_keys
             .iter()
             .for_each(|key| _ = rows.remove(key));

@@ -32,15 +32,22 @@ pub(super) fn plan_reconciles(
     history: &dyn ConfirmedHistory,
     rows: &BTreeMap<Vec<u8>, StockRow>,
     clocks: &HubClocks,
+    max_record_count: usize,
 ) -> Result<Plan, ViewError> {
-    let mut scan = Scan::read_history(history, rows.keys().cloned(), &clocks.samples)?;
+    let mut scan = Scan::read_history(
+        history,
+        rows.keys().cloned(),
+        &clocks.samples,
+        max_record_count,
+    )?;
     let period = history.writer().periods.current();
     let (mut plan, mut lines) = (Plan::default(), Vec::new());
     let (mut certain_keys, mut count_ids) = (BTreeSet::new(), BTreeSet::new());
     for (key, records) in std::mem::take(&mut scan.complete_rows) {
         let (row, mut changes) = (&rows[&key], Vec::new());
-        for posting in records.postings {
-            if is_in_effect(history, &scan, row, &posting)? {
+        for mut posting in records.postings {
+            posting.change.origin.follows_every_count = !has_missed_count(history, row, &posting);
+            if is_in_effect(history, &scan, &posting)? {
                 changes.push(posting.change);
             }
         }
@@ -139,11 +146,28 @@ fn encode_line(
     Ok(line)
 }
 
+/// Makes the test that a decision on the entry of `posting` would make.
+fn has_missed_count(
+    history: &dyn ConfirmedHistory,
+    row: &StockRow,
+    posting: &PostingRecord,
+) -> bool {
+    let periods = &history.writer().periods;
+    let period = periods.find_period(posting.change.origin.checkpoint_count);
+    row.has_missed_count(
+        posting.observed_counts,
+        WriterPeriod {
+            period,
+            is_outdated: periods.is_period_outdated(period),
+        },
+    )
+}
+
 /// Whether the balance must include `posting` if it followed the last count.
 fn is_in_effect(
     history: &dyn ConfirmedHistory,
     scan: &Scan,
-    row: &StockRow,
+
     posting: &PostingRecord,
 ) -> Result<bool, ViewError> {
     let origin = &posting.change.origin;
@@ -153,13 +177,7 @@ fn is_in_effect(
         Outcome::Rejected(_) if scan.corrected_ids.contains(&origin.id) => true,
         // The correction of an open conflict posts nothing if the conflict has missed a count.
         Outcome::Rejected(_) => {
-            let periods = &history.writer().periods;
-            let period = periods.find_period(origin.checkpoint_count);
-            let writer = WriterPeriod {
-                period,
-                is_outdated: periods.is_period_outdated(period),
-            };
-            row.has_missed_count(posting.observed_counts, writer)
+            !origin.follows_every_count
                 && history
                     .rows()
                     .get(&Conflict::encode_key(origin.id))?
@@ -176,6 +194,7 @@ fn choose_effect(row: &StockRow, estimate: Estimate) -> Option<(i64, bool)> {
         return None;
     }
     let effect = match estimate.is_certain {
+        _ if !is_concurrent && !row.causes.is_empty() => return None,
         true => (delta as i64, false),
         // The counters of an unflagged row have ordered its entries, which only an `occurred_at` can put in doubt.
         false if row.causes.is_empty() => (0, estimate.has_ambiguous_date || delta != 0),

@@ -22,13 +22,16 @@ pub(super) struct Origin {
     pub checkpoint_count: u64,
     pub timestamp_ms: i64,
     pub clock: Option<WriterClock>,
+    /// For a posting, whether the row's counters show that its writer had seen every count.
+    pub follows_every_count: bool,
 }
 
 impl Origin {
-    /// Whether the writer of `self` is known to have seen `other`. Dependencies through heads are not followed.
+    /// Whether the writer of `self` is known to have seen `other`. At least one of the two is a count.
     pub fn follows(&self, other: &Self) -> bool {
         let get_offset = |origin: &Self| (origin.id.index, origin.operation_index);
-        other.checkpoint_index < self.checkpoint_count
+        self.follows_every_count
+            || other.checkpoint_index < self.checkpoint_count
             || (self.id.log == other.id.log && get_offset(other) < get_offset(self))
     }
 

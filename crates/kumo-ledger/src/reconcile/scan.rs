@@ -17,9 +17,6 @@ use crate::operation::{Action, DecisionKind, Operation, visit_operations};
 use crate::reason;
 use crate::rows::StockKey;
 
-/// The most postings and counts in memory, about 150 MB. Past it, the largest rows wait for another scan.
-const MAX_RECORD_COUNT: usize = 1 << 20;
-
 /// A posting, whether or not it is in effect.
 pub(super) struct PostingRecord {
     pub change: Change,
@@ -72,6 +69,7 @@ impl Scan {
         history: &dyn ConfirmedHistory,
         keys: impl Iterator<Item = Vec<u8>>,
         hub_samples: &HubSamples,
+        max_record_count: usize,
     ) -> Result<Self, ViewError> {
         let mut scan = Self {
             complete_rows: BTreeMap::new(),
@@ -101,7 +99,7 @@ impl Scan {
             }
             scan.collect_evidence(&slices);
             scan.close_complete_rows(index);
-            scan.defer_largest_rows();
+            scan.defer_largest_rows(max_record_count);
         }
         scan.assign_clocks();
         Ok(scan)
@@ -142,6 +140,7 @@ impl Scan {
                 checkpoint_count: entry.checkpoint_count,
                 timestamp_ms: entry.timestamp_ms,
                 clock: None,
+                follows_every_count: false,
             };
             // The bytes have been decoded once already.
             let _ = visit_operations(bytes, |operation| {
@@ -287,19 +286,19 @@ impl Scan {
         }
     }
 
-    /// Keeps the records within [`MAX_RECORD_COUNT`]. A row that needs half of that by itself stays flagged.
-    fn defer_largest_rows(&mut self) {
-        if self.record_count <= MAX_RECORD_COUNT {
+    /// Keeps the records within `max_record_count`. A row that needs half of that by itself stays flagged.
+    fn defer_largest_rows(&mut self, max_record_count: usize) {
+        if self.record_count <= max_record_count {
             return;
         }
         let mut rows: Vec<_> = self.open_rows.drain().collect();
         rows.sort_unstable_by_key(|(_, row)| row.count_records());
-        while self.record_count > MAX_RECORD_COUNT / 4 * 3
+        while self.record_count > max_record_count / 4 * 3
             && let Some((key, row)) = rows.pop()
         {
             self.record_count -= row.count_records();
             self.deferred_keys
-                .extend((row.count_records() < MAX_RECORD_COUNT / 2).then_some(key));
+                .extend((row.count_records() < max_record_count / 2).then_some(key));
         }
         self.open_rows.extend(rows);
     }

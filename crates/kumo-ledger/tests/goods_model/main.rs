@@ -19,7 +19,7 @@ use self::faults::Fault;
 use self::world::{Statistics, World};
 
 /// The most counterexamples that one run prints.
-const MAX_TRACE_COUNT: usize = 6;
+const MAX_TRACE_COUNT: usize = 2;
 
 /// Returns the trace of `seed`, without the steps and features that its violation does not need.
 fn minimize_counterexample(seed: u64) -> String {

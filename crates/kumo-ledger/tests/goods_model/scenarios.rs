@@ -1,5 +1,6 @@
-//! Short histories of one row. Most are counterexamples that the random histories have found.
+//! Short histories. Most are counterexamples that the random histories have found.
 
+use kumo_ledger::reconcile::StockReconciler;
 use kumo_log::EntryId;
 use serde_json::{Value, json};
 
@@ -16,11 +17,11 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
-        Self::with_clock_errors([0; 4])
+        Self::start(RULES_VERSION, [0; 4])
     }
 
-    fn with_clock_errors(error_hours: [i64; 4]) -> Self {
-        let mut fleet = Fleet::new(0, 2, RULES_VERSION, None);
+    fn start(rules_version: u32, error_hours: [i64; 4]) -> Self {
+        let mut fleet = Fleet::new(0, 2, rules_version, None);
         let receipt =
             json!({"type": "stock.receive", "site": "camp", "item": "rice", "quantity": 100});
         fleet.write_entry(0, &receipt, Precheck::On).unwrap();
@@ -78,7 +79,7 @@ fn build_count(counted: i64) -> Value {
 #[test]
 fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error() {
     for (minutes, expected_flag) in [(1, true), (12, true), (13, false)] {
-        let mut scenario = Scenario::with_clock_errors([-7, 900, 30, -2]);
+        let mut scenario = Scenario::start(RULES_VERSION, [-7, 900, 30, -2]);
         scenario.write_after(60, FIRST, build_issue(), None);
         scenario.write_after(minutes, SECOND, build_count(70), None);
         scenario.write_after(0, SECOND, build_issue(), None);
@@ -87,6 +88,16 @@ fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error()
             (40, expected_flag)
         );
     }
+}
+
+#[test]
+fn a_movement_that_saw_the_count_on_another_tablet_needs_no_margin() {
+    let mut scenario = Scenario::new();
+    scenario.write_after(60, 1, build_issue(), None);
+    scenario.write_after(60, SECOND, build_count(70), None);
+    scenario.fleet.exchange_entries(FIRST, SECOND);
+    scenario.write_after(1, FIRST, build_issue(), None);
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (40, false));
 }
 
 #[test]
@@ -146,7 +157,7 @@ fn a_paper_record_counts_by_its_date_unless_the_wall_clocks_disagree() {
         for (is_before_count, sees_count) in
             [(false, false), (false, true), (true, false), (true, true)]
         {
-            let mut scenario = Scenario::with_clock_errors(error_hours);
+            let mut scenario = Scenario::start(RULES_VERSION, error_hours);
             let earlier_record = scenario.build_paper_record();
             scenario.write_after(
                 60,
@@ -200,5 +211,60 @@ fn the_checkpoints_that_a_reconciliation_reads_do_not_grow_with_history() {
     assert!(
         read_counts.iter().all(|&count| count <= 8),
         "{read_counts:?}"
+    );
+}
+
+#[test]
+fn a_retry_across_the_raise_counts_once() {
+    for is_confirmed_before_raise in [false, true] {
+        let mut scenario = Scenario::start(4, [0; 4]);
+        let (backup, key) = (
+            scenario.fleet.nodes[FIRST].disk.clone(),
+            Some(scenario.fleet.generate_key(FIRST)),
+        );
+        scenario.write_after(60, FIRST, build_issue(), key);
+        if is_confirmed_before_raise {
+            scenario.fleet.upload_entries(FIRST);
+        }
+        scenario.fleet.raise_rules();
+        scenario.fleet.replace_disk(FIRST, backup);
+        scenario.fleet.restart_process(FIRST);
+        scenario.fleet.download_checkpoints(FIRST);
+        scenario.write_after(60, FIRST, build_issue(), key);
+        assert_eq!(scenario.reconcile_row(&[FIRST]), (70, false));
+    }
+}
+
+#[test]
+fn rows_past_the_memory_limit_wait_for_another_scan_unless_one_alone_exceeds_it() {
+    let mut scenario = Scenario::new();
+    scenario.fleet.nodes[0].reconciler = StockReconciler::with_record_limit(100);
+    let items = [("beans", 40), ("oil", 40), ("salt", 40), ("water", 120)];
+    for round in 0..=120 {
+        for (item, _) in items
+            .into_iter()
+            .filter(|&(_, receipt_count)| round < receipt_count)
+        {
+            scenario.write_after(
+                1,
+                FIRST,
+                json!({"type": "stock.receive", "site": "camp", "item": item, "quantity": 1}),
+                None,
+            );
+        }
+    }
+    for (item, counted) in items {
+        scenario.write_after(
+            60,
+            SECOND,
+            json!({"type": "stock.count", "site": "camp", "item": item, "counted": counted}),
+            None,
+        );
+    }
+    scenario.reconcile_row(&[FIRST, SECOND]);
+    let rows = items.map(|(item, _)| read_row(scenario.fleet.confirmed_view(), "camp", item));
+    assert_eq!(
+        rows.map(|row| (row.balance, row.needs_recount())),
+        [(40, false), (40, false), (40, false), (240, true)]
     );
 }

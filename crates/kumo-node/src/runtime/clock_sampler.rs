@@ -30,7 +30,11 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
         (Instant::now(), MIN_RETRY_INTERVAL, None);
     loop {
         let route = *routes.borrow_and_update();
-        let inputs = Some((clock.read_state().reading.clock, route));
+        let inputs = Some((
+            clock.read_state().reading.clock,
+            route.is_in_hub_contact,
+            route.confirmer_epoch,
+        ));
         if std::mem::replace(&mut last_inputs, inputs) != inputs {
             (due_at, retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
         }

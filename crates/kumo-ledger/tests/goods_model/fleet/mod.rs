@@ -97,7 +97,7 @@ pub struct Node {
     log: usize,
     next_sequence: u64,
     evidence_schedule: EvidenceSchedule,
-    reconciler: StockReconciler,
+    pub reconciler: StockReconciler,
 }
 
 #[derive(Clone)]

@@ -104,8 +104,25 @@ impl Fleet {
             payload: Payload::Empty,
         };
         let writer = self.build_writer(index, &self.checkpoints[checkpoint_count].chain);
-        // The releases that wrote earlier rules had no requests in entries.
-        let key = write.key.filter(|_| writer.rules_version == RULES_VERSION);
+        let keyed_operation = match write.key {
+            Some(Key::Chosen(hash)) => {
+                let part = RequestPart {
+                    request_hash: std::array::from_fn(|index| hash.0[index]),
+                    index: 0,
+                };
+                Ledger
+                    .attach_request(write.operation, part, &writer)
+                    .or_else(|| {
+                        Ledger
+                            .attach_earlier_request(write.operation, part, &writer, &view)
+                            .unwrap()
+                    })
+            }
+            _ => None,
+        };
+        let operation = keyed_operation.as_deref().unwrap_or(write.operation);
+        let write = Write { operation, ..write };
+        let key = write.key.filter(|_| keyed_operation.is_none());
         let request = key.map(|key| build_request(key, log, view.count_requests(&writer.key)));
         let (bytes, outcome) = self.evaluate_write(
             index,
@@ -157,23 +174,7 @@ impl Fleet {
         request: Option<Request>,
         write: Write<'_>,
     ) -> Option<(Vec<u8>, Outcome)> {
-        let keyed_operation = match write.key {
-            Some(Key::Chosen(hash)) => {
-                let part = RequestPart {
-                    request_hash: std::array::from_fn(|index| hash.0[index]),
-                    index: 0,
-                };
-                Ledger
-                    .attach_request(write.operation, part, context.writer)
-                    .or_else(|| {
-                        Ledger
-                            .attach_earlier_request(write.operation, part, context.writer, view)
-                            .unwrap()
-                    })
-            }
-            _ => None,
-        };
-        let operation = keyed_operation.as_deref().unwrap_or(write.operation);
+        let operation = write.operation;
         let writer_view = WriterView {
             latest: view,
             confirmed: &self.checkpoints[context.checkpoint_count as usize].view,

@@ -171,11 +171,11 @@ impl World {
             });
             keys.extend((!is_counted).then_some(key));
         }
-        // Without the entry of a delivery, nothing contradicts a false report about it.
+        // Until a delivery is posted, nothing contradicts a false report about it.
         for truck in &self.trucks {
             if truck
                 .delivery
-                .is_some_and(|(_, record)| !self.is_saved(&self.records[record]))
+                .is_some_and(|(_, record)| is_excused(&&self.records[record]))
             {
                 keys.extend(
                     truck

@@ -2,7 +2,7 @@
 
 use kumo_log::EntryId;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
 
 use super::checks::list_conflicts;
@@ -101,10 +101,29 @@ impl World {
     pub(super) fn close_conflicts(&mut self) -> Result<(), String> {
         self.fleet.confirm_all_entries();
         self.fleet.download_checkpoints(0);
-        while let Some(&id) = list_conflicts(self.fleet.read_view(0)).choose(&mut self.fleet.random)
-        {
-            self.write_decision(0, id, true)
-                .ok_or_else(|| format!("an admin cannot close the conflict {id}"))?;
+        // The correction of an acceptance by name alone needs that of its offer first.
+        for _ in 0..2 {
+            let mut conflicts = list_conflicts(self.fleet.read_view(0));
+            conflicts.shuffle(&mut self.fleet.random);
+            conflicts
+                .into_iter()
+                .for_each(|id| _ = self.write_decision(0, id, true));
+        }
+        // Such an acceptance that remains has repeated another one.
+        for id in list_conflicts(self.fleet.read_view(0)) {
+            let lacks_content = self
+                .records
+                .iter()
+                .any(|record| record.rules_version < 3 && record.attempts.contains(&id));
+            let correction = json!({"type": "conflict.correct", "id": id.to_string()});
+            if !lacks_content
+                || self
+                    .fleet
+                    .write_entry(0, &correction, Precheck::Off)
+                    .is_none()
+            {
+                return Err(format!("an admin cannot close the conflict {id}"));
+            }
         }
         self.fleet.confirm_all_entries();
         Ok(())

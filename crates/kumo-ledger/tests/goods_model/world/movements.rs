@@ -102,7 +102,7 @@ impl World {
         if self.is_sampled(Feature::SkippedPrechecks, 0.6) && self.fleet.is_raised() {
             precheck = Precheck::Off;
         }
-        let key = (self.has_feature(Feature::Retries) && rules_version >= 5)
+        let key = (self.has_feature(Feature::Retries) && rules_version >= 3)
             .then(|| self.fleet.generate_key(node));
         let delay_ms = match self.is_sampled(Feature::RecordingDelays, 0.5) {
             true => self

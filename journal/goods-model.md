@@ -1,0 +1,46 @@
+# The goods model
+
+**Problem.** Each version of the ledger's rules passed its tests, and then gave wrong stock in some merge that nobody had
+thought of. A test that states the expected rows shares the assumptions of the rules.
+
+**Decision.** Simulate shelves and trucks, and judge by them alone. The model runs the production parser, preparation, rules,
+retry detection, migration, clock tracker and reconciler on the engine's reference replay. Only replication is simulated, as
+log lengths. That gives about 300 histories a second on one core in a debug build. Each step has its own random stream, so a
+failing history shrinks by skipping steps and features, usually to fewer than ten entries.
+
+A Python prototype of the rules had passed 270,000 histories. It had no migration, removals, lost entries or wrong clocks.
+
+## Counterexamples
+
+Each gave a wrong row without a flag. All are fixed.
+
+| History | Fix |
+| --- | --- |
+| A keyed write under rules 4 is retried under rules 5, and counts twice. | The engine reads the request of an earlier entry. |
+| A count follows a first attempt, and the retry is the one that applies. | [The reconciler](reconciliation.md) keeps the flag. |
+| The same, where both attempts are `writer_revoked` | The same |
+| Three wall clocks are wrong in one direction, and misplace an `occurred_at`. | [Two machines must agree.](verified-clocks.md) |
+| An acceptance of rules 1 is corrected before its offer, and posts nothing. | The precheck keeps its conflict open. |
+| That fix was first a rule, so a batch with such an acceptance could never be corrected. | It moved to the precheck. |
+| A movement posts 0 because of a count that a waiver then drops. | An outdated posting of that kind flags its row. |
+| A correction of rules 4 loses to a dismissal after the raise, and embeds no rows to flag. | Voiding an earlier entry flags its rows. |
+
+## What failed
+
+- **Uniform random histories miss lost entries.** With rows and writers chosen evenly, 5,000 histories did not notice that
+  waivers made nothing outdated, and 36,000 missed the dropped count. One hot row, and a peer that builds on the entries just before
+  their loss, found both. The planted defects exist to show such gaps.
+- **One planted defect is left out of the test.** Hiding the cause `UNCERTAIN_TIME` took up to 2,749 histories to show.
+
+## What it excuses
+
+These are limits of the design, so the model does not generate them, or does not judge their rows:
+
+- A movement that is recorded late without `occurred_at`, which includes a retry whose first attempt was destroyed
+- A second report that equals the next trip of a reused shipment name
+- A false return, against an acceptance of rules 1 or 2 that lacks its source, or against a delivery that is an open conflict
+- A wrong decision whose opposite was lost
+- An `occurred_at` under a wrong clock, until the reconciler has checked it
+- Concurrent entries that rules 1 or 2 themselves confirm
+
+It has no lots, expiry, automatic escrow shares, decisions in batches, or waived entries that turn up later.
