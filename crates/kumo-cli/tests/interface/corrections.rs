@@ -365,8 +365,8 @@ fn a_retry_after_a_restore_succeeds_and_counts_once() {
     }
 }
 
-#[test]
-fn a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
+/// Returns a raised hub, and the id of its conflict: an acceptance that lost to a cancellation under version 1.
+fn start_with_version_1_acceptance() -> (TestNode, Value) {
     let mut hub = start_with_first_rules("hub", &[]);
     hub.identity = hub.run_json(&["status"]);
     hub.run_json(&["confirmer", "trust-disk"]);
@@ -381,6 +381,22 @@ fn a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
     assert_eq!(hub.get("/v1/status").body["rules_version"], 1);
     device.reconnect(&hub);
     hub.run_json(&["rules", "upgrade"]);
+    (hub, id)
+}
+
+#[test]
+fn a_group_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
+    let (hub, id) = start_with_version_1_acceptance();
+    hub.run_json(&["conflicts", "correct", id.as_str().unwrap()]);
+    assert_eq!(
+        hub.get_quantities("?item=soap"),
+        json!({"camp/soap/": 30, "port/soap/": 40})
+    );
+}
+
+#[test]
+fn a_plain_correction_finds_the_offer_of_a_version_1_acceptance_in_history() {
+    let (hub, id) = start_with_version_1_acceptance();
     let operations = [
         json!({"type": "conflict.correct", "id": id}),
         build_issue("camp", "soap", 1),

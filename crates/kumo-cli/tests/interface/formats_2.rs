@@ -56,21 +56,13 @@ fn a_hub_opens_with_its_view_delta_its_card_index_and_its_fleet_records() {
         [100, 90, 70]
     );
     let index_path = hub.data_directory().join("data/card-index/00000000.v1");
-    crate::support::wait_until("the card index has format 2", || {
-        index_path.with_extension("v2").exists()
-    });
+    let rebuilt_path = index_path.with_extension("v3");
+    crate::support::wait_until("the card index has format 3", || rebuilt_path.exists());
     assert!(!index_path.exists());
-    // The formats differ only in entries that the fixture lacks. A read deletes a file that it cannot decode.
-    let index_path = index_path.with_extension("v2");
-    for path in [
-        index_path.clone(),
-        get_path("hub/data/card-index/00000000.v1"),
-    ] {
-        let bytes = fs::read(path).unwrap();
-        fs::write(&index_path, &bytes).unwrap();
-        assert_eq!(hub.get_items("/v1/stock-card?site=north&item=rice"), lines);
-        assert_eq!(fs::read(&index_path).unwrap(), bytes);
-    }
+    // A read deletes a file that it cannot decode.
+    let bytes = fs::read(&rebuilt_path).unwrap();
+    assert_eq!(hub.get_items("/v1/stock-card?site=north&item=rice"), lines);
+    assert_eq!(fs::read(&rebuilt_path).unwrap(), bytes);
 
     let tablet = get_fleet_item(&hub);
     assert_eq!(

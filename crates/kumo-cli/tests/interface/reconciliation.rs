@@ -84,6 +84,17 @@ impl Camp {
             .count()
     }
 
+    /// Returns the change of each count on the first row's card.
+    fn list_variances(&self) -> Vec<Value> {
+        let card = self.hub.get_items("/v1/stock-card?site=camp&item=item-000");
+        let counts = card
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|line| line["type"] == "stock.count");
+        counts.map(|line| line["change"].clone()).collect()
+    }
+
     /// Reconnects the tablets, and waits until every row equals its shelf and has `expected_flag`.
     fn merge_tablets(&mut self, expected_flag: bool) {
         self.tablets
@@ -124,6 +135,23 @@ fn a_stocktake_beside_a_second_offline_tablet_gives_the_quantities_of_the_shelve
     camp.merge_tablets(false);
     assert_eq!(camp.count_entries("stock.reconcile"), 1);
     assert_eq!(camp.count_entries("clock.verify"), 0);
+    assert_eq!(camp.list_variances(), [0]);
+    let report = camp.hub.get_items("/v1/reports/period?site=camp");
+    assert_eq!(
+        crate::audit::list_fields(report.as_array().unwrap(), "adjusted"),
+        json!(vec![0; 150])
+    );
+}
+
+#[test]
+fn the_later_of_two_concurrent_counts_has_the_variance_on_the_card() {
+    let mut camp = Camp::start_offline(1);
+    camp.count_goods(0);
+    camp.issue_goods(0);
+    camp.shelves[0] -= 3;
+    camp.count_goods(1);
+    camp.merge_tablets(false);
+    assert_eq!(camp.list_variances(), [0, -3]);
 }
 
 #[test]

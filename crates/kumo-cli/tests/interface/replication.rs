@@ -285,3 +285,21 @@ fn the_age_of_the_last_hub_contact_grows_while_the_wall_clock_is_behind() {
             > 1.0
     });
 }
+
+#[test]
+fn the_last_hub_contact_is_the_time_at_which_a_connected_node_stopped() {
+    let hub = TestNode::start_founder();
+    let mut device = hub.start_member("truck", &["writer"]);
+    assert!(device.terminate());
+    device.start(&[
+        "--peer",
+        &hub.listen_address,
+        "--clock-offset-seconds=-86400",
+    ]);
+    device.write_confirmed(&[build_receive("north", "pallet", 1)]);
+    crate::stock_repairs::shift_clock(&device, 0);
+    device.write_confirmed(&[build_receive("north", "pallet", 1)]);
+    device.disconnect();
+    let seconds = device.get("/v1/status").body["seconds_since_hub_contact"].as_f64();
+    assert!(seconds.unwrap() < 3600.0, "{seconds:?}");
+}

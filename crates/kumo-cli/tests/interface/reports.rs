@@ -196,13 +196,21 @@ fn raise_rules_as_embedded_node(hub: &mut TestNode) {
 }
 
 #[test]
-fn cards_and_reports_end_at_the_stock_through_merges_decisions_and_a_raise() {
-    let (mut random, mut hub) = (ChaCha8Rng::seed_from_u64(1), TestNode::start_with_rules(4));
+fn cards_and_reports_end_at_the_stock_through_merges_decisions_a_raise_and_periods() {
+    let seed = std::env::var("KUMO_TEST_SEED").map_or(1, |text| text.parse().unwrap());
+    let (mut random, mut hub) = (
+        ChaCha8Rng::seed_from_u64(seed),
+        TestNode::start_with_rules(4),
+    );
     let mut devices: [_; 2] = start_offline_devices(&hub);
-    for round in 0..4 {
+    for round in 0..5 {
         write_random_operations(&hub, &mut random);
         if round == 1 {
             raise_rules_as_embedded_node(&mut hub);
+        }
+        if round == 3 {
+            let request = hub.build_request(reqwest::Method::PUT, "/v1/periods");
+            crate::support::send_request(request.json(&json!({"period_entries": 50}))).expect_ok();
         }
         for device in &mut devices {
             correct_all_groups(device);

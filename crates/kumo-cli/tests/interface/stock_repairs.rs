@@ -225,3 +225,21 @@ fn an_acceptance_that_lost_to_a_cancellation_counts_once_that_is_reversed() {
     hub.post("/v1/operations", &repetition)
         .assert_error(409, "not_found", "precheck=false");
 }
+
+#[test]
+fn a_closed_handoff_is_listed_beside_an_equal_one_that_a_correction_opened() {
+    let hub = start_depot(100);
+    let [mut device] = start_offline_devices(&hub);
+    let offer = build_offer("depot", "camp", "rice", 20);
+    let acceptance = json!({"type": "handoff.accept", "handoff": "WB-2"});
+    device.write(offer.clone());
+    hub.write_confirmed(std::slice::from_ref(&offer));
+    device.reconnect(&hub);
+    device.disconnect();
+    for operation in [&acceptance, &offer, &acceptance] {
+        device.write(operation.clone());
+    }
+    assert_eq!(correct_all_groups(&device), 1);
+    let opened = read_all_pages(&device, "/v1/handoffs?opened=true");
+    assert_eq!(list_fields(&opened, "quantity"), json!([20, 20]));
+}

@@ -4,11 +4,13 @@
 /** @import {PageRenderer} from "./pages.js" */
 /** @import {JoinedRow} from "./views.js" */
 import { getJson, MAX_PAGE_LIMIT } from "./api.js";
+import { getCurrentNode } from "./attempts.js";
 import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
+import { NOTE_FIELD } from "./fields.js";
 import { createHistoryRow, describeReadFailure, HISTORY_HEADINGS, openListDialog } from "./history.js";
 import { describeItem, describeNotes, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
-import { createWriteButton, refreshPage } from "./writes.js";
+import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
 
 /** Each group needs a further request, so its page is this many times shorter than the others. */
 const LIMIT_DIVISOR = 5;
@@ -64,6 +66,19 @@ function openCompetitors(conflict) {
   });
 }
 
+/** From rules version 5 on, an acceptance can be recorded only once its cancellation is reversed. @param {Conflict} conflict @param {CompetitorPage} page */
+function createReversalButtons({ operation: { type, handoff } }, page) {
+  if (type !== "handoff.accept" || (getCurrentNode()?.rules_version ?? 0) < 5) return [];
+  const cancellation = page.items.find(
+    ({ operation }) => operation.type === "handoff.cancel" && operation.handoff === handoff,
+  );
+  if (!cancellation) return [];
+  const title = "The goods did arrive: reverse the cancellation";
+  return [
+    createOperationButton(title, { type: "entry.reverse", id: cancellation.id }, { title, fields: [NOTE_FIELD] }),
+  ];
+}
+
 /** @param {Conflict} conflict @param {boolean} isConfirmed */
 async function renderCompetitors(conflict, isConfirmed) {
   try {
@@ -73,7 +88,12 @@ async function renderCompetitors(conflict, isConfirmed) {
       (await getJson(`/v1/conflicts/${conflict.id}/competitors`, { limit: INLINE_COMPETITOR_COUNT }));
     if (isConfirmed) competitorCache.set(conflict.id, page);
     const moreButton = createButton("Search older entries", () => openCompetitors(conflict));
-    return createElement("div", {}, createCompetitorTable(conflict, page), page.next === null ? "" : moreButton);
+    return createElement(
+      "div",
+      {},
+      createCompetitorTable(conflict, page),
+      createActions(...createReversalButtons(conflict, page), page.next === null ? "" : moreButton),
+    );
   } catch (error) {
     // A device that started from a snapshot lacks that history, and can still correct the group.
     return createElement("p", {}, `The competing entries are not available: ${describeReadFailure(error)}`);

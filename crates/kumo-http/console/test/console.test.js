@@ -11,6 +11,7 @@ import {
   hub,
   openTab,
   page,
+  RULES_VERSION,
   saveScreenshot,
   startFixture,
   stopFixture,
@@ -113,7 +114,7 @@ test("shows a conflict's competitor, and corrects it in one step", async () => {
   const lines = device.runCommand(["stock-card", "--site", "North camp", "--item", "Tarpaulin pallet"]).items;
   assert.deepEqual(
     lines.map(({ change }) => change),
-    [1, -1, 1, -1],
+    RULES_VERSION < 5 ? [1, -1, 1, -1] : [1, -1, -1, 1],
   );
 });
 

@@ -12,6 +12,7 @@ import {
   openConsole,
   openTab,
   page,
+  RULES_VERSION,
   saveScreenshot,
   startFixture,
   stopFixture,
@@ -86,11 +87,17 @@ test("conflicts name goods and task titles, and can be searched", async () => {
   await saveScreenshot("conflicts", true);
   await typeValues("#filter", { item: "Insulin" });
   await claimHeading.waitFor({ state: "detached" });
+  if (RULES_VERSION >= 5) {
+    await submitDialog(page, "The goods did arrive: reverse the cancellation", {});
+    await findRow(/^southinsulin018/).waitFor();
+    await waitForWrite(/Reverse an entry.*confirmed/);
+    await page.reload();
+  }
   await findButton(page, "Record the movement").tap();
   await waitForWrite("Record the movement");
   assert.deepEqual(device.listStock(), ["north/insulin: 0", "south/insulin: 18"]);
   const { items } = device.runCommand(["stock", "--needs-recount"]);
-  assert.deepEqual([items.length, items[0].site], [1, "north"]);
+  assert.deepEqual([items.length, items[0].site], [RULES_VERSION < 5 ? 1 : 2, "north"]);
 });
 
 test("a reservation whose goods have left is not shown as guaranteed", async () => {

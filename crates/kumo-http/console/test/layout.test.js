@@ -116,7 +116,7 @@ test("shows a row's stock card, losses and notes", async () => {
   await findButton(findRow(INSULIN), "Card").tap();
   await page.locator("dialog table").waitFor();
   const [newest, oldest] = await page.locator("dialog tbody tr").allTextContents();
-  assert.match(newest, /^Sent to Camp 8-1040 confirmedhub/);
+  assert.match(newest, /^Sent to Camp 8Waybill WB-1-1040 confirmedhub/);
   assert.match(oldest, /^ReceivedCold chain intact <img.*Operator: Amina\+5050 confirmedhub/);
   await saveScreenshot("card");
   await findButton(page, "Close").tap();

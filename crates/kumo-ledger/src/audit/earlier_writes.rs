@@ -1,5 +1,6 @@
 //! Checks a write under rules version 4 against the waybill steps of versions 1 and 2, which only history has.
 
+use kumo_ledger_frozen::formats::Prefix;
 use kumo_ledger_frozen::query::{
     EndedOffers, LegacyDeliverySearch, has_content_acceptance, has_correction, has_offer,
     mark_late_offers,
@@ -42,7 +43,11 @@ pub fn check_write(
     }
     if EndedOffers::is_required(reader, operations)? {
         let offers = EndedOffers::search_history(reader)?;
-        for bytes in operations {
+        // The correction of a group has its offers already.
+        for bytes in operations
+            .iter_mut()
+            .filter(|bytes| !Prefix::is_next(bytes))
+        {
             *bytes = offers.attach_offers(std::mem::take(bytes));
         }
     }

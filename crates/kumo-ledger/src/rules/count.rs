@@ -28,7 +28,11 @@ impl Executor<'_> {
             .filter(|&time| time <= crate::MAX_TIME);
         row.set_counted_at(time.max(row.counted_at()));
         match self.mode {
-            Mode::Reject(CONCURRENT_COUNT) => causes |= RecountCauses::CONCURRENT,
+            Mode::Reject(CONCURRENT_COUNT) => {
+                causes |= RecountCauses::CONCURRENT;
+                // A reconcile may give this count a variance.
+                self.record_effect(count.stock, None, [0; 2]);
+            }
             Mode::Reject(Reason::DUPLICATE) => causes |= RecountCauses::POSSIBLE_RETRY,
             Mode::Reject(_) => causes |= RecountCauses::REJECTED_ENTRY,
             Mode::Apply | Mode::Precheck => {

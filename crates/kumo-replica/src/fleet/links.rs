@@ -22,7 +22,7 @@ use crate::{
 /// How long a peer that is not known as a member may stay without supplying a checkpoint.
 const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The error of the stored time of the last hub contact after a crash.
-const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(300);
+const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a confirmer reports a quorum after its last evidence of one. Its election timeout is no measure of
 /// that, since failed leaderships raise it to 24 s.
 const QUORUM_EVIDENCE_LIFETIME: Duration = Duration::from_secs(3);
@@ -35,6 +35,16 @@ pub(crate) struct LinkMonitor {
     hub_contact_recorded_at: Option<Duration>,
     /// Since when this process has had no contact with a hub.
     hub_contact_lost_at: Option<Duration>,
+}
+
+fn store_hub_contact(context: &mut Context) {
+    let key = RecordKind::HubContact.build_key(&[]);
+    if let Err(error) = context
+        .storage
+        .put_record(&key, codec::encode(&context.env.time().wall_clock_ms))
+    {
+        tracing::debug!("cannot store the time of the last hub contact: {error}");
+    }
 }
 
 impl LinkMonitor {
@@ -141,13 +151,14 @@ impl LinkMonitor {
         };
         if is_due {
             self.hub_contact_recorded_at = is_in_contact.then_some(now);
-            let key = RecordKind::HubContact.build_key(&[]);
-            if let Err(error) = context
-                .storage
-                .put_record(&key, codec::encode(&context.env.time().wall_clock_ms))
-            {
-                tracing::debug!("cannot store the time of the last hub contact: {error}");
-            }
+            store_hub_contact(context);
+        }
+    }
+
+    /// Stores the time of a contact that ends because the node stops.
+    pub fn end_hub_contact(&self, context: &mut Context) {
+        if self.hub_contact_recorded_at.is_some() {
+            store_hub_contact(context);
         }
     }
 

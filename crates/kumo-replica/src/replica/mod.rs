@@ -330,7 +330,8 @@ impl Replica {
     }
 
     /// Makes everything durable. No [`Output::Sync`] may be running.
-    pub fn close(self) {
+    pub fn close(mut self) {
+        self.links.end_hub_contact(&mut self.context);
         if let Err(error) = self.context.storage.close() {
             tracing::error!("cannot sync at shutdown: {error}");
         }
