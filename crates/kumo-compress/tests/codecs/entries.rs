@@ -218,3 +218,17 @@ fn a_damaged_batch_yields_no_verified_run_that_was_not_sent() {
     }
     assert!(error_count > 150, "error_count is {error_count}");
 }
+
+#[test]
+fn a_stream_codes_the_term_of_all_its_runs_once() {
+    let [plain_bytes, term_bytes] = [None, Some(kumo_log::TermId([7; 8]))].map(|term| {
+        let (random, mut writers) = (&mut ChaCha8Rng::seed_from_u64(0), open_writers(30));
+        let mut runs = generate_runs(random, &mut writers, 600);
+        runs.iter_mut().for_each(|run| run.signature.term = term);
+        EntryEncoder::new(DATABASE).encode_batch(&runs).len()
+    });
+    assert!(
+        (7..=10).contains(&(term_bytes - plain_bytes)),
+        "{term_bytes} bytes with a term, {plain_bytes} without"
+    );
+}
