@@ -48,3 +48,10 @@ fn the_replay_follows_an_upgrade_of_the_rules_under_load() {
     assert!((1..entry_count).contains(&old_count), "{report}");
     sandbox.assert_clean();
 }
+
+#[test]
+fn the_replay_follows_the_periods_of_rules_5_under_faults() {
+    let report = Sandbox::new().run_json("check --rules-version 5 --period-entries 20 --seconds 4 --confirmers 1 --camps 1 --devices 2 --rate 100");
+    assert_eq!(report["violation_count"], 0, "{report}");
+    assert!(report["counts"]["entries"].as_u64() > Some(100), "{report}");
+}
