@@ -26,6 +26,7 @@ pub(super) struct MergeReport {
     links: ProfileName,
     packets: bool,
     keys: KeyKind,
+    /// At the end. An admin's node raises an earlier version by itself.
     rules_version: u32,
     tablet: Option<TabletReport>,
     setup_seconds: f64,
@@ -226,7 +227,7 @@ impl Benchmark {
                 .map(|error| format!("{error:#}")),
             links: self.args.links.links,
             keys: self.args.keys,
-            rules_version: self.cluster.get_genesis().rules_version,
+            rules_version: measurement.after[0].status.rules_version.unwrap_or(1),
             packets: self.args.links.packets,
             tablet: self.args.tablet.build_report(&self.cluster),
             setup_seconds: setup.duration.as_secs_f64(),
