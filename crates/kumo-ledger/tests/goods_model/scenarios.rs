@@ -215,6 +215,17 @@ fn the_checkpoints_that_a_reconciliation_reads_do_not_grow_with_history() {
 }
 
 #[test]
+fn a_movement_that_a_lost_count_included_flags_its_row() {
+    let mut scenario = Scenario::new();
+    let record = scenario.build_paper_record();
+    scenario.write_after(60, SECOND, build_count(70), None);
+    scenario.fleet.exchange_entries(FIRST, SECOND);
+    scenario.write_after(60, FIRST, record, None);
+    scenario.fleet.drop_log_suffix(SECOND);
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (100, true));
+}
+
+#[test]
 fn a_retry_across_the_raise_counts_once() {
     for is_confirmed_before_raise in [false, true] {
         let mut scenario = Scenario::start(4, [0; 4]);
@@ -233,6 +244,36 @@ fn a_retry_across_the_raise_counts_once() {
         scenario.write_after(60, FIRST, build_issue(), key);
         assert_eq!(scenario.reconcile_row(&[FIRST]), (70, false));
     }
+}
+
+#[test]
+fn opposite_decisions_of_earlier_rules_flag_the_row_after_the_raise() {
+    let mut scenario = Scenario::start(4, [0; 4]);
+    let receipt = json!({"type": "stock.receive", "site": "depot", "item": "rice", "quantity": 5});
+    scenario.write_after(60, SECOND, receipt, None);
+    scenario.fleet.exchange_entries(FIRST, SECOND);
+    let [id, _] = [(FIRST, "camp"), (SECOND, "clinic")].map(|(node, to)| {
+        let movement =
+            json!({"type": "stock.move", "from": "depot", "to": to, "item": "rice", "quantity": 5});
+        scenario.write_after(60, node, movement, None).to_string()
+    });
+    for node in [SECOND, FIRST, SECOND] {
+        scenario.fleet.synchronize_with_hub(node);
+    }
+    scenario.write_after(
+        60,
+        FIRST,
+        json!({"type": "conflict.correct", "id": id}),
+        None,
+    );
+    scenario.write_after(
+        60,
+        SECOND,
+        json!({"type": "conflict.resolve", "id": id}),
+        None,
+    );
+    scenario.fleet.raise_rules();
+    assert_eq!(scenario.reconcile_row(&[SECOND, FIRST]), (100, true));
 }
 
 #[test]
