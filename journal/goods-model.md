@@ -19,6 +19,7 @@ Each gave a wrong row without a flag. All are fixed.
 | A keyed write under rules 4 is retried under rules 5, and counts twice. | The engine reads the request of an earlier entry. |
 | A count follows a first attempt, and the retry is the one that applies. | [The reconciler](reconciliation.md) keeps the flag. |
 | The same, where both attempts are `writer_revoked` | The same |
+| The same, where the first attempt was rejected without a conflict, so the retry is no duplicate | The same |
 | Three wall clocks are wrong in one direction, and misplace an `occurred_at`. | [Two machines must agree.](verified-clocks.md) |
 | An acceptance of rules 1 is corrected before its offer, and posts nothing. | The precheck keeps its conflict open. |
 | That fix was first a rule, so a batch with such an acceptance could never be corrected. | It moved to the precheck. |

@@ -51,8 +51,10 @@ for up to 27 s in vain during ordinary work, before rows with only other causes 
 
 ## Wrong guesses
 
-The [goods model](goods-model.md) found both.
+The [goods model](goods-model.md) found these.
 
 - **A duplicate that the count's writer had seen is harmless.** The first attempt can be the duplicate, and the retry that
   counts is stamped after the count. Any duplicate in a row's scan now keeps the flag.
 - **A duplicate has the reason `duplicate`.** A removed writer's has `writer_revoked`.
+- **Every retry leaves a duplicate.** One that follows a rejection without a conflict applies, in 4 of 204,000 histories. The scan
+  now goes back to the view of each possible retry, and such a rejection keeps the flag.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use kumo_clock::{ClockMap, HubSamples, WriterClock};
-use kumo_log::{Entry, EntryId, LogId, Payload, PublicKey, Slice};
+use kumo_log::{Entry, EntryId, LogId, Payload, PublicKey, Request, Slice};
 use kumo_view::{ConfirmedHistory, Outcome, Reason, ViewError};
 
 use super::evidence::read_evidence;
@@ -30,13 +30,46 @@ pub(super) struct RowRecords {
     /// The counts that are not void, and that were applied or concurrent.
     pub counts: Vec<Count>,
     pub postings: Vec<PostingRecord>,
-    /// Whether an entry may be a duplicate. The attempt that counts may then have the time of the retry.
+    /// Whether an entry may have two attempts. The attempt that counts may then have the time of the retry.
     pub has_duplicate: bool,
     /// The fewest and the most checkpoints that the writer of one of `counts` had seen.
     seen_checkpoints: Option<(u64, u64)>,
+    /// The first checkpoint that may have a rejected attempt of an entry that the counts' writers had not seen.
+    first_attempt_index: Option<u64>,
+}
+
+/// What an entry's idempotency key says about its other attempts.
+#[derive(Clone, Copy, Default)]
+struct Attempt {
+    /// Whether another attempt may have been written earlier.
+    may_be_retry: bool,
+    /// Whether a rejection leaves the key unused, so that a retry is no duplicate.
+    may_be_repeated: bool,
+}
+
+impl Attempt {
+    fn from_payload(payload: Payload<'_>) -> Self {
+        match payload {
+            Payload::Operation {
+                request: Some(request),
+                writer_applied,
+                ..
+            } => Self {
+                may_be_retry: !matches!(request, Request::Issued { .. }),
+                may_be_repeated: !writer_applied,
+            },
+            _ => Self::default(),
+        }
+    }
 }
 
 impl RowRecords {
+    /// The first checkpoint that the row needs, once it has a count.
+    fn find_start(&self) -> Option<u64> {
+        let (min_seen, _) = self.seen_checkpoints?;
+        Some(min_seen.min(self.first_attempt_index.unwrap_or(min_seen)))
+    }
+
     fn count_records(&self) -> usize {
         self.counts.len() + self.postings.len()
     }
@@ -144,20 +177,31 @@ impl Scan {
             };
             // The bytes have been decoded once already.
             let _ = visit_operations(bytes, |operation| {
-                self.record_operation(operation, origin, outcomes[offset]);
+                self.record_operation(
+                    operation,
+                    origin,
+                    outcomes[offset],
+                    Attempt::from_payload(entry.payload),
+                );
                 origin.operation_index += 1;
             });
         }
         Ok(())
     }
 
-    fn record_operation(&mut self, operation: &Operation<'_>, origin: Origin, outcome: Outcome) {
+    fn record_operation(
+        &mut self,
+        operation: &Operation<'_>,
+        origin: Origin,
+        outcome: Outcome,
+        attempt: Attempt,
+    ) {
         match &operation.action {
             Action::Move(movement) => {
                 let options = &movement.options;
                 for posting in movement.postings() {
                     // Only a clerk's `before_count` is kept. The writer's node derived its own from two wall clocks.
-                    if let Some(row) = self.open_record(posting.key, origin, outcome)
+                    if let Some(row) = self.open_record(posting.key, origin, outcome, attempt)
                         && !options.before_count.contains(posting.key.site)
                     {
                         let occurred_at_ms =
@@ -176,7 +220,9 @@ impl Scan {
                 }
             }
             Action::Count(count) => {
-                let is_open = self.open_record(count.stock, origin, outcome).is_some();
+                let is_open = self
+                    .open_record(count.stock, origin, outcome, attempt)
+                    .is_some();
                 if is_open
                     && matches!(
                         outcome,
@@ -211,6 +257,7 @@ impl Scan {
         stock: StockKey<'_>,
         origin: Origin,
         outcome: Outcome,
+        attempt: Attempt,
     ) -> Option<&mut RowRecords> {
         let row = self
             .open_rows
@@ -220,6 +267,14 @@ impl Scan {
             outcome,
             Outcome::Rejected(Reason::DUPLICATE | Reason::WRITER_REVOKED)
         );
+        row.has_duplicate |= attempt.may_be_repeated && !outcome.is_applied();
+        let is_unseen = row
+            .seen_checkpoints
+            .is_none_or(|(min_seen, _)| origin.checkpoint_index >= min_seen);
+        if attempt.may_be_retry && is_unseen {
+            let index = row.first_attempt_index.get_or_insert(u64::MAX);
+            *index = origin.checkpoint_count.min(*index);
+        }
         if outcome == Outcome::Rejected(Reason::DUPLICATE) {
             return None;
         }
@@ -276,12 +331,9 @@ impl Scan {
             }
         }
         for (_, key) in self.row_starts.split_off(&(index, Vec::new())) {
-            let seen_checkpoints = self
-                .open_rows
-                .get(&key)
-                .and_then(|row| row.seen_checkpoints);
-            if seen_checkpoints.is_some_and(|(min_seen, _)| min_seen >= index) {
-                self.complete_rows.extend(self.open_rows.remove_entry(&key));
+            match self.open_rows.get(&key).and_then(RowRecords::find_start) {
+                Some(start) if start < index => _ = self.row_starts.insert((start, key)),
+                _ => self.complete_rows.extend(self.open_rows.remove_entry(&key)),
             }
         }
     }

@@ -309,3 +309,25 @@ fn rows_past_the_memory_limit_wait_for_another_scan_unless_one_alone_exceeds_it(
         [(40, false), (40, false), (40, false), (240, true)]
     );
 }
+
+#[test]
+fn the_retry_of_a_rejected_write_that_preceded_the_count_keeps_the_flag() {
+    let mut scenario = Scenario::new();
+    let key = Some(Key::Chosen(Default::default()));
+    let backup = scenario.fleet.nodes[FIRST].disk.clone();
+    let issue = json!({"type": "stock.issue", "site": "camp", "item": "rice", "quantity": 110});
+    let receipt = json!({"type": "stock.receive", "site": "camp", "item": "rice", "quantity": 200});
+    scenario.write_after(60, SECOND, receipt, None);
+    scenario
+        .fleet
+        .write_request(FIRST, &issue, Precheck::Off, key, 0);
+    scenario.reconcile_row(&[FIRST, SECOND]);
+    scenario.write_after(60, SECOND, build_count(190), None);
+    scenario.fleet.replace_disk(FIRST, backup);
+    scenario.fleet.restart_process(FIRST);
+    scenario
+        .fleet
+        .write_request(FIRST, &issue, Precheck::Off, key, HOUR_MS);
+    let (_, needs_recount) = scenario.reconcile_row(&[SECOND, FIRST]);
+    assert!(needs_recount);
+}

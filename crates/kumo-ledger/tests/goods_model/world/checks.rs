@@ -246,6 +246,7 @@ impl World {
     /// Counts every shelf as empty, and expects no closed state after two idle periods.
     fn check_collection(&mut self) -> Result<(), String> {
         self.fleet.now_ms += HOUR_MS;
+        self.fleet.period_length = u64::MAX;
         self.fleet.download_checkpoints(0);
         for (name, ..) in &self.reservations {
             self.fleet.write_entry(

@@ -109,7 +109,7 @@ impl World {
                 .into_iter()
                 .for_each(|id| _ = self.write_decision(0, id, true));
         }
-        // Such an acceptance that remains has repeated another one.
+        // Such an acceptance that remains has no offer. Closing it against the precheck leaves its goods unrecorded.
         for id in list_conflicts(self.fleet.read_view(0)) {
             let lacks_content = self
                 .records
@@ -123,6 +123,13 @@ impl World {
                     .is_none()
             {
                 return Err(format!("an admin cannot close the conflict {id}"));
+            }
+            for record in self
+                .records
+                .iter_mut()
+                .filter(|record| record.kind == RecordKind::Movement)
+            {
+                record.attempts.retain(|&attempt| attempt != id);
             }
         }
         self.fleet.confirm_all_entries();
