@@ -1,4 +1,4 @@
-# quorum-echo: nodes report a quorum after the majority is gone (open lead)
+# quorum-echo: nodes report a quorum after the majority is gone
 
 - **Found by** a model tester, in one run with 15 hubs on an overloaded machine. That run was not traced.
 - **Simulation.** 15 hubs and 4 devices, with 8 followers stopped at once, one seed for each row. The status was sampled every second for 60 s.
@@ -17,7 +17,13 @@
     each other while the leader's heartbeats are relayed, which ends when the leader's reply timeout expires.
   - `select_route` delays only the indirect routes of mesh links. A cycle through devices counts up to `MAX_QUORUM_DISTANCE`,
     which takes up to 12 message delays.
-- No endless echo was found. No fix was tried: both echoes are in route selection, where a stricter rule could
-  report a lost quorum on a slow link that works.
-- **Test.** `known_issue_nodes_on_slow_links_report_a_quorum_for_over_ten_seconds_after_its_loss` in the simulator, with a 2 s delay
-  and the leader cut off from 5 survivors. Seeds 0 to 5 report a quorum for 22 to 40 s. The test also requires that the report ends.
+- **Fix of the first.** A status says whether its hub has a link to the leader, and only such a hub's report counts for a follower without one.
+  With a 2 s delay and the leader cut off from 5 survivors, seeds 0 to 5 had reported a quorum for 22 to 40 s. This fix alone gave 12 s for
+  seed 0, but a hub of seed 1 still reported one for 16 s.
+- **Fix of the second.** A node reports the quorum of a route that is longer than its previous one only after a hub has answered a request through it.
+  Route selection is unchanged. With both fixes, seeds 0 to 9 give 6 to 8 s on the hubs, and 8 to 11 s on the devices.
+- **Rejected, from arithmetic:** propagating the leader's heartbeat number, and expiring a route when it stops. The number needs the same 2 s per link
+  as a withdrawal, so it ends no sooner. It would also need a message a second on every idle uplink, and expire on a congested one.
+- **The rest has no fix.** A device is up to four links from the leader. Until a message has crossed them, an execution with the majority and one without it are equal there.
+- **Cost.** After a move to a longer route, the status shows no quorum for one round trip.
+- **Test.** `the_loss_of_a_quorum_reaches_every_node_on_slow_links_without_an_echo`: 10 s for the hubs, and the delay of two more links for the devices.

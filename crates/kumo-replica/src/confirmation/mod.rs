@@ -12,6 +12,7 @@ pub(crate) mod partition_merge;
 pub(crate) mod protocol_raise;
 pub(crate) mod quorum_report;
 pub(crate) mod quorum_requests;
+pub(crate) mod quorum_route;
 
 use std::{collections::BTreeMap, time::Duration};
 

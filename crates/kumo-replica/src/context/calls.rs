@@ -23,6 +23,7 @@ impl Method {
     pub(crate) const OLD_MEMBERS: Self = Self(8);
     pub(crate) const QUORUM_REPORT: Self = Self(9);
     pub(crate) const TRUST_DISK: Self = Self(10);
+    pub(crate) const QUORUM_ROUTE: Self = Self(11);
 }
 
 /// Who is to answer a request.

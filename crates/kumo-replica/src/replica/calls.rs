@@ -91,6 +91,7 @@ impl Replica {
                 .answer_request(call.decode(env)?, context),
             Method::QUORUM_REPORT => self.quorum_reports.add_call(call.decode(env)?, env),
             Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
+            Method::QUORUM_ROUTE => self.quorum_route.answer_request(call.decode(env)?, context),
             Method::OLD_MEMBERS => self
                 .fleet
                 .answer_old_members_request(call.decode(env)?, context),
@@ -136,6 +137,9 @@ impl Replica {
             Method::QUORUM_REPORT => self
                 .quorum_reports
                 .handle_response(call.decode()?, call.signer),
+            Method::QUORUM_ROUTE => self
+                .quorum_route
+                .handle_response(call.decode()?, &context.peers),
             _ => {}
         }
         Some(())

@@ -21,7 +21,10 @@ use kumo_view::ViewHandle;
 
 use crate::{
     Input, MessageJob, OpenError, Output, ReplicaConfig, RequestId, SnapshotConfig, Status, Time,
-    confirmation::{ConfirmationDriver, anchors::Anchoring, quorum_requests::QuorumReports},
+    confirmation::{
+        ConfirmationDriver, anchors::Anchoring, quorum_requests::QuorumReports,
+        quorum_route::QuorumRoute,
+    },
     context::{
         Context, environment::Environment, event::Event, group_commit::GroupCommit,
         records::RecordKind, storage::ChainStorage,
@@ -69,6 +72,7 @@ pub struct Replica {
     missing_logs: MissingLogs,
     readiness: Readiness,
     quorum_reports: QuorumReports,
+    quorum_route: QuorumRoute,
     removed_upload: RemovedUpload,
     replicator: Replicator,
     revocations: Revocations,
@@ -116,6 +120,7 @@ impl Replica {
             readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length)
                 .with_pending_loss(disk.pending_loss),
             quorum_reports: QuorumReports::default(),
+            quorum_route: QuorumRoute::default(),
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),
             revocations: Revocations::open(&storage, &view, &env),
@@ -321,6 +326,7 @@ impl Replica {
             missing_logs: &self.missing_logs,
             readiness: &self.readiness,
             quorum_reports: &self.quorum_reports,
+            has_quorum: self.quorum_route.has_quorum(&self.context.peers),
             replicator: &self.replicator,
             snapshots: &self.snapshots,
             stalls: &self.stalls,

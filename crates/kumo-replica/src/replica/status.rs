@@ -135,6 +135,7 @@ pub(crate) struct StatusSources<'a> {
     pub missing_logs: &'a MissingLogs,
     pub readiness: &'a Readiness,
     pub quorum_reports: &'a QuorumReports,
+    pub has_quorum: bool,
     pub replicator: &'a Replicator,
     pub snapshots: &'a SnapshotManager,
     pub stalls: &'a StallMonitor,
@@ -171,7 +172,7 @@ impl StatusSources<'_> {
         status.roles = storage.get_roles(&self.context.env.key());
         status.is_candidate = self.snapshots.catalog().is_candidate(&self.context.env)
             && storage.history().find_missing_range(0).is_some();
-        status.has_quorum = local.quorum_distance.is_some();
+        status.has_quorum = self.has_quorum;
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
         status.confirmer_state = confirmer.map(|machine| {
             match machine.is_current()

@@ -151,6 +151,7 @@ impl Replica {
                 .member_updates
                 .send_member_updates(context, &self.snapshots),
             Step::ExchangeQuorumReports => {
+                self.quorum_route.advance(context);
                 self.quorum_reports
                     .advance(context, &self.confirmation, &self.rpc)
             }

@@ -52,7 +52,7 @@ fn measure_false_quorum_seconds(seed: u64) -> Result<[u64; 2], Violation> {
 
 #[test]
 fn the_loss_of_a_quorum_reaches_every_node_on_slow_links_without_an_echo() -> TestResult {
-    for seed in 0..1 {
+    for seed in 0..3 {
         let [hub_seconds, node_seconds] = measure_false_quorum_seconds(seed)?;
         assert!(
             hub_seconds <= 10,
