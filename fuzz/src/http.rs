@@ -55,13 +55,7 @@ thread_local! {
 pub fn check_http(input: &[u8]) {
     let mut server = SERVER.take().unwrap_or_else(Server::start);
     if let Some(query) = input.strip_prefix(HUB_QUERY_PREFIX.as_bytes()) {
-        let check = async {
-            timeout(
-                INPUT_TIMEOUT,
-                check_hub_query(&server.node, query),
-            )
-            .await
-        };
+        let check = async { timeout(INPUT_TIMEOUT, check_hub_query(&server.node, query)).await };
         let _ = server.runtime.block_on(check);
     } else if let Some(request) = parse_request(input, server.log) {
         server.runtime.block_on(server.check_request(request));

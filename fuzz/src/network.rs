@@ -193,14 +193,7 @@ impl Network {
             };
             if is_reachable {
                 let peer = get_keypair(remote).public_key();
-                self.handle_input(
-                    local,
-                    Input::LinkUp {
-                        link,
-                        peer,
-                        kind,
-                    },
-                );
+                self.handle_input(local, Input::LinkUp { link, peer, kind });
             }
         }
     }
@@ -328,7 +321,12 @@ impl Network {
         for node in 0..self.confirmer_count {
             let wait = self.nodes[&node].replica.get_status().confirmation_wait;
             if wait.is_some_and(|text| text.contains("trust-disk")) {
-                self.send_request(node, Request::TrustDisk { accepts_data_loss: true });
+                self.send_request(
+                    node,
+                    Request::TrustDisk {
+                        accepts_data_loss: true,
+                    },
+                );
             }
         }
     }

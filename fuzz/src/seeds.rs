@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
 use kumo_ledger::parse_operation;
 use kumo_log::batch::Batch;
 use kumo_log::{
@@ -11,6 +10,7 @@ use kumo_log::{
     codec, pack,
 };
 use kumo_node::Node;
+use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
 use kumo_sync::replication::{Envelope, Message, Query};
@@ -307,8 +307,12 @@ fn encode_branch_query() -> bytes::Bytes {
         header: run.header,
         losing_branch: run.signed_head(),
     };
-let call = BranchRequest { proof, is_known_fork: false }.to_call(Destination::NearestConfirmer);
-let request = SignedRequest::sign(get_keypair(STOLEN_WRITER), &database, [0; 16], &call);
+    let call = BranchRequest {
+        proof,
+        is_known_fork: false,
+    }
+    .to_call(Destination::NearestConfirmer);
+    let request = SignedRequest::sign(get_keypair(STOLEN_WRITER), &database, [0; 16], &call);
     request.into_message().encode()
 }
 

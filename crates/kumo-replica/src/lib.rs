@@ -58,5 +58,5 @@ pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
 #[cfg(feature = "fuzzing")]
 pub use {
     context::chosen_checkpoint::check_choice_record,
-    snapshots::{check_legacy_report, check_row_assembly},
+    snapshots::check_row_assembly,
 };
