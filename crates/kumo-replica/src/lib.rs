@@ -56,7 +56,4 @@ pub use rpc::ping::{PingRequest, PingResponse};
 pub use rpc::{Destination, Method, OutgoingCall, RpcRequest};
 pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
 #[cfg(feature = "fuzzing")]
-pub use {
-    context::chosen_checkpoint::check_choice_record,
-    snapshots::check_row_assembly,
-};
+pub use {context::chosen_checkpoint::check_choice_record, snapshots::check_row_assembly};

@@ -21,6 +21,8 @@ use crate::{
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// An open request is replaced after this time, since the site's route may lead to another hub by then.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// Each copy of a cloned device has its own request.
+const MAX_OPEN_CALLS_PER_KEY: usize = 8;
 /// How long an election lasts before it is reported. Most end before the report would arrive.
 const ELECTION_REPORT_DELAY: Duration = Duration::from_secs(3);
 
@@ -44,8 +46,8 @@ impl RpcRequest for TrustDiskRequest {
 
 #[derive(Default)]
 pub(crate) struct QuorumReports {
-    /// The open request of each device at this hub.
-    open_calls: BTreeMap<PublicKey, Call<QuorumReportRequest>>,
+    /// The open requests of each key at this hub, oldest first.
+    open_calls: BTreeMap<PublicKey, Vec<Call<QuorumReportRequest>>>,
     /// The report of this device's hub, with that hub's key.
     received: Option<(PublicKey, QuorumReport)>,
     /// Whether this device's last request has had no response.
@@ -97,8 +99,10 @@ impl QuorumReports {
     }
 
     pub fn add_call(&mut self, call: Call<QuorumReportRequest>, env: &mut Environment) {
-        if let Some(replaced) = self.open_calls.insert(call.sender, call) {
-            replaced.responder.send_failure(env);
+        let calls = self.open_calls.entry(call.sender).or_default();
+        calls.push(call);
+        if calls.len() > MAX_OPEN_CALLS_PER_KEY {
+            calls.remove(0).responder.send_failure(env);
         }
     }
 
@@ -115,12 +119,12 @@ impl QuorumReports {
             .and_then(|_| build_report(&context.storage, confirmation, env)))
         .filter(|report| report.reason != WaitReason::Electing || is_wait_long);
         let hash = report.as_ref().map(compute_hash);
-        for (_, call) in self
-            .open_calls
-            .extract_if(.., |_, call| call.request.0 != hash)
-        {
-            call.responder.send_response(env, &report);
-        }
+        self.open_calls.retain(|_, calls| {
+            for call in calls.extract_if(.., |call| call.request.0 != hash) {
+                call.responder.send_response(env, &report);
+            }
+            !calls.is_empty()
+        });
     }
 
     pub fn handle_response(

@@ -356,6 +356,8 @@ impl StatusSources<'_> {
         } else if has_confirmer_link(storage, &self.context.peers) || self.links.reaches_minority()
         {
             "the hub of this node has no confirmer majority; run `kumo status` there"
+        } else if self.links.is_in_hub_contact(storage, &self.context.peers) {
+            "the hub of this site has not reported a confirmer majority; if that lasts, run `kumo status` there"
         } else {
             "no linked peer has a route to a confirmer majority; check the site's uplink"
         };
