@@ -29,6 +29,8 @@ const MAX_SCANNED_ENTRIES: usize = 1 << 25;
 const MAX_RECORD_COUNT: usize = 1 << 20;
 /// The entries that a new leader searches for an `occurred_at` that its predecessor may not have checked.
 const INITIAL_ENTRY_COUNT: usize = 1 << 19;
+/// The last checkpoints of a period, whose latest timestamp counts as the time of its end.
+const PERIOD_END_CHECKPOINT_COUNT: usize = 64;
 /// With more changed rows, reading the whole stock table is faster than reading each.
 const MAX_POINT_READS: usize = 1 << 16;
 
@@ -69,8 +71,8 @@ struct WatchedRow {
 struct NewEntries {
     /// Their stock rows, up to one more than [`MAX_POINT_READS`].
     keys: foldhash::HashSet<Vec<u8>>,
-    /// The rows of their movements with `occurred_at`.
-    dated_keys: BTreeSet<Vec<u8>>,
+    /// The rows of their movements with `occurred_at`, and the earliest such time of each.
+    dates: BTreeMap<Vec<u8>, u64>,
     sampled_clocks: BTreeSet<WriterClock>,
     key_buffer: Vec<u8>,
 }
@@ -105,15 +107,15 @@ impl NewEntries {
     fn insert_rows(&mut self, operation: &Operation<'_>) {
         match &operation.action {
             Action::Move(movement) => {
-                let is_dated = movement.options.occurred_at.is_some();
+                let occurred_at = movement.options.occurred_at;
                 movement
                     .postings()
-                    .for_each(|posting| self.insert_row(posting.key, is_dated));
+                    .for_each(|posting| self.insert_row(posting.key, occurred_at));
             }
-            Action::Count(count) => self.insert_row(count.stock, false),
+            Action::Count(count) => self.insert_row(count.stock, None),
             Action::Reconcile { lines, .. } => lines
                 .iter()
-                .for_each(|line| self.insert_row(line.stock, false)),
+                .for_each(|line| self.insert_row(line.stock, None)),
             Action::Decide(decision) => {
                 let operations = decision.target.iter().flat_map(|target| &target.operations);
                 operations.for_each(|operation| self.insert_rows(operation));
@@ -122,13 +124,14 @@ impl NewEntries {
         }
     }
 
-    fn insert_row(&mut self, stock: StockKey<'_>, is_dated: bool) {
+    fn insert_row(&mut self, stock: StockKey<'_>, occurred_at: Option<u64>) {
         let key = write_stock_key(stock, &mut self.key_buffer);
         if self.keys.len() <= MAX_POINT_READS && !self.keys.contains(key) {
             self.keys.insert(key.to_vec());
         }
-        if is_dated {
-            self.dated_keys.insert(key.to_vec());
+        if let Some(time) = occurred_at {
+            let earliest = self.dates.entry(key.to_vec()).or_insert(time);
+            *earliest = time.min(*earliest);
         }
     }
 }
@@ -138,6 +141,8 @@ impl NewEntries {
 pub struct StockReconciler {
     max_record_count: Option<usize>,
     observed_checkpoint_count: Option<u64>,
+    /// A period, and the result of [`Self::read_collected_time_ms`] in it.
+    collected_time: Option<(i64, i64)>,
     rows: BTreeMap<Vec<u8>, WatchedRow>,
 }
 
@@ -159,7 +164,7 @@ impl StockReconciler {
         now: Duration,
     ) {
         // A replay cannot improve a row that has only other causes, and would misplace a stale count.
-        let is_replayable = row.was_counted()
+        let is_replayable = (row.was_counted() || is_dated || self.rows.contains_key(key))
             && (row.causes.is_empty() || row.causes.contains(RecountCauses::CONCURRENT));
         let is_unchanged =
             |watched: &WatchedRow| RowVersion::new(row, watched.version.period) == watched.version;
@@ -183,6 +188,34 @@ impl StockReconciler {
         {
             self.rows.remove(key);
         }
+    }
+
+    /// Estimates when the period before the previous one ended. A row that was last counted earlier may have been
+    /// collected, so its writer's node cannot compare an `occurred_at` with that count.
+    fn read_collected_time_ms(&mut self, history: &dyn ConfirmedHistory) -> Result<i64, ViewError> {
+        let periods = &history.writer().periods;
+        if let Some((_, time_ms)) = self
+            .collected_time
+            .filter(|&(period, _)| period == periods.current())
+        {
+            return Ok(time_ms);
+        }
+        let mut time_ms = i64::MIN;
+        let indexes = history.checkpoint_indexes().rev();
+        for index in indexes
+            .skip_while(|&index| periods.find_period(index) >= periods.current() - 1)
+            .take(PERIOD_END_CHECKPOINT_COUNT)
+        {
+            for (_, slice) in history.read_checkpoint(index)? {
+                time_ms = slice
+                    .entries
+                    .iter()
+                    .map(|entry| entry.timestamp_ms)
+                    .fold(time_ms, i64::max);
+            }
+        }
+        self.collected_time = Some((periods.current(), time_ms));
+        Ok(time_ms)
     }
 
     fn observe_flagged_rows(
@@ -214,11 +247,18 @@ impl Reconciler for StockReconciler {
         let period = history.writer().periods.current();
         if start.is_none() || entries.keys.len() > MAX_POINT_READS {
             self.observe_flagged_rows(history.rows(), period, now)?;
-            entries.keys = entries.dated_keys.iter().cloned().collect();
+            entries.keys = entries.dates.keys().cloned().collect();
         }
         for key in &entries.keys {
             let row = read_row(history.rows(), key)?;
-            self.observe_row(key, &row, entries.dated_keys.contains(key), period, now);
+            let is_dated = match entries.dates.get(key) {
+                Some(&time) => {
+                    row.was_counted()
+                        || time as i64 * 1000 <= self.read_collected_time_ms(history)?
+                }
+                None => false,
+            };
+            self.observe_row(key, &row, is_dated, period, now);
         }
         for watched in self.rows.values_mut() {
             if !watched

@@ -331,3 +331,16 @@ fn the_retry_of_a_rejected_write_that_preceded_the_count_keeps_the_flag() {
     let (_, needs_recount) = scenario.reconcile_row(&[SECOND, FIRST]);
     assert!(needs_recount);
 }
+
+#[test]
+fn a_paper_record_that_a_count_of_a_collected_row_included_has_no_effect() {
+    let mut scenario = Scenario::new();
+    let mut record = scenario.build_paper_record();
+    record["type"] = json!("stock.receive");
+    scenario.write_after(60, FIRST, build_count(0), None);
+    scenario.reconcile_row(&[FIRST]);
+    (0..2).for_each(|_| scenario.fleet.start_period());
+    scenario.fleet.download_checkpoints(FIRST);
+    scenario.write_after(600, FIRST, record, None);
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (0, false));
+}

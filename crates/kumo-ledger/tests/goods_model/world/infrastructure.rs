@@ -92,6 +92,7 @@ impl World {
                 3 => self.write_late_record(),
                 _ => self.decide_conflict(),
             }
+            self.fleet.now_ms += 1;
         }
         self.fleet.drop_log_suffix(device);
         if self.fleet.random.random() {
