@@ -21,7 +21,8 @@ end of history, but keeps only its own lines and each lot's last 16 counts. A re
 
 The replay is not always exact. History does not record whether the engine took an entry for a possible retry, which changes
 the `flags` counter that a reconcile compares. Any final difference from the view goes to the lot's last count, where a
-reconcile would have gone. In a lot without a count, it is an error.
+reconcile would have gone. In a lot without a count, it is a line of type `stock.unexplained`. That was an error at first. But
+an outdated decision depends on when the view collected its row, so one such entry could have disabled a site's report for good.
 
 ## What failed
 

@@ -278,3 +278,31 @@ fn a_command_uses_a_key_that_its_node_issued() {
         "{entry}"
     );
 }
+
+#[test]
+fn a_movement_can_override_escrow_precede_a_count_or_request_a_recount() {
+    let hub = TestNode::start_with_rules(5);
+    hub.write_confirmed(&[
+        build_count("north", "insulin", 100),
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
+        json!({"type": "site.set", "site": "north", "escrow_owner": "pharmacy"}),
+    ]);
+    let issue = build_issue("north", "insulin", 10);
+    hub.post("/v1/operations", &issue)
+        .assert_error(409, "not_owner", "insulin");
+    for fields in [
+        json!({"override_escrow": true}),
+        json!({"before_count": ["north"]}),
+    ] {
+        write_by_command(&hub, add_fields(issue.clone(), fields));
+        assert_eq!(hub.get_quantities(""), json!({"north/insulin/": 90}));
+    }
+    hub.write(add_fields(
+        build_receive("north", "insulin", 1),
+        json!({"requests_recount": true}),
+    ));
+    assert_eq!(
+        hub.get_items("/v1/stock")[0]["recount_reasons"][0]["code"],
+        "requested"
+    );
+}

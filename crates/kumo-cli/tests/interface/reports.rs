@@ -1,9 +1,9 @@
 //! Reports and stock cards add up to the ledger.
 
 use kumo_ledger::Ledger;
-use kumo_ledger::audit::CardSearch;
+use kumo_ledger::audit::{CardSearch, LedgerHistory};
 use kumo_node::chain::Change;
-use kumo_node::view::ViewKind;
+use kumo_node::view::{HistorySearch, HistoryService, ViewKind};
 use kumo_node::{DataDirectory, Node, NodeOptions, Settings};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -117,6 +117,7 @@ fn assert_totals_match(node: &TestNode) {
         for line in card.as_array().unwrap() {
             balance += line["change"].as_i64().unwrap();
             assert_eq!(line["balance"], balance, "{card}");
+            assert_ne!(line["type"], "stock.unexplained", "{card}");
         }
         assert_eq!(balance, sum_field(&stock, "quantity"), "{card}");
         let get_total = |field| {
@@ -127,6 +128,14 @@ fn assert_totals_match(node: &TestNode) {
                 field,
             )
         };
+        let is_adjustment =
+            |line: &&Value| line["type"] == "stock.count" || line["type"] == "stock.adjust";
+        let adjustments = card.as_array().unwrap().iter().filter(is_adjustment);
+        assert_eq!(
+            get_total("adjusted"),
+            sum_field(adjustments, "change"),
+            "{card}"
+        );
         assert_eq!(
             get_total("closing"),
             balance - sum_field(&stock, "shortfall"),
@@ -179,7 +188,23 @@ async fn run_embedded_node(directory: &DataDirectory) -> Value {
         skipped_count: 0,
         limit: 1000,
     };
-    let page = node.search_history(&reader, search).await.unwrap();
+    let page = node.search_history(&reader, search.clone()).await.unwrap();
+    // An answer that lacks every entry must not give a card that contradicts the stock.
+    let continue_empty_answer = move |context: kumo_view::SearchContext<'_>| {
+        let query = search.clone().build_query(context)?.unwrap();
+        let answer = LedgerHistory.search_confirmed(&query, 0, context)?;
+        search.build_output(Some(&answer), context)
+    };
+    let lines = node
+        .scan_history(&reader, continue_empty_answer)
+        .await
+        .unwrap()
+        .items;
+    assert_eq!(lines[0].operation_type, "stock.unexplained");
+    assert_eq!(
+        lines.last().unwrap().balance,
+        page.items.last().unwrap().balance
+    );
     node.shutdown().await.unwrap();
     json!(page.items)
 }

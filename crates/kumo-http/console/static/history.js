@@ -52,6 +52,7 @@ const MOVEMENT_LABELS = {
   "conflict.correct": "Corrected",
   "conflict.resolve": "Reversed",
   "entry.reverse": "Reversed",
+  "stock.unexplained": "Not explained by history",
   "stock.shortfall": "Left without a recorded receipt",
 };
 /** The subjects of each entry that has been shown, by its id. @type {Map<string, Record<string, Operation>>} */
@@ -78,7 +79,7 @@ function createCardRow(line, index, flaggedBy) {
     line.change.toLocaleString([], { signDisplay: "exceptZero" }),
     createElement("span", { className: "figure" }, `${line.balance.toLocaleString()} `, createBadge(line.status)),
     line.writer,
-    describeTime(line.time),
+    line.time && describeTime(line.time),
   ];
   return { key: index, cells };
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::card_index::{CardEntry, CardIndex, list_segments};
 use super::card_lines::{build_earlier_line, build_line, start_line};
-use super::card_page::{CardLine, CardPage};
+use super::card_page::{CardLine, CardPage, format_status};
 use super::earlier_card::{EarlierReplay, MovementSink, find_raise_position};
 use super::postings::{Change, CountMark, PostingReplay, ReplayHistory, RowMap, encode_key_range};
 use super::service::{Query, decode_answer, encode_message};
@@ -174,7 +174,8 @@ impl CardSearch {
     }
 
     /// Makes the card end at the balances of `rows`. A replay cannot always tell whether a reconcile took effect, so
-    /// a difference is part of the last count's variance. Without a count, it is an error.
+    /// a difference is part of the last count's variance. Without a count, it gets a line of its own: whether an
+    /// outdated decision took effect depends on the checkpoint at which the view collected its row.
     fn match_balances(&self, card: &mut PartialCard, rows: &ViewReader) -> Result<(), ViewError> {
         let mut differences = read_balances(rows, &self.encode_keys())?;
         for (lot, balance) in card.page.balances() {
@@ -186,12 +187,19 @@ impl CardSearch {
             .into_iter()
             .filter(|(_, difference)| *difference != 0)
         {
-            let [site, item, lot] = decode_key(&key)?;
-            let count = card.history.find_count(&key, i64::MAX).ok_or_else(|| {
-                ViewError::Load(format!("the stock card of {item:?} at {site:?} differs by {difference} from the view's balance of lot {lot:?}"))
-            })?;
-            card.page
-                .amend_line(&lot, count.line_index, difference, true);
+            let [_, _, lot] = decode_key(&key)?;
+            let build_line = || CardLine {
+                position: rows.confirmed_length().saturating_sub(1),
+                status: format_status(true),
+                operation_type: "stock.unexplained".into(),
+                ..CardLine::default()
+            };
+            match card.history.find_count(&key, i64::MAX) {
+                Some(count) => card
+                    .page
+                    .amend_line(&lot, count.line_index, difference, true),
+                None => _ = card.page.push_line(&lot, difference, build_line),
+            }
         }
         Ok(())
     }

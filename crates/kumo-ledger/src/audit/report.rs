@@ -70,6 +70,7 @@ struct Totals {
     figures: PeriodItem,
     /// Includes the changes after the period.
     balance: i64,
+    latest_time_ms: i64,
 }
 
 impl PeriodSearch {
@@ -190,6 +191,7 @@ impl PartialReport {
                 ..PeriodItem::default()
             },
             balance: 0,
+            latest_time_ms: i64::MIN,
         });
         if self.totals.len() > self.search.limit.clamp(1, MAX_PAGE_LIMIT) {
             self.search.keys.end = hex::decode(self.totals.pop_last()?.0).ok()?;
@@ -355,7 +357,7 @@ impl PartialReport {
                 .filter(|totals| totals.balance != balance)
             {
                 let difference = balance.saturating_sub(totals.balance);
-                let time_ms = count_ms.ok_or_else(|| ViewError::Load(format!("the changes of {item:?} at {site:?} differ by {difference} from the view's balance")))?;
+                let time_ms = count_ms.unwrap_or(totals.latest_time_ms);
                 totals.add_change(time_ms, Column::Adjusted, difference);
             }
         }
@@ -413,6 +415,7 @@ impl Totals {
         let add = |figure: &mut i64, delta: i64| *figure = figure.saturating_add(delta);
         let figures = &mut self.figures;
         add(&mut self.balance, change);
+        self.latest_time_ms = self.latest_time_ms.max(time_ms);
         if time_ms >= self.times_ms.end {
             return;
         }
