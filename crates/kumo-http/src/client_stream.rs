@@ -98,7 +98,11 @@ impl<S: AsyncRead + AsyncWrite> AsyncRead for ClientStream<S> {
             return state.stream.as_mut().poll_read(context, buffer);
         };
         buffer.put_slice(&[byte]);
-        Poll::Ready(Ok(()))
+        // The probe reads a byte between any two reads of a body, so returning only that byte would throttle it.
+        match state.stream.as_mut().poll_read(context, buffer) {
+            Poll::Pending => Poll::Ready(Ok(())),
+            result => result,
+        }
     }
 }
 

@@ -232,6 +232,32 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_delayed_body_is_read_in_large_chunks() {
+        use futures_util::StreamExt;
+        const BODY_BYTES: usize = 100_000;
+        let count_chunks =
+            async |body: axum::body::Body| body.into_data_stream().count().await.to_string();
+        let router = Router::new().route("/", axum::routing::post(count_chunks));
+        let ((mut client, stream), shutdown) =
+            (tokio::io::duplex(BODY_BYTES), GracefulShutdown::new());
+        tokio::spawn(serve_connection(
+            stream,
+            router,
+            shutdown.watcher(),
+            CancellationToken::new(),
+        ));
+        let head =
+            format!("POST / HTTP/1.1\r\nconnection: close\r\ncontent-length: {BODY_BYTES}\r\n\r\n");
+        client.write_all(head.as_bytes()).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        client.write_all(&vec![0; BODY_BYTES]).await.unwrap();
+        let mut response = String::new();
+        client.read_to_string(&mut response).await.unwrap();
+        let chunk_count: usize = response.lines().last().unwrap().parse().unwrap();
+        assert!(chunk_count < 100, "{chunk_count} chunks");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_disconnection_cancels_the_request() {
         let (start, (client, server)) = (
             Instant::now(),

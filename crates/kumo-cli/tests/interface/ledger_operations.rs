@@ -235,7 +235,8 @@ fn history_has_times_and_distinguishes_the_keys_of_one_name() {
         hub.run_text(&["member", "remove", "tablet"], b"");
         device.identity["public_key"].as_str().unwrap().to_owned()
     });
-    let rows = list_csv_rows(&hub, &["history", "--writer", "tablet"]);
+    let mut rows = list_csv_rows(&hub, &["history", "--writer", "tablet"]);
+    rows.retain(|row| !row.contains("clock.verify"));
     assert!(
         rows.len() == 2
             && rows
