@@ -250,7 +250,7 @@ impl Reconciler for StockReconciler {
             entries.keys = entries.dates.keys().cloned().collect();
         }
         for key in &entries.keys {
-            let row = read_row(history.rows(), key)?;
+            let row = read_row(history, key)?;
             let is_dated = match entries.dates.get(key) {
                 Some(&time) => {
                     row.was_counted()
@@ -285,7 +285,7 @@ impl Reconciler for StockReconciler {
                 .changed_at
                 .is_some_and(|time| time + DEBOUNCE_INTERVAL <= now)
             {
-                rows.insert(key.clone(), read_row(history.rows(), key)?);
+                rows.insert(key.clone(), read_row(history, key)?);
             }
         }
         let mut plan = plan::plan_reconciles(
@@ -321,12 +321,11 @@ impl Reconciler for StockReconciler {
     }
 }
 
-fn read_row(rows: &dyn Rows, key: &[u8]) -> Result<StockRow, ViewError> {
-    Ok(rows
-        .get(key)?
-        .map(|value| StockRow::decode(&value))
-        .transpose()?
-        .unwrap_or_default())
+fn read_row(history: &dyn ConfirmedHistory, key: &[u8]) -> Result<StockRow, ViewError> {
+    Ok(match history.rows().get(key)? {
+        Some(value) => StockRow::decode(&value)?,
+        None => StockRow::new(history.writer().periods.current()),
+    })
 }
 
 /// Replaces the content of `buffer` by the key of the row of `stock`.

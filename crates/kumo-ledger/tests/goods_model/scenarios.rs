@@ -337,10 +337,28 @@ fn a_paper_record_that_a_count_of_a_collected_row_included_has_no_effect() {
     let mut scenario = Scenario::new();
     let mut record = scenario.build_paper_record();
     record["type"] = json!("stock.receive");
+    scenario.fleet.start_period();
+    scenario.fleet.download_checkpoints(FIRST);
     scenario.write_after(60, FIRST, build_count(0), None);
     scenario.reconcile_row(&[FIRST]);
     (0..2).for_each(|_| scenario.fleet.start_period());
     scenario.fleet.download_checkpoints(FIRST);
     scenario.write_after(600, FIRST, record, None);
     assert_eq!(scenario.reconcile_row(&[FIRST]), (0, false));
+}
+
+#[test]
+fn a_row_that_is_collected_right_after_its_reconcile_stays_empty() {
+    let mut scenario = Scenario::new();
+    scenario.fleet.start_period();
+    scenario.reconcile_row(&[FIRST, SECOND]);
+    scenario.write_after(60, FIRST, build_issue(), None);
+    scenario.write_after(60, SECOND, build_count(0), None);
+    scenario.fleet.upload_entries(FIRST);
+    scenario.fleet.upload_entries(SECOND);
+    scenario.fleet.download_checkpoints(0);
+    assert_eq!(scenario.fleet.run_reconciler(0), 1);
+    scenario.fleet.confirm_all_entries();
+    (0..2).for_each(|_| scenario.fleet.start_period());
+    assert_eq!(scenario.reconcile_row(&[]), (0, false));
 }
