@@ -18,7 +18,7 @@ use crate::{names, tag};
 /// The version that this crate implements.
 pub const RULES_VERSION: u32 = 5;
 /// The version with which a new database starts, and to which a node raises an older one by itself.
-pub const DEFAULT_RULES_VERSION: u32 = 4;
+pub const DEFAULT_RULES_VERSION: u32 = RULES_VERSION;
 
 /// The rules of stock, shipments, reservations, tasks and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]

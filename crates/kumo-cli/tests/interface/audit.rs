@@ -5,7 +5,8 @@ use serde_json::{Value, json};
 
 use crate::replication::contest_last_pallet;
 use crate::support::{
-    TestNode, add_empty_state, build_issue, build_receive, send_request, wait_until,
+    TestNode, add_empty_state, build_issue, build_receive, remove_clock_evidence, send_request,
+    wait_until,
 };
 
 #[test]
@@ -77,7 +78,10 @@ fn conflict_lists_the_entry_that_won() {
     let items = hub.get_items(&format!("/v1/conflicts/{id}/competitors"));
     assert_eq!(items.as_array().unwrap().len(), 1, "{items}");
     assert_eq!(
-        (&items[0]["writer"], &items[0]["operation"]),
+        (
+            &items[0]["writer"],
+            &remove_clock_evidence(&items[0]["operation"])
+        ),
         (
             &json!("hub"),
             &add_empty_state(build_issue("north", "pallet", 1))

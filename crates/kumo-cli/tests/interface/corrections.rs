@@ -380,7 +380,7 @@ fn start_with_version_1_acceptance() -> (TestNode, Value) {
     hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-2"})]);
     assert_eq!(hub.get("/v1/status").body["rules_version"], 1);
     device.reconnect(&hub);
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     (hub, id)
 }
 
@@ -568,7 +568,7 @@ fn the_precheck_refuses_an_acceptance_that_repeats_a_delivery_of_the_first_rules
         build_waybill_step("offer", "WB-21", 10),
         json!({"type": "handoff.cancel", "handoff": "WB-21"}),
     ]);
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     // After both counts, an early receipt sets no flag.
     hub.write_confirmed(&[
         build_insulin_count("port", 770),
@@ -608,7 +608,7 @@ fn the_idempotency_key_precedes_the_search_for_a_delivery_of_the_first_rules() {
         build_waybill_step("offer", "WB-17", 200),
         json!({"type": "handoff.accept", "handoff": "WB-17"}),
     ]);
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     let post = |operation: Value| {
         let request = hub.build_request(reqwest::Method::POST, "/v1/operations");
         send_request(request.header("Idempotency-Key", "k").json(&operation))
@@ -632,7 +632,7 @@ fn the_precheck_refuses_a_delivery_that_the_second_rules_have_forgotten() {
         ["offer", "accept"].map(|verb| build_waybill_step(verb, &format!("trip-{index}"), 10))
     };
     hub.write_confirmed(&Vec::from_iter((0..70).flat_map(build_trip)));
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     hub.write_confirmed(&[build_insulin_count("ward", 700)]);
     let repetition = build_waybill_step("accept", "trip-0", 10);
     (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
@@ -646,7 +646,7 @@ fn the_precheck_finds_a_delivery_of_the_first_rules_whose_names_have_extra_space
     hub.run_json(&["confirmer", "trust-disk"]);
     let quantities = hub.get_quantities("");
     assert_eq!(quantities["ward /insulin/"], 10, "{quantities}");
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     for name in ["WB-17 ", "WB-17", "WB  18", "WB-19"] {
         let repetition = build_waybill_step("accept", name, 10);
         (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
@@ -680,7 +680,7 @@ fn assert_delivery_is_found_after_damage(entry_count: u32, hash_count: u8) {
         build_waybill_step("offer", "WB-17", 200),
         json!({"type": "handoff.accept", "handoff": "WB-17"}),
     ]);
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     hub.terminate();
     let files = std::fs::read_dir(hub.data_directory().join("data/history")).unwrap();
     let paths = files.map(|file| file.unwrap().path());
@@ -712,7 +712,7 @@ fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rul
         build_insulin_count("port", 90),
         build_waybill_step("accept", "WB-17", 10),
     ]);
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     let get_source = || hub.get_items("/v1/stock?site=port&item=insulin")[0].take();
     hub.write_confirmed(&[build_waybill_step("offer", "WB-18", 5)]);
     assert_ne!(get_source()["needs_recount"], true);

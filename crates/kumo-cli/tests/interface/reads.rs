@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::support::{TestNode, add_empty_state, build_receive};
+use crate::support::{TestNode, add_empty_state, build_receive, remove_clock_evidence};
 
 fn start_with_ledger() -> TestNode {
     let node = TestNode::start_founder();
@@ -139,6 +139,7 @@ fn history_and_checkpoints_describe_the_order() {
         .write_confirmed(std::slice::from_ref(&operation))
         .remove(0);
     let item = node.get_items(&format!("/v1/history?from={}", receipt["position"]))[0].take();
+    let item = remove_clock_evidence(&item);
     let log = item["log"].as_str().unwrap();
     assert_eq!(receipt["id"], format!("{log}:{}", item["index"]));
     let expected = json!({"position": receipt["position"], "id": receipt["id"], "writer": "hub", "kind": "operation",

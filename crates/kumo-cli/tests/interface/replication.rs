@@ -3,7 +3,8 @@
 use serde_json::{Value, json};
 
 use crate::support::{
-    TestNode, add_empty_state, build_issue, build_receive, copy_directory, wait_until,
+    TestNode, add_empty_state, build_issue, build_receive, copy_directory, remove_clock_evidence,
+    wait_until,
 };
 
 /// A hub and a device that have both issued the last pallet, the device while the hub was down.
@@ -63,7 +64,7 @@ fn contested_pallet_becomes_a_conflict_on_both_nodes() {
     let conflict = json!({"id": id, "writer": "truck", "operation": add_empty_state(build_issue("north", "pallet", 1)), "reason": "insufficient_stock", "goods": [goods], "tasks": []});
     for node in [&hub, &device] {
         assert_eq!(
-            node.get_items("/v1/conflicts?writer=truck&site=north"),
+            remove_clock_evidence(&node.get_items("/v1/conflicts?writer=truck&site=north")),
             json!([conflict])
         );
         assert_eq!(node.get_items("/v1/conflicts?writer=hub"), json!([]));

@@ -20,6 +20,39 @@ fn start_hub() -> TestNode {
     hub
 }
 
+/// Raises the rules of the only `hub` as release 0.2.0 did. It restarts the hub to use the library.
+pub fn raise_to_version_4(hub: &mut TestNode) {
+    assert!(hub.terminate());
+    let directory =
+        DataDirectory::new(hub.data_directory()).with_runtime_directory(hub.get_path("embedded"));
+    let mut options = kumo_node::NodeOptions::default();
+    options.settings.listen = "127.0.0.1:0".parse().ok();
+    options.settings.discovery = Some(false);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = kumo_node::Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
+        node.wait_for_view(Default::default(), TIMEOUT, |_| true)
+            .await
+            .unwrap();
+        node.accept_data_loss().await.unwrap();
+        let id = node
+            .change_membership(vec![kumo_node::chain::Change::SetRulesVersion(4)])
+            .await
+            .unwrap();
+        assert!(
+            node.wait_for_confirmation(id, TIMEOUT)
+                .await
+                .unwrap()
+                .is_confirmed
+        );
+        node.shutdown().await.unwrap();
+    });
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    assert_eq!(hub.identity["rules_version"], 4);
+}
+
 fn list_outcomes(node: &TestNode, writer: &str) -> Vec<Value> {
     let history = node.get_items("/v1/history");
     let items = history.as_array().unwrap().iter();
@@ -46,7 +79,7 @@ fn correct_merged_backlog(hub: &TestNode, tablet: &TestNode) {
 #[test]
 fn a_new_database_has_the_newest_rules() {
     let node = TestNode::start_founder();
-    assert_eq!(node.run_json(&["status"])["rules_version"], 4);
+    assert_eq!(node.run_json(&["status"])["rules_version"], 5);
     assert!(!node.run_text(&["status"], b"").contains(COMMAND));
     assert!(
         node.run_text(&["rules", "upgrade"], b"")
@@ -58,12 +91,7 @@ fn a_new_database_has_the_newest_rules() {
 fn stored_entries_keep_their_outcomes_and_an_old_backlog_merges_after_the_upgrade() {
     let hub = start_hub();
     assert!(hub.run_text(&["status", "--wait"], b"").contains(COMMAND));
-    let read_state = || {
-        (
-            list_outcomes(&hub, "hub"),
-            hub.get("/v1/digest").expect_ok()["view_hash"].take(),
-        )
-    };
+    let read_state = || (list_outcomes(&hub, "hub"), row_conversion::read_lists(&hub));
     let state_before = read_state();
     assert_eq!(hub.run_json(&["rules", "upgrade"])["status"], "confirmed");
     assert_eq!(read_state(), state_before);
@@ -89,7 +117,7 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
     tablet.assert_command_fails(&["rules", "upgrade"], b"", "not_admin");
     hub.post("/v1/rules/upgrade", &json!({})).expect_ok();
     wait_until("the tablet has the new rules", || {
-        tablet.get("/v1/status").body["rules_version"] == 4
+        tablet.get("/v1/status").body["rules_version"] == 5
     });
     correct_merged_backlog(&hub, &tablet);
 }
@@ -195,7 +223,7 @@ fn an_admin_device_raises_the_rules_through_an_embedded_hub() {
         .expect_ok();
     assert_eq!(receipt["status"], "confirmed");
     wait_until("the laptop has the newest rules", || {
-        laptop.get("/v1/status").body["rules_version"] == 4
+        laptop.get("/v1/status").body["rules_version"] == 5
     });
     runtime.block_on(node.shutdown()).unwrap();
 }

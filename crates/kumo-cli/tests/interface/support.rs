@@ -437,3 +437,14 @@ fn allocate_listen_address() -> String {
     let index = NODE_COUNT.fetch_add(1, Ordering::Relaxed);
     format!("127.0.{}.{}:0", 1 + index / 250, 1 + index % 250)
 }
+
+/// Returns `json` without the random clock evidence that the first write of a log records.
+pub fn remove_clock_evidence(json: &Value) -> Value {
+    match json {
+        Value::Array(items) => items.iter().map(remove_clock_evidence).collect(),
+        Value::Object(members) => (members.iter().filter(|(name, _)| *name != "observed_clock"))
+            .map(|(name, value)| (name, remove_clock_evidence(value)))
+            .collect(),
+        _ => json.clone(),
+    }
+}

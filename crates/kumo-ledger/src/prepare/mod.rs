@@ -53,7 +53,11 @@ pub(crate) fn prepare_entry(
     }
     Ok(Preparation {
         operation: Some(preparer.output),
-        refusal: preparer.executor.into_refusal(),
+        // `writer_revoked` precedes every other reason.
+        refusal: preparer
+            .executor
+            .into_refusal()
+            .filter(|_| !context.writer.is_revoked),
     })
 }
 

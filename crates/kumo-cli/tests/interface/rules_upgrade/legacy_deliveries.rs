@@ -20,7 +20,7 @@ fn start_with_counted_legacy_delivery() -> TestNode {
         build_step("offer", 200),
         json!({"type": "handoff.accept", "handoff": "WB-17"}),
     ]);
-    hub.run_json(&["rules", "upgrade"]);
+    crate::rules_upgrade::raise_to_version_4(&mut hub);
     hub.write_confirmed(&[("port", 800), ("ward", 200)].map(|(site, counted)| {
         json!({"type": "stock.count", "site": site, "item": "insulin", "counted": counted})
     }));

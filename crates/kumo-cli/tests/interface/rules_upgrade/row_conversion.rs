@@ -1,12 +1,11 @@
 //! Stored data of each release is raised to the rules whose rows have another format.
 
 use kumo_ledger::RULES_VERSION;
-use kumo_node::chain::Change;
-use kumo_node::{DataDirectory, Node, NodeOptions};
+
 use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path, start_with_first_rules};
-use crate::support::{TIMEOUT, TestNode, build_issue, build_receive};
+use crate::support::{TestNode, build_issue, build_receive, wait_until};
 
 /// The lists, and the members of their items that every version has.
 const LISTS: [(&str, &str); 8] = [
@@ -20,7 +19,7 @@ const LISTS: [(&str, &str); 8] = [
     ("conflicts", "id writer operation reason"),
 ];
 
-fn read_lists(node: &TestNode) -> [Vec<Value>; LISTS.len()] {
+pub fn read_lists(node: &TestNode) -> [Vec<Value>; LISTS.len()] {
     LISTS.map(|(list, members)| {
         let items = node.get_items(&format!("/v1/{list}?limit=10000"));
         let select_members =
@@ -34,39 +33,15 @@ fn read_lists(node: &TestNode) -> [Vec<Value>; LISTS.len()] {
     })
 }
 
-/// Raises the rules of the running, only `hub` through the library, and checks that no list changes.
+/// Raises the rules of `hub`, and checks that no list changes.
 fn raise_rules(hub: &mut TestNode) {
     let lists = read_lists(hub);
     assert!(!lists[0].is_empty());
-    assert!(hub.terminate());
-    let directory =
-        DataDirectory::new(hub.data_directory()).with_runtime_directory(hub.get_path("embedded"));
-    let mut options = NodeOptions::default();
-    options.settings.listen = "127.0.0.1:0".parse().ok();
-    options.settings.discovery = Some(false);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let node = Node::start(&directory, kumo_ledger::Ledger, options).unwrap();
-        node.wait_for_view(Default::default(), TIMEOUT, |_| true)
-            .await
-            .unwrap();
-        node.accept_data_loss().await.unwrap();
-        let id = node
-            .change_membership(vec![Change::SetRulesVersion(RULES_VERSION)])
-            .await
-            .unwrap();
-        assert!(
-            node.wait_for_confirmation(id, TIMEOUT)
-                .await
-                .unwrap()
-                .is_confirmed
-        );
-        node.shutdown().await.unwrap();
-    });
-    hub.start(&["--site", "hub"]);
-    hub.wait_until_ready();
     hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
-    assert_eq!(hub.identity["rules_version"], RULES_VERSION);
+    wait_until("the hub accepts the raise", || {
+        hub.post("/v1/rules/upgrade", &json!({})).status == 200
+    });
+    assert_eq!(hub.run_json(&["status"])["rules_version"], RULES_VERSION);
     assert_eq!(read_lists(hub), lists);
 }
 
