@@ -107,6 +107,8 @@ pub struct EndedOffers {
     steps: BTreeMap<Vec<u8>, BTreeMap<(u64, usize), Step>>,
     /// Whether the rules take several offers of one name as candidates.
     lists_candidates: bool,
+    /// Whether a single offer is a candidate too, since a later version may have ended it.
+    lists_single_candidate: bool,
 }
 
 impl EndedOffers {
@@ -114,6 +116,7 @@ impl EndedOffers {
     pub fn new(rows: &dyn Rows, rules_version: u32) -> Result<Self, ViewError> {
         let (mut search, mut overlay) = (Self::default(), RowOverlay::new(rows));
         search.lists_candidates = rules_version >= 4;
+        search.lists_single_candidate = rules_version > 4;
         let mut rejected_offers = BTreeSet::new();
         Conflict::scan(rows, None, |conflict| {
             if Prefix::is_next(conflict.operation) {
@@ -232,7 +235,11 @@ impl EndedOffers {
                 _ => None,
             });
         let offers = Vec::from_iter(offers.take(max_count.min(MAX_ROUTE_COUNT)));
-        if offers.len() > 1 { offers } else { Vec::new() }
+        if offers.len() > 1 || self.lists_single_candidate {
+            offers
+        } else {
+            Vec::new()
+        }
     }
 
     /// Whether one of `entries` corrects a conflict in `rows` whose goods only history has.

@@ -102,10 +102,21 @@ fn device_that_was_away_under_version_4_merges_without_flagging_idle_rows() {
 
 #[test]
 fn correction_of_a_name_only_acceptance_flags_the_rows_of_its_offer_in_history() {
+    [false, true]
+        .into_iter()
+        .for_each(correct_acceptance_of_cancelled_handoff);
+}
+
+fn correct_acceptance_of_cancelled_handoff(is_cancelled_after_raise: bool) {
     let mut hub = super::start_hub();
     let offer = hub.get_items("/v1/handoffs?search=WB-1")[0].take();
+    if is_cancelled_after_raise {
+        raise_rules(&mut hub);
+    }
     hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-1"})]);
-    raise_rules(&mut hub);
+    if !is_cancelled_after_raise {
+        raise_rules(&mut hub);
+    }
     let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
     tablet.wait_for_same_view(&hub);
     assert!(crate::corrections::correct_all_groups(&hub) > 1);
