@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kumo_chain::{MAX_CONFIRMERS, Role};
 use kumo_confirm::{DiskState, WaitReason};
 use kumo_log::{Hash, PublicKey, codec};
+use kumo_sync::{replication::Peer, topology::LinkId};
 use serde::{Deserialize, Serialize};
 
 use super::{ConfirmationDriver, quorum_report::QuorumReport};
@@ -14,7 +15,11 @@ use crate::{
     RequestError,
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::readiness::Readiness,
-    rpc::{Call, Destination, Method, RpcRequest, router::RpcRouter, send_request},
+    rpc::{
+        Call, Destination, Method, RpcRequest,
+        router::{RpcRouter, is_reachable},
+        send_request,
+    },
 };
 
 /// The least time between two updates of a hub's report, and between two requests of a device.
@@ -52,6 +57,9 @@ pub(crate) struct QuorumReports {
     received: Option<(PublicKey, QuorumReport)>,
     /// Whether this device's last request has had no response.
     is_unanswered: bool,
+    /// The link of that request, and that of the last one that failed.
+    request_link: Option<LinkId>,
+    failed_link: Option<LinkId>,
     updated_at: Duration,
     /// Since when this node has had no quorum.
     waiting_since: Option<Duration>,
@@ -72,8 +80,23 @@ impl QuorumReports {
         self.waiting_since = (!has_quorum).then(|| self.waiting_since.unwrap_or(context.env.now()));
         self.answer_open_calls(context, confirmation);
         let is_pending = rpc.has_pending_call(Method::QUORUM_REPORT);
-        let has_uplink = (context.peers.iter()).any(|(link, _)| context.peers.is_upward(link));
-        if has_quorum || !has_uplink || (self.is_unanswered && !is_pending) {
+        let has_failed = self.is_unanswered && !is_pending;
+        if has_failed {
+            self.failed_link = self.request_link;
+        }
+        // A peer that is no uplink may have one, so each is asked in turn.
+        let reachable = context.peers.iter().filter(|(_, peer)| is_reachable(peer));
+        let rank_link = |(link, peer): (LinkId, &Peer)| {
+            let is_relay = !context.storage.is_confirmer(&peer.key);
+            (
+                is_relay,
+                !context.peers.is_upward(link),
+                Some(link) <= self.failed_link,
+                link,
+            )
+        };
+        let uplink = reachable.map(rank_link).min().map(|(.., link)| link);
+        if has_quorum || uplink.is_none() || has_failed {
             self.received = None;
         }
         let env = &mut context.env;
@@ -83,7 +106,7 @@ impl QuorumReports {
             REPORT_INTERVAL
         };
         if let Some(waiting_since) = self.waiting_since
-            && has_uplink
+            && let Some(link) = uplink
             && !context.storage.is_confirmer(&env.key())
             && env.is_due((self.updated_at + interval).max(waiting_since + REPORT_INTERVAL))
         {
@@ -94,7 +117,15 @@ impl QuorumReports {
                     .as_ref()
                     .map(|(_, report)| compute_hash(report)),
             );
-            send_request(env, Destination::NearestConfirmer, &request);
+            self.request_link = Some(link);
+            send_request(
+                env,
+                Destination::ConfirmerBehind {
+                    link,
+                    later_confirmers: Vec::new(),
+                },
+                &request,
+            );
         }
     }
 

@@ -342,10 +342,17 @@ fn select_links(
             routes.map(|(link, _)| link).collect()
         }
         receiver => {
-            let routes = iter_candidates()
-                .filter(|(link, peer)| Some(peer.key) == receiver || peers.is_upward(*link));
+            let is_target = |peer: &Peer| {
+                receiver.map_or_else(|| storage.is_confirmer(&peer.key), |key| key == peer.key)
+            };
+            let routes =
+                iter_candidates().filter(|(link, peer)| is_target(peer) || peers.is_upward(*link));
             let route = routes.max_by_key(|(link, peer)| {
-                (Some(peer.key) == receiver, peers.route() == Some(*link))
+                (
+                    Some(peer.key) == receiver,
+                    peers.route() == Some(*link),
+                    is_target(peer),
+                )
             });
             let is_mesh = |link: &LinkId| {
                 peers
