@@ -11,6 +11,7 @@
   hub withdraws its offers to the others, which fetch from that receiver. A silent receiver is replaced at once, and any after 30 s.
 - That alone gave 143 s. A trace showed the wrong guess: the bytes were packs, not batches. As the heaviest side of the outage, the hub had taken over as
   leader, and each follower fetched its proposal. It now takes over only once a link has proved fast. Together they give 13 s.
+- Renewing the offers 2 s after the upload gave 52 s under rules 5: twelve hubs still lacked the last 194 KB, and fetched them here. The offers now wait for the confirmation.
 - **Cost.** With three or more hubs, the takeover after a partition waits for the first rate sample, about a megabyte.
 - **Not covered:** the upload uses plain batches, not the adaptive codec of a device. A hub that already leads still sends its packs to every follower.
   The round-trip rule has no test, and nothing was measured on real processes.

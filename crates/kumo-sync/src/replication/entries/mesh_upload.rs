@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::EntryExchange;
+use super::{EntryExchange, LocalLogs};
 use crate::{
     replication::{Peer, Peers},
     topology::{LinkId, LinkKind},
@@ -19,8 +19,6 @@ const MIN_SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 const MIN_SLOW_BACKLOG_ENTRIES: u64 = 256;
 /// The same if some link may be fast. A batch of a merge has fewer, and so reaches all confirmers without delay.
 const MIN_BACKLOG_ENTRIES: u64 = 16_384;
-/// The time that the other confirmers have to fetch the end of the backlog from the receiver.
-const FORWARDING_DELAY: Duration = Duration::from_secs(2);
 /// After this time another receiver is selected, since this one may neither store nor forward the entries.
 const MAX_UPLOAD_DURATION: Duration = Duration::from_secs(30);
 
@@ -33,8 +31,6 @@ pub(super) struct MeshUpload {
     /// Whether another link has proved slow. One slow link may be due to the receiver's uplink.
     has_other_slow_link: bool,
     started_at: Duration,
-    /// When the receiver last had entries to be sent.
-    busy_at: Duration,
 }
 
 fn is_slow(peer: &Peer) -> bool {
@@ -59,21 +55,27 @@ impl Peers {
 
 impl EntryExchange {
     /// Starts, continues or ends the upload to one confirmer. Returns when to call again.
-    pub(super) fn update_mesh_upload(&mut self, now: Duration, peers: &Peers) -> Duration {
+    pub(super) fn update_mesh_upload(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        local: &impl LocalLogs,
+    ) -> Duration {
         let is_exclusive =
             |upload: Option<MeshUpload>| upload.is_some_and(|upload| upload.is_exclusive);
         let was_exclusive = is_exclusive(self.mesh_upload);
         self.mesh_upload = match self.mesh_upload {
             _ if !peers.may_share_slow_uplink() => None,
-            Some(upload) => self.continue_upload(now, peers, upload),
+            Some(upload) => self.continue_upload(now, peers, local, upload),
             None => self.start_upload(now, peers, None),
         };
         if is_exclusive(self.mesh_upload) != was_exclusive {
             // The offers to the other confirmers must be withdrawn or renewed.
             return now;
         }
-        self.mesh_upload
-            .map_or(Duration::MAX, |upload| upload.busy_at + FORWARDING_DELAY)
+        self.mesh_upload.map_or(Duration::MAX, |upload| {
+            upload.started_at + MAX_UPLOAD_DURATION
+        })
     }
 
     /// The upload that the mesh peer on `link` has to wait for.
@@ -111,7 +113,6 @@ impl EntryExchange {
             is_exclusive: are_all_slow,
             has_other_slow_link: are_all_slow || previous.is_some(),
             started_at: now,
-            busy_at: now,
         })
     }
 
@@ -119,6 +120,7 @@ impl EntryExchange {
         &self,
         now: Duration,
         peers: &Peers,
+        local: &impl LocalLogs,
         mut upload: MeshUpload,
     ) -> Option<MeshUpload> {
         let peer = peers.get(upload.receiver).filter(|peer| is_usable(peer));
@@ -133,10 +135,17 @@ impl EntryExchange {
         upload.is_exclusive = is_slow(peer);
         let is_busy =
             !session.pending.is_empty() || session.upload.is_encoding() || !peer.is_drained();
-        if is_busy {
-            upload.busy_at = now;
-        }
-        (is_busy || (upload.is_exclusive && now < upload.busy_at + FORWARDING_DELAY))
-            .then_some(upload)
+        // An earlier offer would make the others fetch the end of the backlog over this uplink.
+        let is_unconfirmed = || {
+            let ranges = local
+                .list_logs()
+                .into_iter()
+                .map(|log| local.get_available(&log));
+            ranges
+                .map(|indexes| indexes.end.saturating_sub(indexes.start))
+                .sum::<u64>()
+                >= MIN_SLOW_BACKLOG_ENTRIES
+        };
+        (is_busy || (upload.is_exclusive && is_unconfirmed())).then_some(upload)
     }
 }

@@ -231,7 +231,7 @@ impl EntryExchange {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
         }
-        deadline = deadline.min(self.update_mesh_upload(now, peers));
+        deadline = deadline.min(self.update_mesh_upload(now, peers, local));
         for link in links {
             self.send_early_batch(now, peers, link, local);
             if self.send_next_batch(now, peers, link, local) {
