@@ -105,3 +105,21 @@ fn a_wiped_device_reloads_the_keys_that_views_have_forgotten() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_retry_under_rules_that_record_requests_matches_an_attempt_under_earlier_ones() -> TestResult {
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        rules_version: Some(2),
+        ..ClusterConfig::new(3, 1)
+    })?;
+    receive_units(cluster, build_client_key(0), 3)?;
+    let changes = vec![kumo_chain::Change::SetRulesVersion(4)];
+    let request = Request::ChangeMembership(changes, Default::default());
+    cluster.run_command(0, request)?.unwrap();
+    wipe_device(cluster)?;
+    assert_eq!(cluster.chain().rules_version(), 4);
+    receive_units(cluster, build_client_key(0), 3)?;
+    finish_scenario(cluster)?;
+    assert_eq!(sum_stock(cluster, 0, "north"), 3);
+    Ok(())
+}

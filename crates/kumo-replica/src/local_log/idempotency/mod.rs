@@ -95,17 +95,22 @@ impl RequestEncoder {
             },
             Self::Client(key) => {
                 let request_hash = std::array::from_fn(|index| key.request_hash.0[index]);
-                if let Some(bytes) = guard.attach_request(
+                let bytes = guard.attach_request(
                     operation,
                     RequestPart {
                         request_hash,
                         index,
                     },
-                )? {
-                    return Ok((bytes.into(), None));
-                }
+                )?;
+                // Attached requests need the tag too, since an attempt under earlier rules has only that.
                 let observed_count = guard.count_requests()? - key.unknown_count;
-                Request::from_client_hash(&key.request_hash, index, observed_count, key.is_short)
+                let request = Request::from_client_hash(
+                    &key.request_hash,
+                    index,
+                    observed_count,
+                    key.is_short,
+                );
+                return Ok((bytes.map_or(operation.into(), Cow::Owned), Some(request)));
             }
         };
         Ok((operation.into(), Some(request)))

@@ -23,6 +23,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The longest wait of a write for the reload. It is then saved as one that may be a duplicate.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(20);
+/// Writes no longer wait after this many requests for one page, since no confirmer may have that history.
+const MAX_AWAITED_ATTEMPTS: u64 = 3;
 /// Keys are reloaded from this many confirmed entries: two weeks of 1,200 devices.
 const RELOADED_ENTRY_COUNT: u64 = 1 << 25;
 /// The newest requests that are reloaded. Their records are in memory.
@@ -48,6 +50,8 @@ struct Scan {
     request: TagRequest,
     /// `None` while a job reads that page from this node's disk.
     request_at: Option<Duration>,
+    /// How often that page has been requested from a confirmer.
+    attempt_count: u64,
 }
 
 /// A page that a job has read, unless that failed.
@@ -105,6 +109,7 @@ impl KeyReload {
             context
                 .env
                 .wake_at(*scan.request_at.insert(now + PAGE_TIMEOUT));
+            scan.attempt_count += 1;
             let destination = select_confirmer(context);
             send_request(&mut context.env, destination, &scan.request);
         }
@@ -118,6 +123,7 @@ impl KeyReload {
     fn must_delay_writes(&self, context: &Context) -> bool {
         self.scan.as_ref().is_some_and(|scan| {
             scan.unknown_count > REQUEST_WINDOW_LENGTH
+                && scan.attempt_count <= MAX_AWAITED_ATTEMPTS
                 && (scan.request_at.is_none() || has_confirmer_route(context))
         })
     }
@@ -147,6 +153,7 @@ impl KeyReload {
             remaining_count: request_count.min(MAX_RELOADED_REQUESTS),
             request,
             request_at: None,
+            attempt_count: 0,
         });
         context.env.start_job(move || {
             let page = scan_tail(&view, member).ok();
@@ -218,6 +225,7 @@ impl KeyReload {
         };
         scan.remaining_count = scan.remaining_count.saturating_sub(page.request_count);
         (scan.request.end_index, scan.request_at) = (page.next_end_index, None);
+        scan.attempt_count = 0;
         let is_finished = scan.remaining_count == 0 || page.next_end_index == 0;
         let reloaded_count = if is_finished { scan.unknown_count } else { 0 };
         match records.store_reloaded_writes(context, page, reloaded_count) {
