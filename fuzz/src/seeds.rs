@@ -9,7 +9,6 @@ use kumo_log::{
     DatabaseId, EntriesBuilder, EntryFields, ForkProof, Head, LogId, LogWriter, Payload, Run,
     codec, pack,
 };
-use kumo_node::Node;
 use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};

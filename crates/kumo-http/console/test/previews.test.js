@@ -12,6 +12,7 @@ import {
   openConsole,
   openTab,
   page,
+  RULES_VERSION,
   startFixture,
   stopFixture,
   submitDialog,
@@ -94,7 +95,8 @@ test("an acceptance that differs from a shipment only in its lot needs a confirm
   await findButton(page, "Continue anyway").tap();
   await submitDialog(findRow("L7", "may be accepted already"), "Accept", {});
   await page.getByText(/Waybill WB-1.*is already accepted/).waitFor();
-  assert.deepEqual(device.listStock(), ["north/rice: 70", "south/rice: 30"]);
+  const flaggedSource = RULES_VERSION < 5 ? [] : ["north/rice: 0"];
+  assert.deepEqual(device.listStock(), [...flaggedSource, "north/rice: 70", "south/rice: 30"]);
 });
 
 test("a mistyped waybill with a loss needs a confirmation", async () => {
