@@ -21,7 +21,6 @@ const REASONS = {
   lot_held: "the lot is on hold",
   site_not_allowed: "the device may not change the stock of that site",
   overflow: "the balance would be too large",
-  waived: "it was declared lost before this copy arrived",
   writer_revoked: "the device is no longer a writer",
   waived: "a copy turned up after the write was given up as lost, so it may have been entered again",
 };
