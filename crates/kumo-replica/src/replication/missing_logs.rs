@@ -124,8 +124,8 @@ pub(crate) struct MissingLogs {
     scanned_at: Duration,
     /// The scans since `scan_inputs` last changed.
     scan_count: u32,
-    /// The numbers of staged entries and of changes in the fleet at the last scan.
-    scan_inputs: [u64; 2],
+    /// The numbers of staged entries, of changes in the fleet and of confirmed entries of waived logs at the last scan.
+    scan_inputs: [u64; 3],
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
     answers: HolderAnswers,
@@ -193,7 +193,14 @@ impl MissingLogs {
     pub fn advance(&mut self, context: &mut Context, sources: &EntrySources<'_>) {
         self.recover_waived_entries(context);
         let (now, staged_count) = (context.env.now(), context.storage.graph().counts().staged);
-        let inputs = [staged_count, sources.fleet.change_count()];
+        let chain = context.storage.chain();
+        let waived_lengths =
+            (chain.membership().iter_waivers()).map(|waiver| chain.get_log_length(&waiver.log));
+        let inputs = [
+            staged_count,
+            sources.fleet.change_count(),
+            waived_lengths.sum(),
+        ];
         if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
             self.scan_count = 0;
         }

@@ -218,6 +218,9 @@ impl Cluster {
                         self.ends_with_waivers && record.has_lost_reads && is_staged;
                 }
                 if is_change {
+                    // A change is appended after its probe, and a peer may have returned staged writes meanwhile.
+                    let is_staged = self.follows_lost_entries(node) && self.is_staged(node, first);
+                    self.checker.ledger.writes[write.0].may_need_waiver |= is_staged;
                     self.check_majority_contact(&request)?;
                     (self.nodes[node].shown).extend_lengths([(first.log, first.index + 1)]);
                 }
