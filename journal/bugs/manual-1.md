@@ -8,4 +8,4 @@
 - **Test:** `a_disk_is_not_trusted_while_a_linked_device_has_more_checkpoints`.
 - **Cost:** the operator may have to repeat the command.
 - **Limit:** a hub knows only of the nodes that are linked to it. With several hubs, the operator must still compare counts.
-- **After a detected loss,** the command also needs `--accept-data-loss`: `a_hub_is_not_current_on_an_abandoned_disk_with_higher_votes`.
+- **After a detected loss,** the command also needs `--accept-data-loss`: `a_restored_hub_is_trusted_only_if_the_operator_accepts_the_loss`.

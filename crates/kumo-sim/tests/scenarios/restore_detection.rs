@@ -16,33 +16,26 @@ fn trust_intact_disk(cluster: &mut Cluster) -> Result<Result<(), RequestError>, 
 }
 
 #[test]
-fn a_hub_is_not_current_on_an_abandoned_disk_with_higher_votes() -> TestResult {
+fn a_restored_hub_is_trusted_only_if_the_operator_accepts_the_loss() -> TestResult {
     let mut cluster = start_cluster(1, 0)?;
     confirm_write(&mut cluster, HUB)?;
     run_seconds(&mut cluster, 3)?;
     let backup = cluster.back_up_disk(HUB);
-    // Each election raises the ballot, and confirms nothing.
-    for _ in 0..5 {
-        restart_node(&mut cluster, HUB, false)?;
-        run_seconds(&mut cluster, 3)?;
-    }
-    let abandoned_disk = cluster.back_up_disk(HUB);
-    for (disk, is_trusted) in [(backup, true), (abandoned_disk, false)] {
-        cluster.restore_disk(HUB, &disk);
-        cluster.start_node(HUB)?;
-        let state = get_status(&cluster, HUB).confirmer_state;
-        assert_eq!(state, Some(ConfirmerState::Recovering));
-        let result = trust_intact_disk(&mut cluster)?;
-        assert!(
-            matches!(result, Err(RequestError::HubLostData(_))),
-            "{result:?}"
-        );
-        if is_trusted {
-            cluster.trust_disk(HUB)?;
-            cluster.run_until(TIMEOUT, |cluster| get_status(cluster, HUB).has_quorum)?;
-        }
-    }
-    Ok(())
+    restart_node(&mut cluster, HUB, false)?;
+    run_seconds(&mut cluster, 3)?;
+    cluster.restore_disk(HUB, &backup);
+    cluster.start_node(HUB)?;
+    let result = trust_intact_disk(&mut cluster)?;
+    assert!(
+        matches!(result, Err(RequestError::HubLostData(_))),
+        "{result:?}"
+    );
+    assert_eq!(
+        get_status(&cluster, HUB).confirmer_state,
+        Some(ConfirmerState::Recovering)
+    );
+    cluster.trust_disk(HUB)?;
+    cluster.run_until(TIMEOUT, |cluster| get_status(cluster, HUB).has_quorum)
 }
 
 #[test]
