@@ -18,6 +18,7 @@ fsyncs and the data of earlier releases. A record carries the WAL position of it
 
 An offline device made 2,000 single writes with client keys over HTTP, on ext4. The versions alternated, four runs each, on a machine
 with a load of 16 to 85. The old version is a release build and the others are debug builds, so the latencies only bound the cost.
+Neither version stayed within 10 ms at p99 under that load, and no idle machine was measured.
 
 | Version | Bytes to the block layer per write | p50, ms | p99, ms |
 | --- | --- | --- | --- |
@@ -26,6 +27,8 @@ with a load of 16 to 85. The old version is a release build and the others are d
 | No mirror, load 46 to 82 | 8.6 kB | 7.8, 7.2, 7.6, 3.3 | 20, 20, 22, 16 |
 | No padding, same load | 13.1 kB | 5.8, 11.6, 3.3, 8.1 | 59, 31, 12, 22 |
 | **Padded sector by sector**, same load | 13.4 kB | 6.4, 9.0, 2.9, 4.5 | 20, 27, 8, 17 |
+| No mirror, load 21 to 50 | 8.6 kB | 5.6, 9.5, 5.6, 6.3 | 17, 28, 17, 18 |
+| **Padded sector by sector**, same load | 13.5 kB | 7.3, 8.3, 7.9, 5.9 | 22, 25, 21, 16 |
 
 Padding keeps the file's length out of most fsyncs. The first version of it more than tripled the writes, probably because Linux
 cached the zeros as one large folio. The mirror takes 380 bytes per single write: 3 MB for four days.

@@ -197,7 +197,12 @@ impl Cluster {
         self.schedule_wake_ups(node, view_step);
         if let Some(cause) = self.get_process(node).replica.storage().stop_cause() {
             let cause = cause.to_owned();
-            let is_expected = self.nodes[node].is_disk_failing || self.nodes[node].needs_repair;
+            // Reading the history finds no damage to the WAL, so compaction may meet that later.
+            let state = &self.nodes[node];
+            let is_expected = state.is_disk_failing
+                || state.needs_repair
+                || (state.latent_damage >= Some(super::damage::LatentDamage::Wal)
+                    && cause.starts_with("wal/"));
             ensure!(
                 is_expected,
                 Robustness,

@@ -1,0 +1,8 @@
+# Seed 2000000001404: a clone's view has an unexpected heads hash (open)
+
+- **Found by** the simulator, in 1 of about 3,800 seeds that destroy both copies of a write.
+- **Symptom.** Three processes share one key, and one of them is damaged repeatedly. An undamaged one fails with "equal orders have different
+  heads hashes". At an earlier commit, the same seed reported entries that "follow a gap or a cycle" on that node.
+- **Cause.** Not found. A node whose WAL and [mirror](../mirror.md) are both damaged follows the staged writes of every log of its key,
+  a clone's too, which may join two branches of a forked log.
+- **No fix was tried, and it has no test.**
