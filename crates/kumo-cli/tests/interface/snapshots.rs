@@ -12,7 +12,7 @@ fn a_new_device_verifies_a_snapshot_from_another_device_across_confirmer_changes
         let member =
             json!({"name": name, "public_key": node.identity["public_key"], "roles": roles});
         wait_until("the change is confirmed", || {
-            founder.post("/v1/members", &member).status == 200
+            founder.post("/v1/members?demote=true", &member).status == 200
         });
     };
     set_roles("hub-1", &hub, &["confirmer", "writer"]);
