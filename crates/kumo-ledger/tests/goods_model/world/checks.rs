@@ -73,7 +73,8 @@ impl World {
         self.statistics.add_events("merges", 1_u64);
         self.fleet.confirm_all_entries();
         self.check_shelves(Stage::Merged)?;
-        if self.has_feature(Feature::Reconciles) {
+        if self.has_feature(Feature::Reconciles) || self.records.iter().any(|record| record.is_late)
+        {
             self.fleet.reconcile_until_idle()?;
             self.check_shelves(Stage::Reconciled)?;
         }
@@ -143,15 +144,20 @@ impl World {
                 RecordKind::Erroneous => self.is_saved(record) && !self.is_reversed(record),
                 RecordKind::Count | RecordKind::FalseReceipt => false,
             };
-            // Only the reconciler can tell that a wrong or drifting clock has misplaced an `occurred_at`.
-            let is_near_count = |other: &Record| {
+            // Only the reconciler can tell that a wrong clock or a collected count has misplaced an `occurred_at`.
+            let is_collected = |key: &RowKey| {
+                record.keys.contains(key)
+                    && !read_row(self.fleet.confirmed_view(), key.0, key.1).was_counted()
+            };
+            let is_misleading_count = |other: &Record| {
                 other.kind == RecordKind::Count
-                    && (other.time_ms - record.time_ms).abs() < 3 * MINUTE_MS
+                    && ((other.time_ms - record.time_ms).abs() < 3 * MINUTE_MS
+                        || other.keys.iter().any(is_collected))
             };
             let awaits_reconciler = stage == Stage::Merged
                 && record.is_late
                 && (self.has_feature(Feature::WrongClocks)
-                    || self.records.iter().any(is_near_count));
+                    || self.records.iter().any(is_misleading_count));
             is_incomplete
                 || awaits_reconciler
                 || record.attempts.iter().any(|id| conflicts.contains(id))
