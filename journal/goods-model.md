@@ -23,6 +23,7 @@ Each gave a wrong row without a flag. All are fixed.
 | Three wall clocks are wrong in one direction, and misplace an `occurred_at`. | [Two machines must agree.](verified-clocks.md) |
 | A paper record precedes a count of 0, whose row has since been collected. | The reconciler replays dates from before the previous period. |
 | That fix read a collected row as last counted in period 0, in about 1 of 20,000 histories. | It reads such a row as the rules do. |
+| A delivery with a mistyped name is rejected without a conflict, and the source records a return. | Such a receipt flags both ends. |
 | An acceptance of rules 1 is corrected before its offer, and posts nothing. | The precheck keeps its conflict open. |
 | That fix was first a rule, so a batch with such an acceptance could never be corrected. | It moved to the precheck. |
 | A movement posts 0 because of a count that a waiver then drops. | An outdated posting of that kind flags its row. |

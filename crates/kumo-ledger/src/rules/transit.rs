@@ -42,7 +42,10 @@ impl Executor<'_> {
         let transit_slot = (movement.shipment())
             .and_then(|shipment| self.take_large_slot(Table::Transit, shipment.name));
         let mut needs_transit = false;
+        let mut route_causes = ROUTE_CAUSES;
         if let MovementKind::Receipt(shipment) = movement.kind {
+            // Without a posting or a conflict, nothing else would contradict a return of the same goods.
+            route_causes |= RecountCauses::REJECTED_ENTRY;
             let slot =
                 self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
             let receipt_count = self.count_receipt(slot, Some(compute_digests(movement)));
@@ -56,8 +59,8 @@ impl Executor<'_> {
                         && operation.observed.instance.is_some());
             }
         }
-        if causes.intersects(ROUTE_CAUSES) {
-            self.flag_route(movement, causes & ROUTE_CAUSES);
+        if causes.intersects(route_causes) {
+            self.flag_route(movement, causes & route_causes);
         }
         if !self.is_rejected() {
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {

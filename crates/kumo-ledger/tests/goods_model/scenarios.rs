@@ -362,3 +362,14 @@ fn a_row_that_is_collected_right_after_its_reconcile_stays_empty() {
     (0..2).for_each(|_| scenario.fleet.start_period());
     assert_eq!(scenario.reconcile_row(&[]), (0, false));
 }
+
+#[test]
+fn a_rejected_delivery_that_is_no_conflict_flags_its_source() {
+    let mut scenario = Scenario::new();
+    let batch = json!({"type": "batch", "operations": [
+        {"type": "handoff.accept", "handoff": "mistyped", "from": "camp", "to": "clinic", "item": "rice", "quantity": 5},
+        {"type": "stock.issue", "site": "clinic", "item": "rice", "quantity": 6},
+    ]});
+    scenario.fleet.write_entry(FIRST, &batch, Precheck::Off);
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (100, true));
+}
