@@ -29,6 +29,15 @@ Each gave a wrong row without a flag. All are fixed.
 | A movement posts 0 because of a count that a waiver then drops. | An outdated posting of that kind flags its row. |
 | A correction of rules 4 loses to a dismissal after the raise, and embeds no rows to flag. | Voiding an earlier entry flags its rows. |
 
+## Results
+
+Six runs of 204,000 fresh histories followed each other, with fixes between them. The first five had 6, 2, 8, 1 and 1 failures, a
+few of which were faults of the model. The last, seeds 6,000,000 to 6,203,999, compared 14.6 million rows in 2.3 million merges, and found no
+stock row wrong and unflagged. At those rates, further runs will probably find more.
+
+Three histories of that run ended early, because delivered goods stayed in transit. [That bug](bugs/transit-after-raise.md) needs a
+conflict from earlier rules.
+
 ## What failed
 
 - **Uniform random histories miss lost entries.** With rows and writers chosen evenly, 5,000 histories did not notice that
