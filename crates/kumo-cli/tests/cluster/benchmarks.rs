@@ -120,7 +120,7 @@ fn merge_is_verified_across_hosts() {
 
 #[test]
 fn field_merge_with_keys_and_counts_spans_a_period_start_on_tablets() {
-    let report = Sandbox::new().run_json(&format!("{SMALL_MERGE} --rules-version 5 --data field --backlog 500 --missed-operations 20000 --tablet"));
+    let report = Sandbox::new().run_json(&format!("{SMALL_MERGE} --rules-version 5 --data field --age-days 8 --backlog 500 --missed-operations 20000 --tablet"));
     let fields = ["verified", "keys", "missed_period_starts"].map(|name| &report[name]);
     assert_eq!(json!(fields), json!([true, "issued", 1]));
     assert_eq!(report["tablet"]["enforced_device_count"], 8);

@@ -74,6 +74,39 @@ impl SimulatedClocks {
             .await?)
     }
 
+    /// Brings `nodes`, which may have just started, to the fleet's time.
+    pub(super) async fn synchronize_nodes(
+        &self,
+        cluster: &Cluster,
+        nodes: &[usize],
+    ) -> anyhow::Result<()> {
+        let total_seconds = self.get_fleet_seconds();
+        let synchronize = |client: NodeClient| {
+            let clocks = self.clone();
+            let seconds = self
+                .state
+                .lock()
+                .node_seconds
+                .get(client.get_name())
+                .copied();
+            async move {
+                clocks.advance_node(&client, total_seconds).await?;
+                if seconds.unwrap_or(0.0) < total_seconds && !clocks.uses_offsets {
+                    // The node may have sampled a hub's clock before it was advanced. A step makes it discard that sample.
+                    client
+                        .set_clock_offset(2.0 * MAX_STEP_MS as f64 / 1e3)
+                        .await?;
+                    client.set_clock_offset(0.0).await?;
+                }
+                Ok(())
+            }
+        };
+        cluster
+            .map_clients(nodes.iter().copied(), synchronize)
+            .await
+            .map(drop)
+    }
+
     /// Waits until a hub has verified the advanced clock of the device of `client`.
     pub(super) async fn wait_for_sample(&self, client: &NodeClient) -> anyhow::Result<ClockState> {
         loop {

@@ -126,9 +126,7 @@ impl Benchmark {
         // Starting a thousand devices at once would need the memory of a thousand concurrent catch-ups.
         for batch in nodes.chunks(MAX_FLEET_SIZE_WITHOUT_WAVES) {
             cluster.start_nodes(batch.iter().copied()).await?;
-            self.clocks
-                .advance_nodes(cluster, batch.iter().copied(), 0.0)
-                .await?;
+            self.clocks.synchronize_nodes(cluster, batch).await?;
             cluster
                 .wait_for_confirmed_length(batch.iter().copied(), length)
                 .await?;
