@@ -239,10 +239,14 @@ impl Cluster {
             }
             (
                 Err(
-                    RequestError::PromotionPending { .. } | RequestError::PromotionAbandoned { .. },
+                    error @ (RequestError::PromotionPending { .. }
+                    | RequestError::PromotionAbandoned { .. }),
                 ),
                 _,
-            ) => WriteState::Unknown,
+            ) => {
+                self.last_promotion_error = Some(error);
+                WriteState::Unknown
+            }
             (Err(error), previous) => {
                 // `finish_step` checks the cause of a stop.
                 let is_stopped = self

@@ -99,6 +99,7 @@ pub struct Cluster {
     /// Orders events of equal time, and numbers processes and requests.
     event_number: u64,
     command_reply: Option<Result<Reply, RequestError>>,
+    last_promotion_error: Option<RequestError>,
 }
 
 impl Cluster {
@@ -146,6 +147,7 @@ impl Cluster {
             queue: BTreeMap::new(),
             event_number: 0,
             command_reply: None,
+            last_promotion_error: None,
         };
         cluster.schedule_at(Duration::ZERO, Event::UpdateTopology);
         (0..node_count).try_for_each(|node| cluster.start_node(node))?;
@@ -193,6 +195,11 @@ impl Cluster {
     /// The members that `node` knows, if it runs and knows any.
     pub fn get_members(&self, node: NodeId) -> Option<&MemberSet> {
         self.nodes[node].process.as_ref()?.members.as_ref()
+    }
+
+    /// The last reply to a membership change that had added a reader and did not complete.
+    pub fn last_promotion_error(&self) -> Option<&RequestError> {
+        self.last_promotion_error.as_ref()
     }
 
     /// The storage of `node`, if it runs.

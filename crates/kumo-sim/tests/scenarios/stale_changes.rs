@@ -391,6 +391,11 @@ fn a_request_that_has_added_a_reader_is_not_reported_as_refused() {
     confirm_roles(&mut cluster, HUB, &[(TABLET, &[Role::Reader])]).unwrap();
     cluster.resume_node(SPARE).unwrap();
     run_seconds(&mut cluster, 30).unwrap();
+    let expected = RequestError::PromotionAbandoned {
+        name: format!("node-{SPARE}"),
+        cause: RequestError::Superseded.into(),
+    };
+    assert_eq!(cluster.last_promotion_error(), Some(&expected));
     assert_eq!(*cluster.get_write_state(request), WriteState::Unknown);
     assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
 }
