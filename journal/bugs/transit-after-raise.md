@@ -6,6 +6,6 @@ clerk could receive it again.
 | Seeds | History | Proposed fix |
 | --- | --- | --- |
 | 6075689, 6148138 | Under rules 3 or 4, an offer becomes a conflict, and its acceptance by content applies. The offer is corrected after the raise. | The migration writes an early receipt for such an offer. |
-| 6175132 | An acceptance of rules 2 is corrected before its offer. | The precheck refuses that order, as it does for rules 1. |
+| 6175132 | An acceptance of rules 2 is corrected before its offer. | The precheck refuses it while the offer is a conflict. Refusing it always, as for rules 1, fails `backlog_does_not_repeat_a_delivery_that_preceded_the_raise`. |
 
 Closing conflicts before the raise, and correcting offers first, avoids them.
