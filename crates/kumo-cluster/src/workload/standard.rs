@@ -202,13 +202,14 @@ impl StandardWorkload {
         self.device_count
     }
 
-    /// Returns an unbounded stream of uncontested operations. Streams with different values of
+    /// Returns an unbounded stream of uncontested operations, without reversals. Streams with different values of
     /// `stream_index` are independent of each other and of the devices' streams.
     pub fn generate_live(
         &self,
         stream_index: usize,
     ) -> impl Iterator<Item = String> + Send + use<> {
         self.generate_stream(Stream::Live(stream_index), 0.0)
+            .filter(|line| !is_relative_reversal(line))
     }
 
     /// Returns the operations of the device with index `device_index`.

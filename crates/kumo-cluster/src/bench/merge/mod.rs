@@ -32,7 +32,9 @@ use crate::names::{SiteKind, parse_device_index};
 use crate::output::{print_result, print_step};
 use crate::tasks::run_command;
 use crate::verify::{SavedOperations, verify_cluster};
-use crate::workload::{StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory, WorkloadSize};
+use crate::workload::{
+    DataKind, StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory, WorkloadSize,
+};
 
 const DEVICES_PER_CAMP: usize = 8;
 
@@ -211,6 +213,10 @@ impl Benchmark {
         if let Some(length) = size.select_period_length() {
             plan.parameters.period_length = length;
         }
+        ensure!(
+            args.backlog_rate.is_none() || args.size.data != DataKind::Field,
+            "--backlog-rate cannot write the reversals of --data field"
+        );
         args.fault.check_plan(&plan)?;
         let profile = args.links.build_profile();
         let placement = match args.hosts.hub_hosts.is_empty() {

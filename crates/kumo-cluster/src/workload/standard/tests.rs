@@ -169,3 +169,18 @@ fn shards_share_no_item_and_keep_the_distribution_of_the_fleet() {
         assert!((0.85..1.15).contains(&ratio), "{name}: {ratio}");
     }
 }
+
+#[test]
+fn live_field_operations_need_no_earlier_entry_id() {
+    let args = WorkloadArgs {
+        data: DataKind::Field,
+        ..WorkloadArgs::default()
+    };
+    for line in StandardWorkload::new(&args)
+        .unwrap()
+        .generate_live(0)
+        .take(2_000)
+    {
+        assert!(parse_operation(line.as_bytes()).is_ok(), "{line}");
+    }
+}
