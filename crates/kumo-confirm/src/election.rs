@@ -12,6 +12,7 @@ use crate::{
     Adoption, Body, BodyStatus, Confirmer, DiskState, HashedCheckpoint, Host, Position,
     acceptor::retain_extension,
     confirmer::{BodyFetch, Role, Sender},
+    quorum::QuorumRule,
 };
 
 /// The reply timeouts that a candidate allows for one phase, or for one step of fetching.
@@ -33,6 +34,10 @@ pub(crate) struct Election {
     pub(crate) ballot: Ballot,
     /// Fixed from the moment when validation begins.
     promises: BTreeMap<u8, Promise>,
+    /// The accepted chain and disk state in each promise, including late and dropped ones. Affects liveness only.
+    reported_chains: BTreeMap<u8, (Position, DiskState)>,
+    /// The chain that the previous ballot could not fetch. Promises at or above it are dropped.
+    unavailable_chain: Option<Position>,
     phase: Phase,
     progressed_at: Duration,
     send_at: Duration,
@@ -68,6 +73,18 @@ impl Election {
             .flat_map(|promise| &promise.checkpoints);
         checkpoints.any(|checkpoint| checkpoint.hash() == *hash)
     }
+
+    /// The chain that is being fetched, if an election quorum has reported lower ones.
+    fn find_skippable_chain(&self, rule: QuorumRule) -> Option<Position> {
+        let Phase::Adopt { sources, .. } = &self.phase else {
+            return None;
+        };
+        let adopted = self.promises[sources.first()?].accepted;
+        let lower_states = (self.reported_chains.values())
+            .filter(|(accepted, _)| *accepted < adopted)
+            .map(|(_, disk_state)| *disk_state);
+        rule.check_quorum(lower_states).is_ok().then_some(adopted)
+    }
 }
 
 impl Confirmer {
@@ -93,6 +110,8 @@ impl Confirmer {
         self.role = Role::Electing(Election {
             ballot,
             promises: BTreeMap::new(),
+            reported_chains: BTreeMap::new(),
+            unavailable_chain: None,
             phase: Phase::Elect,
             progressed_at: self.now,
             send_at: self.now,
@@ -231,7 +250,6 @@ impl Confirmer {
     ) {
         if let Role::Electing(election) = &mut self.role
             && election.ballot == ballot
-            && election.phase == Phase::Elect
         {
             let Sender {
                 nonce,
@@ -246,7 +264,12 @@ impl Confirmer {
                 checkpoint_count,
                 checkpoints,
             };
-            election.promises.insert(sender.index, promise);
+            (election.reported_chains).insert(sender.index, (accepted, disk_state));
+            if election.phase == Phase::Elect
+                && (election.unavailable_chain).is_none_or(|unavailable| accepted < unavailable)
+            {
+                election.promises.insert(sender.index, promise);
+            }
         }
     }
 
@@ -254,7 +277,7 @@ impl Confirmer {
         if let Role::Electing(election) = &mut self.role
             && election.ballot == ballot
             && election.phase == Phase::Elect
-            && !election.promises.contains_key(&sender.index)
+            && !election.reported_chains.contains_key(&sender.index)
         {
             election.progressed_at = self.now;
         }
@@ -309,7 +332,7 @@ impl Confirmer {
         }
         let timeout = self.timing.get_reply_timeout() * PHASE_TIMEOUT_COUNT;
         if self.has_timed_out(election.progressed_at + timeout) {
-            return self.defer_candidacy();
+            return self.handle_phase_timeout(&election);
         }
         if self.is_due(election.send_at) {
             election.send_at = self.now + self.timing.config.heartbeat_interval;
@@ -322,6 +345,20 @@ impl Confirmer {
             self.send_to(self.get_all_indexes(), body);
         }
         self.role = Role::Electing(election);
+    }
+
+    /// Retries without a chain that could not be fetched, or else ends the candidacy. Otherwise, if the chain's
+    /// holder answers first, only that holder can win. Dropping its promise is as safe as losing the message.
+    /// The retry needs a new ballot, because the other promises may have arrived after validation began.
+    fn handle_phase_timeout(&mut self, election: &Election) {
+        let Some(chain) = election.find_skippable_chain(self.get_quorum_rule()) else {
+            return self.defer_candidacy();
+        };
+        self.start_ballot(election.ballot.round);
+        if let Role::Electing(retry) = &mut self.role {
+            retry.unavailable_chain = Some(chain);
+        }
+        self.wake_at(self.now);
     }
 
     fn advance_phase(&self, election: &mut Election) {

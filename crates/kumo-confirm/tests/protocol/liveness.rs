@@ -367,3 +367,44 @@ fn a_lagging_confirmer_that_misses_the_leader_causes_little_traffic() {
     );
     assert!(counts.1 <= 30 * CONFIRMER_COUNT, "{counts:?}");
 }
+
+/// Returns a cluster, its leader, and an entry that the leader has proposed but cannot send. The leader has
+/// the fastest disk, so its promise reaches each candidate first.
+fn start_with_stalled_leader(confirmer_count: usize) -> (Simulation, usize, Entry) {
+    let (mut simulation, leader) = start_cluster(confirmer_count, 10);
+    simulation.sync_delays.fill(20 * MILLISECOND);
+    simulation.sync_delays[leader] = Duration::ZERO;
+    simulation.stalled_senders.insert(leader);
+    let stalled_entry = simulation.write(leader);
+    simulation.run_for(SECOND);
+    (simulation, leader, stalled_entry)
+}
+
+#[test]
+fn leader_that_cannot_send_its_entries_is_replaced_although_it_promises_first() {
+    for confirmer_count in [3, 5, 15] {
+        let (mut simulation, leader, stalled_entry) = start_with_stalled_leader(confirmer_count);
+        // The leader resigns 12 s after its proposal, and the fetch of its chain times out 1.5 s later.
+        expect_confirmation(&mut simulation, (leader + 1) % confirmer_count, 14 * SECOND);
+        assert!(!simulation.is_confirmed(stalled_entry));
+
+        simulation.stalled_senders.clear();
+        simulation.run_for(30 * SECOND);
+        assert!(simulation.is_confirmed(stalled_entry));
+    }
+}
+
+#[test]
+fn ballot_that_drops_a_promise_times_out_when_the_quorum_needs_that_promise() {
+    let (mut simulation, leader, _) = start_with_stalled_leader(3);
+    simulation.announces_promises = true;
+    let retry_round = simulation.highest_round + 2;
+    simulation
+        .run_until(14 * SECOND, |simulation| {
+            simulation.highest_round == retry_round
+        })
+        .expect("the candidate retries");
+    simulation.isolate((leader + 2) % 3);
+    simulation.stalled_senders.clear();
+    expect_confirmation(&mut simulation, leader, 5 * SECOND);
+}

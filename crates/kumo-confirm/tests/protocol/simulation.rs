@@ -65,6 +65,10 @@ pub struct Simulation {
     pub sent_pre_vote_count: usize,
     /// A node that receives no certified checkpoints through replication.
     pub node_without_history: Option<usize>,
+    /// Nodes whose entries are not delivered, while their messages are.
+    pub stalled_senders: BTreeSet<usize>,
+    /// Whether a `PromisePending` precedes each promise, as it does for a large one.
+    pub announces_promises: bool,
     pub persist_count: usize,
     pub highest_round: u64,
     pub completed_probes: Vec<ProbeId>,
@@ -98,6 +102,8 @@ impl Simulation {
             sent_certificate_count: 0,
             sent_pre_vote_count: 0,
             node_without_history: None,
+            stalled_senders: BTreeSet::new(),
+            announces_promises: false,
             persist_count: 0,
             highest_round: 0,
             completed_probes: Vec::new(),
@@ -254,6 +260,20 @@ impl Simulation {
                     Body::Elect { ballot } => {
                         self.highest_round = self.highest_round.max(ballot.round)
                     }
+                    &Body::Promise { ballot, .. } if self.announces_promises => {
+                        let message = Message {
+                            body: Body::PromisePending { ballot },
+                            ..message.clone()
+                        };
+                        let recipients = recipients.clone();
+                        self.execute_output(
+                            index,
+                            Output::Send {
+                                recipients,
+                                message,
+                            },
+                        );
+                    }
                     _ => {}
                 }
                 for recipient in recipients {
@@ -305,6 +325,7 @@ impl Simulation {
         let conditions = self.conditions;
         if sender == recipient
             || self.cut_links.contains(&(sender, recipient))
+            || (matches!(event, Event::Entry(_)) && self.stalled_senders.contains(&sender))
             || self.random.random_bool(conditions.loss_probability)
         {
             return;
