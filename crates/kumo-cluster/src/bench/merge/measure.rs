@@ -10,7 +10,9 @@ use super::fault::FaultReport;
 use super::observer::{Observer, Progress, wait_for_arrival, wait_for_peer};
 use super::setup::Setup;
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
-use crate::bench::threads::{ThreadUsages, read_thread_usages, read_written_bytes};
+use crate::bench::threads::{
+    ThreadUsages, read_cpu_seconds, read_thread_usages, read_written_bytes,
+};
 use crate::bench::{reset_peak_memory, wait_until_quiet};
 use crate::client::{NodeClient, Status};
 use crate::emulator::ByteCounts;
@@ -203,6 +205,5 @@ impl Benchmark {
 }
 
 fn read_own_cpu_seconds() -> f64 {
-    let threads = read_thread_usages(std::process::id());
-    threads.values().map(|usage| usage.cpu_seconds).sum()
+    read_cpu_seconds(std::process::id()).unwrap_or(0.0)
 }
