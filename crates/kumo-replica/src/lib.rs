@@ -6,6 +6,9 @@
 //! 1. Pass each [`Input`] to [`Replica::handle`].
 //! 2. Call [`Replica::advance`] after a burst of inputs, and at [`Replica::next_deadline`].
 //! 3. Carry out everything that [`Replica::poll_output`] returns.
+//!
+//! `replica` only routes. Below it, each directory imports only later ones: `fleet`, `snapshots`, `membership`,
+//! `confirmation`, `replication`, `local_log`, `rpc` and `context`. All may use the driver's `interface`.
 
 #![deny(clippy::disallowed_methods)]
 
@@ -39,7 +42,6 @@ pub use interface::{
 pub use kumo_sync::snapshot::ReplayLimits;
 pub use local_log::writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};
 pub use membership::change_guards::ChangeOptions;
-pub use membership::member_updates::collect_members;
 pub use replica::Replica;
 pub use replica::hub_route::HubRoute;
 pub use replica::status::{ConfirmerState, PeerStatus, Status};
@@ -54,6 +56,7 @@ pub use rpc::application_queries::ApplicationQuery;
 pub use rpc::message::{RpcMessage, SignedRequest, SignedResponse};
 pub use rpc::ping::{PingRequest, PingResponse};
 pub use rpc::{Destination, Method, OutgoingCall, RpcRequest};
+pub use snapshots::member_updates::collect_members;
 pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
 #[cfg(feature = "fuzzing")]
 pub use {context::chosen_checkpoint::check_choice_record, snapshots::check_row_assembly};

@@ -5,8 +5,9 @@ use std::time::Duration;
 use kumo_log::{Payload, codec};
 
 use crate::{
-    confirmation::ConfirmerRole,
-    context::{Context, environment::Environment, storage::ChainStorage},
+    context::{
+        Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
+    },
     local_log::{
         readiness::Readiness,
         writer::{LocalWriter, OwnLog},

@@ -37,12 +37,12 @@ use crate::{
     confirmation::{
         envelopes::{EnvelopeRouter, OpenedEnvelope},
         operator_requests::PendingRequests,
-        pack_jobs::{PackJobs, PackSlot},
+        pack_jobs::PackJobs,
         partition_merge::PartitionMerge,
     },
     context::{
-        Context, environment::Environment, event::Event, group_commit::Waiter, records::RecordKind,
-        storage::ChainStorage,
+        Context, confirmers::ConfirmerRole, environment::Environment, event::Event,
+        group_commit::Waiter, jobs::PackSlot, records::RecordKind, storage::ChainStorage,
     },
     local_log::{
         marker::MarkerState,
@@ -62,18 +62,6 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_FETCHED_PACKS: usize = 16;
 /// The most probes that are run for membership changes.
 const MAX_MAJORITY_PROBES: usize = 1024;
-
-/// This node's part in confirmation, as other components see it.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ConfirmerRole {
-    pub is_confirmer: bool,
-    pub is_leader: bool,
-    pub leader: Option<PublicKey>,
-    /// Whether it is a confirmer in a majority that makes progress.
-    pub is_confirming: bool,
-    /// When it last heard its leader or, as the leader, a majority.
-    pub quorum_seen_at: Option<Duration>,
-}
 
 pub(crate) struct ConfirmationDriver {
     /// Absent before the genesis record is known, and while the state machine runs.

@@ -16,7 +16,12 @@ use rand::RngExt;
 
 use crate::{
     confirmation::backlog_pacing::BacklogPacer,
-    context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    context::{
+        Context,
+        environment::Environment,
+        jobs::{JobOutput, PackSlot},
+        storage::ChainStorage,
+    },
 };
 
 /// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
@@ -55,14 +60,6 @@ struct PendingDraft {
     is_full: bool,
     /// The chain state after it, apart from the last hash, if another draft may follow.
     next_base: Option<ChainState>,
-}
-
-/// Where the pack of a job belongs.
-pub(crate) enum PackSlot {
-    /// To the draft with this id.
-    Draft(u64),
-    /// To the proposed checkpoint with this index and hash.
-    Proposed((u64, Hash)),
 }
 
 /// The result of [`PackJobs::poll_proposal`].

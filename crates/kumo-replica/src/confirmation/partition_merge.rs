@@ -14,10 +14,7 @@ use kumo_sync::{
     topology::LinkKind,
 };
 
-use crate::{
-    confirmation::ConfirmerRole,
-    context::{Context, storage::ChainStorage},
-};
+use crate::context::{Context, confirmers::ConfirmerRole, storage::ChainStorage};
 
 /// The wait for confirmers that have no link yet, per unit of the greatest known weight: about what
 /// executing an entry again costs.

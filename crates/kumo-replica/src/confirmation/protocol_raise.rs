@@ -3,7 +3,10 @@
 use kumo_chain::PROTOCOL_VERSION;
 use kumo_log::Payload;
 
-use crate::{confirmation::ConfirmerRole, context::Context, local_log::writer::LocalWriter};
+use crate::{
+    context::{Context, confirmers::ConfirmerRole},
+    local_log::writer::LocalWriter,
+};
 
 /// Appends an empty entry if this node leads a chain of an earlier protocol version, and has nothing to propose.
 pub(crate) fn request_protocol_raise(

@@ -11,7 +11,6 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Job, Output, ReplicaConfig, Reply, RequestError, RequestId, Time,
     context::{event::Event, group_commit::Waiter, jobs::JobOutput},
-    replica::status::Counters,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -183,4 +182,15 @@ impl Environment {
             self.drop_in_job(files);
         }
     }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Counters {
+    pub acknowledgment_count: u64,
+    pub anchor_count: u64,
+    pub closed_link_count: u64,
+    pub received_entry_count: u64,
+    pub sync_count: u64,
+    pub uplink_message_bytes: u64,
+    pub written_entry_count: u64,
 }

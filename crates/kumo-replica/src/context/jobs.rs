@@ -1,13 +1,10 @@
 //! Work that runs off the replica's thread, and its results.
 
-use kumo_log::pack::Pack;
+use std::any::Any;
+
+use kumo_log::{Hash, pack::Pack};
 use kumo_store::{BackfillResult, SpillResult};
 use kumo_sync::topology::LinkId;
-
-use crate::{
-    confirmation::pack_jobs::PackSlot, replication::message_jobs::ReplicationJobOutput,
-    snapshots::SnapshotJobOutput,
-};
 
 /// Long work that has no access to the replica.
 pub struct Job(Box<dyn FnOnce() -> JobOutput + Send>);
@@ -35,12 +32,25 @@ pub(crate) enum JobOutput {
     Backfill(LinkId, BackfillResult),
     /// The proof, if its branch contradicts the history.
     BranchComparison(Option<(kumo_log::ForkProof, bool)>),
-    RequestTags(crate::local_log::idempotency::reload::ScannedPage),
+    RequestTags(ComponentOutput),
     Pack(PackSlot, Pack),
-    Replication(ReplicationJobOutput),
+    Replication(ComponentOutput),
     /// The answer for this requester, if the history has it.
     Revocation(Option<(kumo_view::Revocation, Vec<(kumo_log::Head, kumo_log::Hash)>)>),
-    Snapshot(SnapshotJobOutput),
+    Snapshot(ComponentOutput),
+}
+
+/// A result whose type belongs to a higher layer. Each variant of [`JobOutput`] has one such type.
+pub(crate) struct ComponentOutput(Box<dyn Any + Send>);
+
+impl ComponentOutput {
+    pub fn new(value: impl Any + Send) -> Self {
+        Self(Box::new(value))
+    }
+
+    pub fn into_inner<T: Any>(self) -> T {
+        *self.0.downcast().expect("the variant determines the type")
+    }
 }
 
 impl std::fmt::Debug for Job {
@@ -53,4 +63,12 @@ impl std::fmt::Debug for JobResult {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("JobResult")
     }
+}
+
+/// Where the pack of a job belongs.
+pub(crate) enum PackSlot {
+    /// To the draft with this id.
+    Draft(u64),
+    /// To the proposed checkpoint with this index and hash.
+    Proposed((u64, Hash)),
 }

@@ -13,6 +13,9 @@ use crate::context::{
     environment::Environment, event::Event,
 };
 
+/// The number of confirmed entries whose history a device keeps by default.
+pub(crate) const RETAINED_ENTRY_COUNT: u64 = 100_000;
+
 /// Storage with the chain. Until [`Self::has_chain`], the replica calls no component that reads the chain.
 pub(crate) struct ChainStorage {
     storage: Storage,

@@ -10,9 +10,14 @@ use kumo_sync::{
 };
 
 use crate::{
-    confirmation::{ConfirmerRole, partition_merge::compute_reported_weight},
+    confirmation::partition_merge::compute_reported_weight,
     context::{
-        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
+        Context,
+        confirmers::{ConfirmerRole, has_confirmer_link},
+        environment::Environment,
+        event::Event,
+        records::RecordKind,
+        storage::ChainStorage,
     },
     fleet::upstream_watchdog::UpstreamWatchdog,
     local_log::readiness::Readiness,
@@ -199,12 +204,6 @@ fn lacks_compatible_majority(storage: &ChainStorage, peers: &Peers) -> bool {
         (peers.iter()).filter(|(_, peer)| peer.is_diverged() && storage.is_confirmer(&peer.key));
     let diverged_count = BTreeSet::from_iter(diverged.map(|(_, peer)| peer.key)).len();
     confirmers.keys.len() < confirmers.majority() + diverged_count
-}
-
-pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool {
-    peers
-        .iter()
-        .any(|(_, peer)| !peer.is_silent && storage.is_confirmer(&peer.key))
 }
 
 /// A node that is no member itself keeps its links, since it waits to be enrolled.

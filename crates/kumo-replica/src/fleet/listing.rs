@@ -10,9 +10,9 @@ use kumo_log::{LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
-use crate::context::Context;
 use crate::context::{environment::Environment, storage::ChainStorage};
 use crate::rpc::{Call, Method, RpcRequest};
+use crate::{context::Context, replication::missing_logs::MemberReports};
 
 /// The most merges in a status.
 const MAX_LISTED_MERGES: usize = 8;
@@ -151,25 +151,6 @@ impl FleetMonitor {
         (!names.is_empty()).then(|| format!("these members run a release that cannot connect: {}; upgrade each, or import its bundle to merge its writes", format_names(&names)))
     }
 
-    /// Whether the member `key` has been in contact, and is not now.
-    pub fn has_lost_contact(&self, key: &PublicKey) -> bool {
-        (self.table.records().get(key))
-            .is_some_and(|record| !record.is_connected && record.get_age_ms(0).is_some())
-    }
-
-    /// The length and the writer's name of each log of a current member that a site has announced for upload.
-    pub fn collect_announced_logs<'a>(
-        &self,
-        storage: &'a ChainStorage,
-    ) -> BTreeMap<LogId, (u64, &'a str)> {
-        let members = storage.chain().membership().members();
-        let logs = members.flat_map(|member| {
-            let heads = self.table.get_backlog(&member.key).iter();
-            heads.map(|head| (head.log, (head.length, member.name.as_str())))
-        });
-        logs.collect()
-    }
-
     /// This node's merge, then those with the largest remaining uploads, then the slowest.
     pub fn list_merges(&self, storage: &ChainStorage, env: &Environment) -> Vec<SiteMerge> {
         let mut merges = Vec::from_iter(self.table.merges().iter().filter_map(|(key, merge)| {
@@ -189,5 +170,28 @@ impl FleetMonitor {
             site: profile.site.clone(),
             progress: *progress,
         }))
+    }
+}
+
+impl MemberReports for FleetMonitor {
+    fn change_count(&self) -> u64 {
+        self.table.change_count()
+    }
+
+    fn has_lost_contact(&self, key: &PublicKey) -> bool {
+        (self.table.records().get(key))
+            .is_some_and(|record| !record.is_connected && record.get_age_ms(0).is_some())
+    }
+
+    fn collect_announced_logs<'a>(
+        &self,
+        storage: &'a ChainStorage,
+    ) -> BTreeMap<LogId, (u64, &'a str)> {
+        let members = storage.chain().membership().members();
+        let logs = members.flat_map(|member| {
+            let heads = self.table.get_backlog(&member.key).iter();
+            heads.map(|head| (head.log, (head.length, member.name.as_str())))
+        });
+        logs.collect()
     }
 }

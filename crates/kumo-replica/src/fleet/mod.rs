@@ -116,11 +116,6 @@ impl FleetMonitor {
         }
     }
 
-    /// Grows with every change of a member's contact, backlog or merge.
-    pub fn change_count(&self) -> u64 {
-        self.table.change_count()
-    }
-
     /// Whether the peer of `link` has reported that the member `key` is connected to it.
     pub fn is_connected_through(&self, link: LinkId, key: &PublicKey) -> bool {
         (self.links.get(&link)).is_some_and(|state| state.members.get(key) == Some(&true))

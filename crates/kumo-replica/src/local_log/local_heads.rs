@@ -17,7 +17,7 @@ use crate::{
         records::RecordKind,
         storage::{ChainStorage, report_losing_branches},
     },
-    replication::forks::compare_recovered_runs,
+    local_log::recovered_runs::compare_recovered_runs,
 };
 
 /// The newest logs keep their records once they are confirmed, since damage to the history can undo that.

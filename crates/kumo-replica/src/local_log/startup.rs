@@ -9,15 +9,16 @@ use kumo_sync::replication::{Access, EntryExchange};
 use kumo_view::{ViewHandle, ViewKind};
 
 use crate::{
-    OpenError, Replica, ReplicaConfig,
-    confirmation::ConfirmerRole,
-    context::{Context, event::Event, group_commit::Waiter, records::RecordKind},
+    OpenError, ReplicaConfig,
+    context::{
+        Context, confirmers::ConfirmerRole, event::Event, group_commit::Waiter, records::RecordKind,
+    },
     local_log::{
         marker::MarkerState,
         pending_loss::LossKind,
         readiness::{Observation, Origin, PeerReports, Readiness, Transition},
+        written_chain::read_written_checkpoint_count,
     },
-    replication::removed_upload::read_written_checkpoint_count,
 };
 
 /// A copy of [`RecordKind::HasView`] outside the WAL, where one damaged frame can take every record.
@@ -31,16 +32,6 @@ pub(crate) struct DiskReport {
     pub has_lost_data: bool,
     /// The loss that this or an earlier start found, if the node has yet to catch up after it.
     pub pending_loss: Option<LossKind>,
-}
-
-impl Replica {
-    /// Declares, before [`Self::open`], that `storage` is empty because it is new, and was not wiped. Without a
-    /// boot marker it may still be an image, so the node then serves its view, and votes only as after a data loss.
-    pub fn record_first_disk(storage: &mut Storage) {
-        if storage.chain().is_none() {
-            sync_record(storage, RecordKind::FirstDisk);
-        }
-    }
 }
 
 /// Mirrors this node's unconfirmed runs, the records that name its logs, and those that their retries need.

@@ -29,8 +29,8 @@ use crate::{
         },
         local_heads::LocalHeads,
         readiness::Readiness,
+        written_chain::build_receiver_records,
     },
-    replication::removed_upload::build_receiver_records,
 };
 
 /// The most operations in one write.

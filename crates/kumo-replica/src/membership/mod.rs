@@ -7,7 +7,6 @@
 pub(crate) mod change_guards;
 mod confirmer_proofs;
 pub(crate) mod hub_changes;
-pub(crate) mod member_updates;
 pub(crate) mod own_changes;
 pub(crate) mod proofs;
 pub(crate) mod revocations;

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     context::{Context, environment::Environment, event::Event, records::RecordKind},
+    local_log::recovered_runs::compute_confirmed_hash,
     membership::confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
-    replication::forks::compute_confirmed_hash,
 };
 
 /// The most logs whose branch one statement identifies.

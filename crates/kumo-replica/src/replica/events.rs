@@ -165,17 +165,19 @@ impl Replica {
                 link,
                 result,
             ),
-            JobOutput::RequestTags(page) => {
-                (self.key_reload).finish_job(context, self.writer.idempotency_records_mut(), page)
-            }
+            JobOutput::RequestTags(page) => (self.key_reload).finish_job(
+                context,
+                self.writer.idempotency_records_mut(),
+                page.into_inner(),
+            ),
             JobOutput::Pack(slot, pack) => self.confirmation.finish_pack_job(slot, pack),
             JobOutput::Replication(output) => self.replicator.finish_job(
                 self.confirmation.get_role(&context.env),
                 context,
-                output,
+                output.into_inner(),
             ),
             JobOutput::Revocation(result) => (self.revocations).finish_job(context, result),
-            JobOutput::Snapshot(output) => self.snapshots.finish_job(context, output),
+            JobOutput::Snapshot(output) => self.snapshots.finish_job(context, output.into_inner()),
         }
     }
 }

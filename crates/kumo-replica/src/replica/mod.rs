@@ -36,17 +36,17 @@ use crate::{
         maintenance::StorageMaintenance,
         marker::MarkerState,
         readiness::{Origin, Readiness},
-        startup::{check_database, inspect_disk, start_mirror},
+        startup::{check_database, inspect_disk, start_mirror, sync_record},
         writer::LocalWriter,
     },
-    membership::{MembershipChanges, member_updates::MemberUpdates, revocations::Revocations},
+    membership::{MembershipChanges, revocations::Revocations},
     replica::{status::StatusSources, step_order::STEP_ORDER},
     replication::{
         Replicator, divergence::DivergenceMonitor, forks::Forks, history_repair::HistoryRepair,
         lag::CheckpointLag, missing_logs::MissingLogs, removed_upload::RemovedUpload,
     },
     rpc::{application_queries::ApplicationQueries, router::RpcRouter},
-    snapshots::SnapshotManager,
+    snapshots::{SnapshotManager, member_updates::MemberUpdates},
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
@@ -160,6 +160,14 @@ impl Replica {
         replica.restore_state(disk.origin)?;
         replica.advance(time);
         Ok(replica)
+    }
+
+    /// Declares, before [`Self::open`], that `storage` is empty because it is new, and was not wiped. Without a
+    /// boot marker it may still be an image, so the node then serves its view, and votes only as after a data loss.
+    pub fn record_first_disk(storage: &mut Storage) {
+        if storage.chain().is_none() {
+            sync_record(storage, RecordKind::FirstDisk);
+        }
     }
 
     /// Replaces the fewest entries that are verified or packed in a job. The simulator makes it small,

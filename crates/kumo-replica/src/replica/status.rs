@@ -10,18 +10,16 @@ use crate::{
     confirmation::{
         ConfirmationDriver, quorum_report::CONFLICT_PROBLEM, quorum_requests::QuorumReports,
     },
-    context::{Context, records::RecordKind, storage::ChainStorage},
-    fleet::{
-        FleetMonitor,
-        links::{LinkMonitor, has_confirmer_link},
-        stall_report::StallMonitor,
+    context::{
+        Context, confirmers::has_confirmer_link, records::RecordKind, storage::ChainStorage,
     },
+    fleet::{FleetMonitor, links::LinkMonitor, stall_report::StallMonitor},
     local_log::{readiness::Readiness, writer::LocalWriter},
     replication::{
         Replicator,
         divergence::{ChainFault, DivergenceMonitor},
         forks::{Forks, describe_unverified_entries},
-        history_repair::HistoryRepair,
+        history_repair::{HistoryRepair, RequiredHistory},
         lag::{CheckpointLag, get_known_checkpoint_count},
         missing_logs::{
             EntrySources, MissingLogs, describe_needed_waiver, explain_blocked_entries,
@@ -108,17 +106,6 @@ pub struct PeerStatus {
     pub checkpoint_count: u64,
     /// Whether it has reported that count, and has a usable view.
     pub is_ready: bool,
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct Counters {
-    pub acknowledgment_count: u64,
-    pub anchor_count: u64,
-    pub closed_link_count: u64,
-    pub received_entry_count: u64,
-    pub sync_count: u64,
-    pub uplink_message_bytes: u64,
-    pub written_entry_count: u64,
 }
 
 /// The components that a status describes.

@@ -21,11 +21,10 @@ use crate::{
     Reply, RequestError,
     context::{records::RecordKind, storage::ChainStorage},
     is_legacy_page,
-    local_log::readiness::Readiness,
+    local_log::{readiness::Readiness, written_chain::find_lost_position},
     replication::{
         checkpoint_limits::check_message_limits,
         checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
-        removed_upload::find_lost_position,
     },
 };
 

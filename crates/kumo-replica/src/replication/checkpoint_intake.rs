@@ -15,12 +15,12 @@ use kumo_sync::{
 
 use crate::{
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
+    local_log::written_chain::find_lost_position,
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
         decoder_load::DecoderLoad,
         early_checkpoints::EarlyCheckpoints,
         message_jobs::{ReplicationJobOutput, prepare_pack_completion},
-        removed_upload::find_lost_position,
         uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
     },
 };

@@ -16,8 +16,9 @@ use kumo_sync::{
 };
 
 use crate::{
-    confirmation::ConfirmerRole,
-    context::{Context, environment::Environment, storage::ChainStorage},
+    context::{
+        Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
+    },
     replication::{
         checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::view_comparison::ViewComparison;
 use crate::{
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
-    replication::removed_upload::find_lost_position,
+    local_log::written_chain::find_lost_position,
 };
 
 /// How long a fault stays in the status after the link that showed it has closed.

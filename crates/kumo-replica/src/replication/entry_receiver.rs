@@ -15,16 +15,17 @@ use kumo_sync::{
 };
 
 use crate::{
-    confirmation::ConfirmerRole,
-    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
-    local_log::writer::LocalWriter,
+    context::{
+        Context, confirmers::ConfirmerRole, environment::Environment, event::Event,
+        storage::ChainStorage,
+    },
+    local_log::{writer::LocalWriter, written_chain::build_position_record},
     replication::{
         admission::{AdmissionQueue, Deferred},
         coded_intake::{CodedIntake, StreamDecoder},
         local_logs::StoredLogs,
         message_jobs::ReplicationJobOutput,
         quotas::{QuotaError, Quotas, find_linked_logs},
-        removed_upload::build_position_record,
     },
 };
 

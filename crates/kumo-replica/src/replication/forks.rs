@@ -21,15 +21,11 @@ use kumo_store::Storage;
 use kumo_sync::{replication::Message, topology::LinkId};
 
 pub use self::confirmed_branch::BranchRequest;
-pub(crate) use self::{
-    confirmed_branch::compare_recovered_runs,
-    confirmed_branch::compute_confirmed_hash,
-    skipped_branch::{describe_unverified_entries, record_skipped_branches},
-};
+pub(crate) use self::skipped_branch::{describe_unverified_entries, record_skipped_branches};
 use crate::{
-    confirmation::ConfirmerRole,
     context::{
-        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
+        Context, confirmers::ConfirmerRole, environment::Environment, event::Event,
+        records::RecordKind, storage::ChainStorage,
     },
     local_log::writer::LocalWriter,
     rpc::{Destination, Responder, send_request},

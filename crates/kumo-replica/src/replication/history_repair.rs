@@ -19,11 +19,26 @@ use kumo_view::ViewHandle;
 
 use self::gap_query::{GapMessage, HistoryGapQuery, StoredRange, build_answer};
 use crate::{
-    confirmation::ConfirmerRole,
-    context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    context::{
+        Context, confirmers::ConfirmerRole, environment::Environment, jobs::JobOutput,
+        storage::ChainStorage,
+    },
     replication::checkpoint_intake::IntakeError,
-    snapshots::catalog::Catalog,
 };
+
+/// Which history this node must store, given its snapshots.
+pub(crate) trait RequiredHistory {
+    /// Whether an admin has recently asked to make this node a confirmer.
+    fn is_candidate(&self, env: &Environment) -> bool;
+
+    /// The last checkpoints that this node should have and cannot read.
+    fn find_missing_history(
+        &self,
+        storage: &ChainStorage,
+        view: &ViewHandle,
+        env: &Environment,
+    ) -> Option<Range<u64>>;
+}
 
 /// The pack bytes from which a reply takes no further checkpoint. Each reply becomes one file.
 const REPLY_BYTES: usize = 2 << 20;
@@ -107,8 +122,14 @@ impl HistoryRepair {
     }
 
     /// What the missing history of a confirmer or a candidate prevents, and the remedy.
-    pub fn describe_problem(&self, context: &Context, catalog: &Catalog) -> Option<String> {
-        (needs_all_history(&context.storage, catalog,&context.env,) && !self.has_complete_history(context,)).then(|| {
+    pub fn describe_problem(
+        &self,
+        context: &Context,
+        required: &dyn RequiredHistory,
+    ) -> Option<String> {
+        let is_incomplete = needs_all_history(&context.storage, required, &context.env)
+            && !self.has_complete_history(context);
+        is_incomplete.then(|| {
             "this node is no complete copy of the history yet, so do not wipe another hub; connect every hub, \
              and only if no node can supply the missing checkpoints, run `kumo confirmer trust-disk` here"
                 .to_owned()
@@ -120,9 +141,9 @@ impl HistoryRepair {
         role: ConfirmerRole,
         context: &mut Context,
         view: &ViewHandle,
-        catalog: &Catalog,
+        required: &dyn RequiredHistory,
     ) {
-        let needs_history = needs_all_history(&context.storage, catalog, &context.env);
+        let needs_history = needs_all_history(&context.storage, required, &context.env);
         if needs_history {
             self.gap_query
                 .send_queries(&context.storage, &mut context.peers);
@@ -138,10 +159,10 @@ impl HistoryRepair {
             tracing::warn!("cannot restore the deleted history file: {error}");
         }
         self.unverified_indexes = self.scrub_history(&context.storage, &context.env);
-        let missing = (catalog.find_missing_history(&context.storage, view, &context.env))
+        let missing = (required.find_missing_history(&context.storage, view, &context.env))
             .and_then(|indexes| {
                 probe_adjacent_damage(&context.storage, &indexes);
-                catalog.find_missing_history(&context.storage, view, &context.env)
+                required.find_missing_history(&context.storage, view, &context.env)
             });
         self.empty_replies
             .retain(|&(link, _)| missing.is_some() && context.peers.get(link).is_some());
@@ -181,7 +202,7 @@ impl HistoryRepair {
             (self.request, self.attempt_count) = (RequestTracker::default(), 0);
             self.check_at = context.env.now() + CHECK_INTERVAL;
         }
-        self.blocking_since = self.abandon_blocking_checkpoint(role, context, view, catalog);
+        self.blocking_since = self.abandon_blocking_checkpoint(role, context, view, required);
         context.env.wake_at(
             self.request
                 .get_deadline(&context.peers, REPLY_TIMEOUT)
@@ -231,10 +252,10 @@ impl HistoryRepair {
         role: ConfirmerRole,
         context: &mut Context,
         view: &ViewHandle,
-        catalog: &Catalog,
+        required: &dyn RequiredHistory,
     ) -> Option<Duration> {
         let (missing, confirmers) = (
-            catalog.find_missing_history(&context.storage, view, &context.env)?,
+            required.find_missing_history(&context.storage, view, &context.env)?,
             context.storage.chain().confirmers(),
         );
         let peer_count = context
@@ -284,12 +305,12 @@ impl HistoryRepair {
         &mut self,
         storage: &mut ChainStorage,
         view: &ViewHandle,
-        catalog: &Catalog,
+        required: &dyn RequiredHistory,
         env: &mut Environment,
         link: LinkId,
         items: Vec<CheckpointItem>,
     ) {
-        let Some((missing, last)) = catalog
+        let Some((missing, last)) = required
             .find_missing_history(storage, view, env)
             .zip(items.last())
         else {
@@ -358,8 +379,12 @@ impl HistoryRepair {
     }
 }
 
-fn needs_all_history(storage: &ChainStorage, catalog: &Catalog, env: &Environment) -> bool {
-    storage.is_confirmer(&env.key()) || catalog.is_candidate(env)
+fn needs_all_history(
+    storage: &ChainStorage,
+    required: &dyn RequiredHistory,
+    env: &Environment,
+) -> bool {
+    storage.is_confirmer(&env.key()) || required.is_candidate(env)
 }
 
 /// Reads outwards from `indexes` up to an intact checkpoint. Damage usually spans many checkpoints, and a

@@ -12,7 +12,11 @@ use kumo_sync::{
 
 use crate::{
     Job, JobResult,
-    context::{environment::Environment, jobs::JobOutput, storage::ChainStorage},
+    context::{
+        environment::Environment,
+        jobs::{ComponentOutput, JobOutput},
+        storage::ChainStorage,
+    },
     replication::{
         checkpoint_intake::{CheckpointIntake, complete_pack},
         coded_fanout::{FanoutDecoder, FanoutResult},
@@ -76,7 +80,7 @@ pub(crate) enum ReplicationJobOutput {
 
 impl From<ReplicationJobOutput> for JobOutput {
     fn from(output: ReplicationJobOutput) -> Self {
-        Self::Replication(output)
+        Self::Replication(ComponentOutput::new(output))
     }
 }
 

@@ -20,10 +20,24 @@ pub(crate) use self::range_waivers::{describe_needed_waiver, list_needed_waivers
 pub use self::waivers::{Waiver, has_released_entries};
 use crate::{
     context::{Context, storage::ChainStorage},
-    fleet::FleetMonitor,
     replication::forks::Forks,
     rpc::{Call, Destination, router::is_reachable, send_request},
 };
+
+/// What the members have reported about their contact and their backlogs.
+pub(crate) trait MemberReports {
+    /// Grows with every change of a member's contact, backlog or merge.
+    fn change_count(&self) -> u64;
+
+    /// Whether the member `key` has been in contact, and is not now.
+    fn has_lost_contact(&self, key: &PublicKey) -> bool;
+
+    /// The length and the writer's name of each log of a current member that a site has announced for upload.
+    fn collect_announced_logs<'a>(
+        &self,
+        storage: &'a ChainStorage,
+    ) -> BTreeMap<LogId, (u64, &'a str)>;
+}
 
 /// The time between two scans, which grows while their inputs are constant.
 const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
@@ -108,7 +122,7 @@ pub(crate) fn explain_blocked_entries(writers: &[BlockedWriter]) -> Option<Strin
 pub(crate) struct EntrySources<'a> {
     pub exchange: &'a EntryExchange,
     pub forks: &'a Forks,
-    pub fleet: &'a FleetMonitor,
+    pub fleet: &'a dyn MemberReports,
 }
 
 impl EntrySources<'_> {
@@ -136,13 +150,13 @@ pub(crate) struct MissingLogs {
 /// What decides the remedy for a missing entry.
 struct HolderSearch<'a> {
     context: &'a Context,
-    fleet: &'a FleetMonitor,
+    fleet: &'a dyn MemberReports,
     announced: BTreeMap<LogId, (u64, &'a str)>,
     dependents: DependentWriters,
 }
 
 impl<'a> HolderSearch<'a> {
-    fn new(context: &'a Context, fleet: &'a FleetMonitor) -> Self {
+    fn new(context: &'a Context, fleet: &'a dyn MemberReports) -> Self {
         let storage = &context.storage;
         Self {
             context,
@@ -227,7 +241,12 @@ impl MissingLogs {
     }
 
     /// Asks about the entries that the previous scan missed too. A device asks only for its own writes.
-    fn send_queries(&self, context: &mut Context, fleet: &FleetMonitor, missing: &MissingEntries) {
+    fn send_queries(
+        &self,
+        context: &mut Context,
+        fleet: &dyn MemberReports,
+        missing: &MissingEntries,
+    ) {
         let is_confirmer = context.storage.is_confirmer(&context.env.key());
         let writers =
             (missing.iter()).filter(|(writer, _)| is_confirmer || **writer == context.env.key());

@@ -39,8 +39,9 @@ use kumo_sync::{
 
 use crate::{
     MessageJob, RequestError,
-    confirmation::ConfirmerRole,
-    context::{Context, environment::Environment, storage::ChainStorage},
+    context::{
+        Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
+    },
     local_log::writer::LocalWriter,
     replication::{
         admission::Deferred,

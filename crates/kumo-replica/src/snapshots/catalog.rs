@@ -16,7 +16,10 @@ use kumo_view::{ConfirmedPoint, ViewHandle};
 
 use super::{RETRY_DELAY, chain_filter::push_snapshot, get_count};
 
-use crate::context::{environment::Environment, group_commit::Waiter, storage::ChainStorage};
+use crate::{
+    context::{environment::Environment, group_commit::Waiter, storage::ChainStorage},
+    replication::history_repair::RequiredHistory,
+};
 
 pub(crate) struct Catalog {
     store: SnapshotStore,
@@ -310,11 +313,6 @@ impl Catalog {
         self.candidacy_end = env.now() + Self::CANDIDACY_DURATION;
     }
 
-    /// Whether an admin has recently asked to make this node a confirmer.
-    pub fn is_candidate(&self, env: &Environment) -> bool {
-        env.now() < self.candidacy_end
-    }
-
     /// The index from which this node must keep every checkpoint. A device also refetches lost
     /// checkpoints that no snapshot replaces, because it may be the only source of another device.
     fn get_first_required_index(
@@ -336,18 +334,6 @@ impl Catalog {
             None => newest_count,
         };
         required_index.min(first_index)
-    }
-
-    /// The last checkpoints that this node should have and cannot read.
-    pub fn find_missing_history(
-        &self,
-        storage: &ChainStorage,
-        view: &ViewHandle,
-        env: &Environment,
-    ) -> Option<Range<u64>> {
-        storage
-            .history()
-            .find_missing_range(self.get_first_required_index(storage, view, env))
     }
 
     /// Returns `snapshot` or an equal known one, if a majority of its epoch's confirmers signed it.
@@ -387,6 +373,23 @@ impl Catalog {
             });
         }
         Some(proofs)
+    }
+}
+
+impl RequiredHistory for Catalog {
+    fn is_candidate(&self, env: &Environment) -> bool {
+        env.now() < self.candidacy_end
+    }
+
+    fn find_missing_history(
+        &self,
+        storage: &ChainStorage,
+        view: &ViewHandle,
+        env: &Environment,
+    ) -> Option<Range<u64>> {
+        storage
+            .history()
+            .find_missing_range(self.get_first_required_index(storage, view, env))
     }
 }
 

@@ -11,11 +11,11 @@ use super::get_count;
 
 use crate::{
     context::storage::ChainStorage,
-    membership::member_updates::MembershipVersion,
     snapshots::{
         candidates::Candidates,
         catalog::Catalog,
         download::Downloader,
+        member_updates::MembershipVersion,
         upload::{Offers, Uploader},
     },
 };

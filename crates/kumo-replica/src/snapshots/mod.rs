@@ -12,6 +12,7 @@ pub(crate) mod disclosure;
 pub(crate) mod download;
 pub(crate) mod hub_chain_length;
 pub(crate) mod installation;
+pub(crate) mod member_updates;
 mod migration;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
@@ -35,8 +36,12 @@ pub use self::rows::fuzzing::check_row_assembly;
 use self::rows::{DecodingJob, EncodingJob};
 
 use crate::{
-    context::{Context, environment::Environment, jobs::JobOutput, storage::ChainStorage},
-    membership::member_updates::MemberUpdates,
+    context::{
+        Context,
+        environment::Environment,
+        jobs::{ComponentOutput, JobOutput},
+        storage::{ChainStorage, RETAINED_ENTRY_COUNT},
+    },
     replication::{divergence::refuse_epoch_proofs, history_repair::HistoryRepair},
     rpc::Call,
     snapshots::{
@@ -49,6 +54,7 @@ use crate::{
         download::Downloader,
         hub_chain_length::HubChainLength,
         installation::Installation,
+        member_updates::MemberUpdates,
         migration::{Migration, MigrationJobOutput},
         outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest},
         pruning::{Pruning, discard_damaged_history},
@@ -82,7 +88,7 @@ impl Default for SnapshotConfig {
             interval: 65_536,
             debounce_delay: Duration::from_secs(1),
             device_delay: Duration::from_secs(300),
-            retained_entry_count: 100_000,
+            retained_entry_count: RETAINED_ENTRY_COUNT,
             reserved_bytes: 4 << 20,
             replay_limits: ReplayLimits {
                 margin_bytes: 512 << 10,
@@ -117,7 +123,7 @@ pub(crate) enum SnapshotJobOutput {
 
 impl From<SnapshotJobOutput> for JobOutput {
     fn from(output: SnapshotJobOutput) -> Self {
-        Self::Snapshot(output)
+        Self::Snapshot(ComponentOutput::new(output))
     }
 }
 

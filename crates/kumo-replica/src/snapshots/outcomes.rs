@@ -21,8 +21,10 @@ use kumo_view::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    context::{Context, environment::Environment, storage::ChainStorage},
-    fleet::links::has_confirmer_link,
+    context::{
+        Context, confirmers::has_confirmer_link, environment::Environment, storage::ChainStorage,
+    },
+    replication::history_repair::RequiredHistory,
     rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
     snapshots::{SnapshotJobOutput, catalog::Catalog},
 };

@@ -15,7 +15,7 @@ use super::get_count;
 use crate::{
     SnapshotConfig,
     context::{Context, environment::Environment, storage::ChainStorage},
-    replication::history_repair::HistoryRepair,
+    replication::history_repair::{HistoryRepair, RequiredHistory},
     snapshots::catalog::Catalog,
 };
 

@@ -25,9 +25,9 @@ use super::{
 
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
-    membership::member_updates::MemberUpdates,
     snapshots::{
-        SnapshotJobOutput, candidates::Candidates, catalog::Catalog, outcomes::has_hub_route,
+        SnapshotJobOutput, candidates::Candidates, catalog::Catalog, member_updates::MemberUpdates,
+        outcomes::has_hub_route,
     },
 };
 

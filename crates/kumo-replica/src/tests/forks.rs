@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    confirmation::ConfirmerRole, local_log::writer::LocalWriter, replication::forks::Forks,
+    context::confirmers::ConfirmerRole, local_log::writer::LocalWriter, replication::forks::Forks,
     test_support::write_first_run,
 };
 

@@ -3,7 +3,7 @@ use kumo_sync::replication::{CheckpointItem, LogRange};
 
 use super::*;
 use crate::{
-    confirmation::ConfirmerRole, local_log::writer::LocalWriter, replication::Replicator,
+    context::confirmers::ConfirmerRole, local_log::writer::LocalWriter, replication::Replicator,
     test_support::write_first_run,
 };
 

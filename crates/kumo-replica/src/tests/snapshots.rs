@@ -7,9 +7,8 @@ use super::*;
 use crate::{
     SnapshotConfig,
     context::{group_commit::Waiter, jobs::JobOutput},
-    membership::member_updates::MemberUpdates,
     replication::history_repair::HistoryRepair,
-    snapshots::SnapshotManager,
+    snapshots::{SnapshotManager, member_updates::MemberUpdates},
 };
 
 /// A hub whose view has reached a candidate.
@@ -39,7 +38,7 @@ fn run_round(node: &mut Fixture, snapshots: &mut SnapshotManager) -> Option<Wait
         if let Output::Job(job) | Output::Compute(job) = context.env.poll_output()?
             && let JobOutput::Snapshot(output) = *job.run().0
         {
-            snapshots.finish_job(context, output);
+            snapshots.finish_job(context, output.into_inner());
         }
     }
 }
@@ -126,7 +125,7 @@ fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
         let JobOutput::Snapshot(output) = *job.run().0 else {
             panic!("expected a snapshot job");
         };
-        snapshots.finish_job(&mut node.context, output);
+        snapshots.finish_job(&mut node.context, output.into_inner());
         let actual = node.take_events().iter().any(|event| {
 matches!(event, Event::Rpc(crate::context::calls::RpcCommand::SendResponse(_, Some(body))) if body[..] != [0])
 });

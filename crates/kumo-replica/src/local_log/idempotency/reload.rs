@@ -13,7 +13,10 @@ use super::{
 };
 use crate::{
     Idempotency, Request, RequestId,
-    context::{Context, jobs::JobOutput},
+    context::{
+        Context,
+        jobs::{ComponentOutput, JobOutput},
+    },
     rpc::{Call, Destination, Responder, send_request},
 };
 
@@ -59,6 +62,12 @@ pub(crate) struct ScannedPage {
     request: TagRequest,
     page: Option<TagPage>,
     responder: Option<Responder<TagRequest>>,
+}
+
+impl From<ScannedPage> for JobOutput {
+    fn from(page: ScannedPage) -> Self {
+        Self::RequestTags(ComponentOutput::new(page))
+    }
 }
 
 impl KeyReload {
@@ -157,7 +166,7 @@ impl KeyReload {
         });
         context.env.start_job(move || {
             let page = scan_tail(&view, member).ok();
-            JobOutput::RequestTags(ScannedPage {
+            JobOutput::from(ScannedPage {
                 request,
                 page,
                 responder: None,
@@ -186,7 +195,7 @@ impl KeyReload {
         );
         context.env.start_job(move || {
             let page = view.and_then(|view| scan_history(&view, &history, member, request).ok());
-            JobOutput::RequestTags(ScannedPage {
+            JobOutput::from(ScannedPage {
                 request,
                 page,
                 responder,

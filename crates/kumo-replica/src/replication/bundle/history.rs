@@ -7,8 +7,12 @@ use kumo_store::HistoryRecord;
 use kumo_sync::replication::CheckpointItem;
 
 use crate::{
-    RequestError, SnapshotConfig,
-    context::{environment::Environment, event::Event, storage::ChainStorage},
+    RequestError,
+    context::{
+        environment::Environment,
+        event::Event,
+        storage::{ChainStorage, RETAINED_ENTRY_COUNT},
+    },
     replication::{
         bundle::{convert_store_error, to_invalid_record},
         history_repair::verify_past_certificate,
@@ -149,7 +153,7 @@ pub(crate) fn lacks_checkpoint(
     let later_entry_count =
         (storage.chain().confirmed_length()).saturating_sub(checkpoint.confirmed_length);
     let is_retained = storage.is_confirmer(&env.key())
-        || later_entry_count < SnapshotConfig::default().retained_entry_count
+        || later_entry_count < RETAINED_ENTRY_COUNT
         || checkpoint.index >= history.get_first_index();
     is_retained && history.read_record(checkpoint.index).is_err()
 }
