@@ -20,7 +20,6 @@ use kumo_sync::replication::{CheckpointItem, EntryExchange, Message};
 use crate::{
     Reply, RequestError,
     context::{records::RecordKind, storage::ChainStorage},
-    is_legacy_page,
     local_log::{readiness::Readiness, written_chain::find_lost_position},
     replication::{
         checkpoint_limits::check_message_limits,
@@ -28,6 +27,8 @@ use crate::{
     },
 };
 
+/// Starts a page in a bundle: the directory of a batch without runs, a tag and its version.
+pub(crate) const LEGACY_PAGE_PREFIX: &[u8] = b"\x01\x00legacy\x01";
 /// The entry bytes in one batch of a bundle. Larger batches compress better.
 const BATCH_BYTES: usize = 2 << 20;
 
@@ -74,7 +75,9 @@ impl BundleRecord {
                 check_message_limits(&items).map_err(to_invalid_record)?;
                 Ok(Self::Checkpoints(items))
             }
-            Message::Batch(bytes) if is_legacy_page(&bytes) => Ok(Self::LegacyPage(bytes)),
+            Message::Batch(bytes) if bytes.starts_with(LEGACY_PAGE_PREFIX) => {
+                Ok(Self::LegacyPage(bytes))
+            }
             Message::Batch(bytes) => Ok(ChainPosition::decode_with_log_ends(&bytes)
                 .map_or(Self::Batch(bytes), Self::Position)),
             _ => Err(to_invalid_record(

@@ -5,13 +5,11 @@ use kumo_log::{DatabaseId, DecodeError, Domain, LogId, PublicKey, Signature, cod
 use kumo_view::{AdditiveHash, LegacyRows};
 use serde::{Deserialize, Serialize};
 
-use crate::context::environment::Environment;
+use crate::{context::environment::Environment, replication::bundle::LEGACY_PAGE_PREFIX};
 
 const PAGE_BYTES: usize = 16 << 10;
 /// Starts the signed bytes of a page. The 1 is the format version.
 const PAGE_PREFIX: (LogId, u64, u64) = (LogId([0; 16]), 1, u64::MAX);
-/// Starts a page in a bundle: the directory of a batch without runs, a tag and its version.
-const BATCH_PREFIX: &[u8] = b"\x01\x00legacy\x01";
 
 /// What the signer states about the rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,12 +113,12 @@ impl PageAssembly {
 
 /// Whether the batch record `bytes` of a bundle has a page of legacy rows instead of entries.
 pub fn is_legacy_page(bytes: &[u8]) -> bool {
-    bytes.starts_with(BATCH_PREFIX)
+    bytes.starts_with(LEGACY_PAGE_PREFIX)
 }
 
 /// `legacy_end` is the checkpoint count at which the exporter's chain reached rules version 2.
 pub(super) fn encode_batch(legacy_end: u64, page: &SignedPage) -> Bytes {
-    [BATCH_PREFIX, &codec::encode(&(legacy_end, page))]
+    [LEGACY_PAGE_PREFIX, &codec::encode(&(legacy_end, page))]
         .concat()
         .into()
 }
@@ -128,6 +126,6 @@ pub(super) fn encode_batch(legacy_end: u64, page: &SignedPage) -> Bytes {
 pub(super) fn decode_batch(bytes: &[u8]) -> Result<(u64, SignedPage), DecodeError> {
     codec::decode(
         "legacy page",
-        bytes.strip_prefix(BATCH_PREFIX).unwrap_or_default(),
+        bytes.strip_prefix(LEGACY_PAGE_PREFIX).unwrap_or_default(),
     )
 }
