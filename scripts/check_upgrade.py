@@ -93,7 +93,9 @@ def check_upgrade(nodes: list[Node], program: list[str]) -> None:
     assert len(expected_outcomes) > quantity
     hubs[0].run_command("bundle", "export", "hub.bundle")
 
-    for hub, signal_number in zip(hubs, [signal.SIGINT, signal.SIGKILL, signal.SIGKILL], strict=True):
+    for hub, signal_number in zip(
+        hubs, [signal.SIGINT, signal.SIGKILL, signal.SIGKILL], strict=True
+    ):
         upgrade_node(hub, program, signal_number)
         quantity += sum(node.receive_stock(BATCH_OPERATION_COUNT) for node in hubs)
     wait_for_convergence(hubs, quantity)
