@@ -7,3 +7,7 @@
 - **Rejected.** Letting the first import after a restart replace the stored rows: a crash between two imports would still decide.
 - **Test.** `imported_bundles_disagree_after_a_crash_until_the_operator_selects_one`, on real processes with one hub.
 - **Cost.** One record per distinct bundle. A restart forgets the selection, which the status shows.
+
+The [migration snapshot](../legacy-rows.md#the-migration-snapshot) reintroduced the bug: the first confirmer's bundle decided. Imports are now stored in
+the `O` record, and one that contradicts provisional rows stops the view again. Requiring one row in the bundle was not enough, since the order
+of the imports would still decide. A bundle that arrives after the snapshot is certified changes nothing.

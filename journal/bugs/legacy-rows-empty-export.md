@@ -7,3 +7,6 @@
 - **Fix:** an assumed choice without any row needs that check too.
 - **Test:** `a_bundle_of_a_node_that_showed_no_legacy_row_does_not_end_the_wait_for_them`.
 - **Cost:** if the lost hubs had no row either, and an entry has read one, the operator must run `acknowledge-loss --legacy-rows`.
+
+The [migration snapshot](../legacy-rows.md#the-migration-snapshot) reintroduced the bug for a confirmer's bundle, and deleted the test. Now a bundle
+without any row is ignored, and one with only some rows needs the acknowledgment.

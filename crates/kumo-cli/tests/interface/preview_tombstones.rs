@@ -1,5 +1,7 @@
 //! The tombstones that the 0.2.0 preview wrote under rules version 1.
 
+mod imported_rows;
+mod known_issues;
 mod missing_rows;
 
 use kumo_replica::is_legacy_page;
@@ -68,6 +70,13 @@ fn get_problems(node: &TestNode) -> Value {
 
 fn lacks_legacy_rows(node: &TestNode) -> bool {
     (get_problems(node).to_string()).contains("the view stops before rules_version 2")
+}
+
+#[track_caller]
+fn wait_for_counted_length(node: &TestNode) {
+    wait_until("the view has COUNTED_LENGTH entries", || {
+        node.get("/v1/digest").body["confirmed_length"].as_u64() >= Some(COUNTED_LENGTH as u64)
+    });
 }
 
 /// Returns the item of the count whose outcome the tombstone decided.

@@ -57,6 +57,8 @@ pub(crate) enum RecordKind {
     FirstDisk = b'0',
     /// The legacy rows, or else where this node's come from.
     LegacyRows = b'L',
+    /// The legacy rows of imported bundles, until rows are certified or the operator selects them.
+    LegacyImports = b'O',
     /// Present from a candidate's answer that it stores all history until it does so as a confirmer.
     Candidacy = b'N',
     /// The membership requests that have added readers, and have yet to promote them.

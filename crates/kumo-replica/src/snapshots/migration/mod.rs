@@ -4,6 +4,7 @@
 //! confirmers can sign the **migration snapshot**, the first certified one after that point. Its legacy rows are
 //! final. Confirmers store them for later replays, and sign them for bundles and for other nodes.
 
+mod imports;
 mod pages;
 
 use std::{sync::Arc, time::Duration};
@@ -11,13 +12,14 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, codec};
-use kumo_store::{PreviousRelease, Storage};
+use kumo_store::{PreviousRelease, Storage, StoreError};
 use kumo_sync::{fetch::Backoff, replication::Peer};
 use kumo_view::{
     LegacyInput, LegacyRows, LegacyTable, ViewError, ViewHandle, ViewKind, find_legacy_end,
 };
 use serde::{Deserialize, Serialize};
 
+use self::imports::{Import, Imports, find_unambiguous_rows};
 pub use self::pages::is_legacy_page;
 use self::pages::{
     PageAssembly, Provenance, SignedPage, SignedRows, decode_batch, encode_batch, sign_rows,
@@ -87,8 +89,9 @@ pub(crate) struct Migration {
     keys: Vec<Vec<u8>>,
     scanned_count: u64,
     assembly: PageAssembly,
-    /// The rows of the last imported bundle, and the checkpoint count at which its chain reached rules version 2.
-    imported: Option<(u64, SignedRows)>,
+    /// The last imported certified rows, and the checkpoint count at which their chain reached rules version 2.
+    certified_import: Option<(u64, SignedRows)>,
+    imports: Imports,
     is_loss_acknowledged: bool,
     /// The checkpoint count at which this process had the view recomputed, because it had other rows.
     repaired_count: Option<u64>,
@@ -142,7 +145,10 @@ impl Migration {
             keys: Vec::new(),
             scanned_count: 0,
             assembly: PageAssembly::default(),
-            imported: None,
+            certified_import: None,
+            imports: RecordKind::LegacyImports
+                .read(storage, &[])
+                .unwrap_or_default(),
             is_loss_acknowledged: false,
             repaired_count: None,
             is_job_running: false,
@@ -195,13 +201,20 @@ impl Migration {
     }
 
     pub fn describe_problem(&self) -> Option<String> {
-        let source = match self.imported {
-            Some(_) => "uses the rows of the last imported bundle",
+        if !self.view.get_status().needs_legacy_rows {
+            return None;
+        }
+        let tables = self.imports.list_rows(&self.keys, |_| true);
+        let source = match tables.last() {
+            Some(last) if tables.iter().any(|rows| rows != last) => {
+                "uses the rows of the last imported bundle that has any (the imported bundles disagree; to use one bundle, import it again)"
+            }
+            Some(_) => "uses the rows of the last imported bundle that has any",
             None => {
                 "assumes that there are no such rows, unless a device's bundle is imported first"
             }
         };
-        self.view.get_status().needs_legacy_rows.then(|| format!(
+        Some(format!(
             "the view stops before rules_version 2, whose outcomes may depend on hidden rows of the 0.2.0 preview; connect this node \
              once a majority of hubs is upgraded with its data, or import a new bundle of one such hub; if there is none, \
              `kumo storage acknowledge-loss --legacy-rows` on a hub {source}, and can change confirmed outcomes"
@@ -235,6 +248,9 @@ impl Migration {
             if self.get_certified_rows().is_none() {
                 self.select_known_rows(context, legacy_end);
             }
+            if catalog.get_newest_count() <= legacy_end {
+                self.discard_contradicted_rows(context, candidates, legacy_end);
+            }
             let is_confirmer = context.storage.is_confirmer(&context.env.key());
             if self
                 .get_certified_rows()
@@ -254,13 +270,8 @@ impl Migration {
             }
         }
         if !self.is_record_stored && context.env.is_due(self.retry.0) {
-            let key = RecordKind::LegacyRows.build_key(&[]);
-            match context
-                .storage
-                .put_record(&key, codec::encode(&self.record))
-                .and_then(|_| context.storage.sync_now())
-            {
-                Ok(_) => self.is_record_stored = true,
+            match self.store_records(context) {
+                Ok(()) => self.is_record_stored = true,
                 Err(error) => {
                     tracing::warn!("cannot store the legacy rows: {error}");
                     schedule_attempt(&mut self.retry, &mut context.env);
@@ -269,15 +280,59 @@ impl Migration {
         }
     }
 
+    fn store_records(&self, context: &mut Context) -> Result<(), StoreError> {
+        let storage = &mut context.storage;
+        let rows_key = RecordKind::LegacyRows.build_key(&[]);
+        storage.put_record(&rows_key, codec::encode(&self.record))?;
+        let imports_key = RecordKind::LegacyImports.build_key(&[]);
+        if !self.imports.is_empty() {
+            storage.put_record(&imports_key, codec::encode(&self.imports))?;
+        } else if storage.get_record(&imports_key).is_some() {
+            storage.delete_record(&imports_key)?;
+        }
+        storage.sync_now()?;
+        Ok(())
+    }
+
+    /// The imported rows that confirmers of this chain have signed. It is empty until all keys are known.
+    fn list_confirmer_rows(&self, context: &Context, legacy_end: u64) -> Vec<LegacyRows> {
+        let keys = match &self.record {
+            _ if self.scanned_count == legacy_end => &self.keys,
+            Record::Known(known) => &Vec::from_iter(known.rows.keys().cloned()),
+            _ => return Vec::new(),
+        };
+        self.imports.list_rows(keys, |import| {
+            import.legacy_end == legacy_end && context.storage.is_confirmer(&import.signer)
+        })
+    }
+
+    /// Stops the view again if a confirmer's bundle has other rows than the provisional ones.
+    fn discard_contradicted_rows(
+        &mut self,
+        context: &Context,
+        candidates: &mut Candidates,
+        legacy_end: u64,
+    ) {
+        if let Record::Known(known) = &self.record
+            && known.is_provisional
+            && (self.list_confirmer_rows(context, legacy_end).iter())
+                .any(|rows| *rows != known.rows)
+        {
+            tracing::warn!("an imported bundle contradicts the provisional legacy rows");
+            (self.record, self.is_loss_acknowledged) = (Record::Unknown, false);
+            (self.is_record_stored, self.retry) = (false, Default::default());
+            candidates.discard_captures();
+            self.view.set_legacy_input(LegacyInput::Unknown);
+            self.view.replay_history();
+        }
+    }
+
     /// Adopts the rows that the history, a bundle or the operator determines.
     fn select_known_rows(&mut self, context: &Context, legacy_end: u64) {
-        let is_trusted = |(end, signed): &(u64, SignedRows)| {
+        let is_trusted = |(end, signed): &mut (u64, SignedRows)| {
             *end == legacy_end && context.storage.is_confirmer(&signed.signer)
         };
-        let is_certified = |import: &mut (u64, SignedRows)| {
-            is_trusted(import) && import.1.provenance == Provenance::CERTIFIED
-        };
-        if let Some((_, signed)) = self.imported.take_if(is_certified) {
+        if let Some((_, signed)) = self.certified_import.take_if(is_trusted) {
             return self.adopt_rows(signed.rows, false, signed.pages);
         }
         let has_all_keys = self.scanned_count == legacy_end;
@@ -286,16 +341,17 @@ impl Migration {
         } else if self.view.get_status().needs_legacy_rows
             && !matches!(self.record, Record::Known(_))
         {
-            let rows = match &self.imported {
-                Some(import)
-                    if has_all_keys && (is_trusted(import) || self.is_loss_acknowledged) =>
-                {
-                    select_rows(&import.1.rows, &self.keys)
-                }
-                None if self.is_loss_acknowledged => LegacyRows::new(),
-                _ => return,
-            };
-            self.adopt_rows(rows, true, Vec::new());
+            let has_gap = self.scanned_count < context.storage.history().get_first_index();
+            if self.is_loss_acknowledged && (has_all_keys || has_gap || self.imports.is_empty()) {
+                // The acknowledgment covers only the imports so far.
+                self.is_loss_acknowledged = false;
+                let mut tables = std::mem::take(&mut self.imports).list_rows(&self.keys, |_| true);
+                self.adopt_rows(tables.pop().unwrap_or_default(), true, Vec::new());
+            } else if let Some(rows) =
+                find_unambiguous_rows(&self.list_confirmer_rows(context, legacy_end))
+            {
+                self.adopt_rows(rows.clone(), true, Vec::new());
+            }
         }
     }
 
@@ -307,6 +363,9 @@ impl Migration {
         );
         self.view
             .set_legacy_input(LegacyInput::Rows(Arc::new(rows.clone())));
+        if !is_provisional {
+            self.imports = Imports::default();
+        }
         let is_in_view = rows.is_empty();
         self.record = Record::Known(KnownRows {
             rows,
@@ -498,7 +557,17 @@ impl Migration {
     pub fn import_page(&mut self, env: &Environment, bytes: &[u8]) -> Result<(), DecodeError> {
         let (legacy_end, page) = decode_batch(bytes)?;
         if let Some(signed) = self.assembly.add_page(&env.database(), page)? {
-            self.imported = Some((legacy_end, signed));
+            if self.get_certified_rows().is_none() {
+                self.imports.add_import(Import {
+                    legacy_end,
+                    signer: signed.signer,
+                    rows: signed.rows.clone(),
+                });
+                (self.is_record_stored, self.retry) = (false, Default::default());
+            }
+            if signed.provenance == Provenance::CERTIFIED {
+                self.certified_import = Some((legacy_end, signed));
+            }
         }
         Ok(())
     }
