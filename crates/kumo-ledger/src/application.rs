@@ -224,10 +224,12 @@ impl Application for Ledger {
             ..RULES_VERSION => &[],
             _ => &[
                 Table::Receipts as u8,
+                Table::EndedWaybill as u8,
                 Table::Decision as u8,
                 EARLIER_TABLES[0],
-                Table::Stock as u8,
                 EARLIER_TABLES[1],
+                Table::Stock as u8,
+                EARLIER_TABLES[2],
             ],
         }
     }
@@ -243,6 +245,7 @@ impl Application for Ledger {
             table if table == Table::Decision as u8 => {
                 decode_record(value).is_ok_and(|row: DecisionRow| row.period < period - 1)
             }
+            table if table == Table::EndedWaybill as u8 => period > LAST_PERIOD_WITH_EARLIER_ROWS,
             table => EARLIER_TABLES.contains(&table) && period > LAST_PERIOD_WITH_EARLIER_ROWS,
         }
     }

@@ -10,12 +10,14 @@ use kumo_view::{FIRST_RESERVED_KEY_BYTE, RowWriter, Rows, ViewError};
 
 use crate::operation::EARLIER_RULES_PERIOD;
 use crate::rows::{
-    RecountCauses, Reservation, StockRow, Table, Task, TransitLine, TransitRow, convert_identity,
-    decode_key,
+    EndedWaybill, RecountCauses, Reservation, StockRow, Table, Task, TransitLine, TransitRow,
+    convert_identity, decode_key, decode_record,
 };
 
-/// The tables of earlier rules that serve their backlogs after the raise: requests, and tombstones of conflicts.
-pub(crate) const EARLIER_TABLES: [u8; 2] = [
+/// The tables of earlier rules that outlast the raise: the deliveries of version 2 for the precheck, and requests and
+/// tombstones of conflicts for backlogs.
+pub(crate) const EARLIER_TABLES: [u8; 3] = [
+    frozen::Table::Deliveries as u8,
     frozen::Table::Request as u8,
     frozen::Table::ConflictTombstone as u8,
 ];
@@ -66,6 +68,11 @@ pub(crate) fn migrate_rows(
         };
         if converted.as_deref() != Some(value) {
             write_row(key, converted.as_deref());
+        }
+        if key[0] == frozen::Table::Waybill as u8
+            && let Some(row) = convert_waybill(value)?
+        {
+            write_row(&EndedWaybill::convert_key(&key[1..]), Some(&row));
         }
         // The last count of a row outlived the row.
         if key[0] == frozen::Table::LastCount as u8 {
@@ -224,6 +231,18 @@ fn convert_handoff<'a>(key: &[u8], value: &'a [u8]) -> Result<TransitRow<'a>, Vi
     };
     row.add_posting(TransitLine::from_route(old.route, old.quantity as i64));
     Ok(row)
+}
+
+/// Returns an encoded [`EndedWaybill`], if the waybill row `value` has an acceptance or a cancellation.
+fn convert_waybill(value: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+    let old: frozen::WaybillRow = decode_record(value)?;
+    let quantities = [
+        old.last_delivery.map(|delivery| delivery.quantity),
+        old.last_cancelled_quantity,
+    ];
+    // Version 3 records no cancelled quantity.
+    let has_ended = quantities != [None; 2] || old.cancelled_offer.is_some();
+    Ok(has_ended.then(|| codec::encode(&EndedWaybill { quantities })))
 }
 
 fn convert_task(key: &[u8], value: &[u8]) -> Result<Vec<u8>, ViewError> {

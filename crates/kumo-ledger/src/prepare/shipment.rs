@@ -1,12 +1,12 @@
 //! Matches a receipt with its dispatch, and with the earlier receipts of its name.
 
-use kumo_ledger_frozen::formats::RowBuffer;
+use kumo_ledger_frozen::formats::{self as frozen, Deliveries, Route, RowBuffer};
 use kumo_view::Slot;
 
 use super::Preparer;
 use crate::operation::{Action, Instance, Movement, MovementKind, Observed, Operation, Shipment};
 use crate::reason::NOT_FOUND;
-use crate::rows::{ReceiptRow, RecountCauses, TransitRow};
+use crate::rows::{EndedWaybill, ReceiptRow, RecountCauses, TransitRow, decode_record};
 use crate::rules::{compute_digests, quote_name};
 use crate::tag;
 
@@ -106,6 +106,9 @@ impl Preparer<'_> {
         let (earlier, period) = (self.executor.read_receipts(slot), self.executor.period);
         observed.counter = Some(earlier.count_since(period)).filter(|&count| count > 0);
         if earlier.count_since(period - 1) == 0 {
+            if covering_row.is_none() {
+                self.check_earlier_waybills(receipt, shipment, observed);
+            }
             return;
         }
         let [repeats_expected, repeats_received] =
@@ -120,9 +123,50 @@ impl Preparer<'_> {
             observed.recount_causes |= RecountCauses::REPEATED_RECEIPT;
         }
         if covering_row.is_none() && (repeats_expected || repeats_received) {
-            self.executor.reject(NOT_FOUND, || format!(
-                "{} has been received or cancelled with these goods; reverse that entry, or, if this is another shipment, send it with `precheck=false`",
-                quote_name(shipment.name)));
+            self.reject_repeated_receipt(shipment.name);
         }
+    }
+
+    /// Compares `receipt`, which transit does not cover, with the handoffs that ended before the raise.
+    fn check_earlier_waybills(
+        &mut self,
+        receipt: &Movement<'_>,
+        shipment: Shipment<'_>,
+        observed: &mut Observed,
+    ) {
+        let transaction = &mut *self.executor.transaction;
+        let deliveries_slot =
+            transaction.resolve_key(&frozen::Table::Deliveries.encode_key(&[shipment.to]));
+        let mut is_repeated = false;
+        for (posting, line) in receipt.transit_postings().zip(receipt.lines.iter()) {
+            let slot = transaction.resolve_key(&EndedWaybill::encode_key(shipment.name, &posting));
+            let waybill: Option<EndedWaybill> = transaction
+                .get(slot)
+                .and_then(|value| decode_record(value).ok());
+            let route = Route {
+                source: posting.stock_keys()[0],
+                to: posting.to,
+            };
+            // Version 2 records no quantity.
+            let is_listed = (transaction.get(deliveries_slot))
+                .and_then(|value| Deliveries::decode(value).ok())
+                .is_some_and(|deliveries| deliveries.contains(shipment.name, route));
+            if is_listed || waybill.is_some() {
+                observed.recount_causes |= RecountCauses::REPEATED_RECEIPT;
+            }
+            is_repeated |= waybill.map_or(is_listed, |waybill| {
+                waybill.quantities.contains(&Some(line.expected))
+                    || waybill.quantities.contains(&Some(line.quantity))
+            });
+        }
+        if is_repeated {
+            self.reject_repeated_receipt(shipment.name);
+        }
+    }
+
+    fn reject_repeated_receipt(&mut self, name: &[u8]) {
+        self.executor.reject(NOT_FOUND, || format!(
+            "{} has been received or cancelled with these goods; reverse that entry, or, if this is another shipment, send it with `precheck=false`",
+            quote_name(name)));
     }
 }

@@ -21,7 +21,7 @@ pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
 pub(crate) use self::task::is_unique_name;
-pub use self::transit::{ReceiptRow, TransitLine, TransitRow};
+pub use self::transit::{EndedWaybill, ReceiptRow, TransitLine, TransitRow};
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +41,8 @@ pub enum Table {
     Receipts = b'R',
     /// By site: a [`SiteRow`].
     Site = b'S',
+    /// By [a hash](EndedWaybill::encode_key) of a handoff's name and route: an [`EndedWaybill`].
+    EndedWaybill = b'W',
     /// By [entry id](DecisionRow::encode_key): a [`DecisionRow`].
     Decision = b'X',
     /// By the name of a shipment or handoff: a [`TransitRow`].

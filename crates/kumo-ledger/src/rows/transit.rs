@@ -1,8 +1,9 @@
 //! Goods in transit, and the counters of their receipts.
 
-use kumo_ledger_frozen::formats::{Route, RowBuffer, emit_varint};
+use kumo_ledger_frozen::formats::{Identity, Route, RowBuffer, emit_varint};
 use kumo_log::DecodeError;
 use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::stock::{decode_integers, encode_integers};
@@ -195,5 +196,26 @@ impl ReceiptRow {
     #[inline]
     pub fn count_since(&self, first_period: i64) -> u64 {
         self.receipts.sum_since(self.period, first_period)
+    }
+}
+
+/// A handoff name and route that was accepted or cancelled under rules version 3 or 4. Those versions store only a hash
+/// of the names, so the raise cannot compute the key of a [`ReceiptRow`]. Only the writer's node reads this row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct EndedWaybill {
+    /// The last accepted and the last cancelled quantity.
+    pub quantities: [Option<u64>; 2],
+}
+
+impl EndedWaybill {
+    /// Returns the key for the handoff `name` and the route of `line`.
+    pub fn encode_key(name: &[u8], line: &TransitLine<'_>) -> Vec<u8> {
+        let identity = Identity::from_value(&[name, line.from, line.to, line.item, line.lot]);
+        Self::convert_key(&identity.to_bytes())
+    }
+
+    /// Returns the key for the waybill that has `identity` under versions 3 and 4.
+    pub(crate) fn convert_key(identity: &[u8]) -> Vec<u8> {
+        [&[Table::EndedWaybill as u8], &identity[..5]].concat()
     }
 }

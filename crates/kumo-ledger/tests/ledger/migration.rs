@@ -34,6 +34,61 @@ fn list_closing_operations() -> [serde_json::Value; 4] {
     ]
 }
 
+/// Returns `tables` with the row that records the delivery of `WB-0` under `version`.
+fn add_delivery_table(tables: &str, version: u32) -> String {
+    let mut tables = [tables, ["", "d", "W", "W"][version as usize - 1]]
+        .concat()
+        .into_bytes();
+    tables.sort_unstable();
+    String::from_utf8(tables).unwrap()
+}
+
+#[test]
+fn acceptance_that_repeats_a_delivery_before_the_raise_is_refused_or_flagged() {
+    for version in 2..=4 {
+        let mut view = View::with_version(version).with_stock(1000);
+        let acceptance = build_handoff("accept", "WB-17", 200);
+        view.write("bo", build_handoff("offer", "WB-17", 200));
+        view.write("bo", acceptance.clone());
+        view.raise_rules();
+        for period_count in [0, 1] {
+            let mut view = view.clone();
+            view.start_periods(period_count);
+            view.assert_refused("bo", acceptance.clone(), "not_found");
+        }
+        for quantity in [200, 190] {
+            let mut view = view.clone();
+            view.force("bo", build_handoff("accept", "WB-17", quantity));
+            for site in ["north", "south"] {
+                assert_eq!(view.get_state(site).1, RecountCauses::REPEATED_RECEIPT);
+            }
+        }
+        // Neither the next trip with this name nor an early receipt with another name is a repetition.
+        for (verb, name) in [
+            ("offer", "WB-17"),
+            ("accept", "WB-17"),
+            ("accept", "WB-18"),
+            ("offer", "WB-18"),
+        ] {
+            view.write("bo", build_handoff(verb, name, 200));
+        }
+        assert_eq!(view.get_exact_balances(), [400, 600]);
+        view.start_periods(2);
+        assert_eq!(view.list_tables(), "ss");
+    }
+}
+
+#[test]
+fn acceptance_of_a_handoff_that_was_cancelled_before_the_raise_flags() {
+    for version in 3..=4 {
+        let mut view = create_database(version);
+        view.write("bo", build_handoff_end("cancel", "WB-1"));
+        view.raise_rules();
+        view.force("bo", build_handoff("accept", "WB-1", 20));
+        assert_eq!(view.get_state("north").1, RecountCauses::REPEATED_RECEIPT);
+    }
+}
+
 #[test]
 fn raise_keeps_what_is_open_and_drops_the_other_tables() {
     for version in 1..=4 {
@@ -41,13 +96,13 @@ fn raise_keeps_what_is_open_and_drops_the_other_tables() {
         view.raise_rules();
         assert_eq!(
             (view.list_tables(), view.get_loss()),
-            ("hklrsst".into(), Some(2))
+            (add_delivery_table("hklrsst", version), Some(2))
         );
         view.assert_refused("ana", build_issue(61), "insufficient_stock");
         view.write("bo", build_batch(list_closing_operations()));
         assert_eq!(
             (view.list_tables(), view.get_exact_balances()),
-            ("Rklss".into(), [60, 28])
+            (add_delivery_table("Rklss", version), [60, 28])
         );
     }
 }
@@ -86,7 +141,10 @@ fn backlog_acts_on_the_converted_rows_and_on_its_own() {
         assert_eq!(view.merge(acceptance), APPLIED);
         assert_eq!(
             (view.get_state("south"), view.list_tables()),
-            ((28, RecountCauses::REPEATED_RECEIPT), "Rhklsst".into())
+            (
+                (28, RecountCauses::REPEATED_RECEIPT),
+                add_delivery_table("Rhklsst", version)
+            )
         );
     }
 }

@@ -101,6 +101,27 @@ fn device_that_was_away_under_version_4_merges_without_flagging_idle_rows() {
 }
 
 #[test]
+fn repeated_acceptance_is_refused_after_the_raise_to_the_default_rules() {
+    let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "4"]);
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    let [offer, acceptance] = ["handoff.offer", "handoff.accept"].map(|operation_type| {
+        json!({"type": operation_type, "handoff": "WB-17", "from": "depot", "to": "camp", "item": "rice", "quantity": 200})
+    });
+    hub.write_confirmed(&[
+        build_receive("depot", "rice", 1000),
+        offer,
+        acceptance.clone(),
+    ]);
+    raise_rules(&mut hub);
+    (hub.post("/v1/operations", &acceptance)).assert_error(409, "not_found", "precheck=false");
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"camp/rice/": 200, "depot/rice/": 800})
+    );
+}
+
+#[test]
 fn correction_of_a_name_only_acceptance_flags_the_rows_of_its_offer_in_history() {
     [false, true]
         .into_iter()
