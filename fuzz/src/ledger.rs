@@ -45,19 +45,18 @@ pub(crate) mod step {
     pub const UNCHECKED: u8 = 1 << 5;
     /// It has the idempotency key that all such steps share.
     pub const KEYED: u8 = 1 << 6;
-    /// It is written under rules version 1 or 2, and ordered under that until the first step without this bit.
+    /// It is written under a rules version from 1 to 4, and ordered under that until the first step without this bit.
     pub const LEGACY: u8 = 1 << 7;
+    /// In the first step, these bits also select the rules version of the [`LEGACY`] steps.
+    pub const VERSION_MASK: u8 = PREPARED | OFFLINE;
 }
 
 /// Applies any bytes, as a stolen key could sign them, among concurrent and legacy entries.
 pub fn check_ledger_operations(input: &[u8]) {
     let mut replay = Replay::new(&Ledger);
     let (mut offline_replay, mut is_raised) = (replay.clone(), false);
-    let legacy_version = 1 + u32::from(
-        input
-            .first()
-            .is_some_and(|opcode| opcode & step::PREPARED != 0),
-    );
+    let first_opcode = input.first().copied().unwrap_or_default();
+    let legacy_version = 1 + u32::from((first_opcode & step::VERSION_MASK) / step::PREPARED);
     for (index, (opcode, bytes)) in (0..).zip(split_steps(input)) {
         let has_bit = |bit: u8| opcode & bit != 0;
         let (mut writer, id) = create_writer(opcode & 3, index);
@@ -116,11 +115,15 @@ pub(crate) fn generate_ledger_steps(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
             step::PREPARED,
             step::LEGACY,
             step::LEGACY | step::PREPARED,
+            step::LEGACY | step::OFFLINE,
+            step::LEGACY | step::VERSION_MASK,
         ] {
             inputs.push(Vec::from_iter(steps.iter().enumerate().flat_map(
                 |(index, (opcode, bytes))| {
-                    let bits = if index < 2 * operations.len() {
+                    let bits = if index == 0 {
                         bits
+                    } else if index < 2 * operations.len() {
+                        bits & !step::OFFLINE
                     } else {
                         step::PREPARED
                     };

@@ -31,7 +31,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 25] = [
+pub const TARGETS: [(&str, Check); 24] = [
     ("choice_record", check_choice_record),
     ("recovery_bundle", check_recovery_bundle),
     ("csv", check_csv),

@@ -12,7 +12,7 @@ use kumo_log::{
 use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
-use kumo_sync::replication::{Envelope, Message, Query};
+use kumo_sync::replication::{Envelope, Message};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
 use crate::encode_step;
@@ -147,7 +147,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     ])
 }
 
-/// Returns a message of each kind that link protocol 2 adds. The sample network sends only some of them.
+/// Returns a message of each kind that has a fixture. The sample network sends only some of them.
 fn read_fixture_messages() -> Vec<Vec<u8>> {
     let directory = concat!(
         env!("CARGO_MANIFEST_DIR"),
@@ -283,7 +283,7 @@ fn encode_legacy_page() -> Vec<u8> {
 /// Returns the bundle record in which a confirmer reports [`LEGACY_REPORT`].
 pub(crate) fn sign_legacy_page(network: &Network) -> bytes::Bytes {
     let (keypair, page) = (get_keypair(0), encode_legacy_page());
-    let signature = keypair.sign(kumo_log::Domain::Outcomes, &network.database, &page);
+    let signature = keypair.sign(kumo_log::Domain::LegacyRows, &network.database, &page);
     let signed = codec::encode(&(1_u64, keypair.public_key(), page, signature));
     let batch = [&b"\x01\x00legacy\x01"[..], &signed].concat();
     assert!(kumo_replica::is_legacy_page(&batch));
