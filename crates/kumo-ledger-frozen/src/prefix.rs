@@ -45,7 +45,7 @@ pub struct EndedOffer<'a> {
 pub struct Prefix<'a> {
     /// Present if the write had an idempotency key.
     pub request: Option<RequestPart>,
-    /// One encoded [`ObservedState`] for each operation. An entry of an earlier version has none.
+    /// One encoded `ObservedState` for each operation. An entry of an earlier version has none.
     pub states: Option<&'a [u8]>,
 }
 

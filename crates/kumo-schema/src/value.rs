@@ -46,7 +46,7 @@ pub(crate) fn compact_value(json: &str) -> Result<Cow<'_, str>, ValueError> {
     })
 }
 
-/// Whether `value` is what [`compact_value`] returns for some JSON, and within the size limit.
+/// Whether `value` is what `compact_value` returns for some JSON, and within the size limit.
 pub fn is_valid_value(value: &[u8]) -> bool {
     value.len() <= MAX_VALUE_BYTES
         && str::from_utf8(value).is_ok_and(|json| {
