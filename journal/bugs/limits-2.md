@@ -50,7 +50,8 @@ excess. The test is `an_entry_that_writes_more_than_the_limit_is_rejected_in_bou
 
 The values that one entry writes are in memory together. By reading, the ledger's are bounded by the entry's size and by 1,000
 decided operations, except under version 2 and the preview's version 1. There, 1,000 decisions can write 1,000 tombstones of about
-800 KB each, or flag their two million rows. In a test, 48 MiB of writes allocated 224 MiB.
+800 KB each, or flag their two million rows. In the expected-failure test
+`known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory`, 48 MiB of writes allocated 224 MiB.
 
 Those outcomes are released, so a fix must stream a transaction's writes to disk. That was examined, but not built. Spilling the slot table's values
 alone bounds nothing: a layer, a window's records and a segment each lend their values as slices, so all would need a form on disk, with a

@@ -60,7 +60,7 @@ fn the_loss_of_a_quorum_reaches_every_node_on_slow_links_without_an_echo() -> Te
         );
         // A device is at most two links from a hub.
         assert!(
-            node_seconds <= hub_seconds + 2 * ONE_WAY_DELAY.as_secs(),
+            node_seconds <= (hub_seconds + 2 * ONE_WAY_DELAY.as_secs()).min(11),
             "seed {seed}: a device reports a quorum for {node_seconds} s, and the hubs for {hub_seconds} s"
         );
     }

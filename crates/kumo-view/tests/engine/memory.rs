@@ -235,6 +235,15 @@ fn local_writes_are_refused_while_a_full_disk_keeps_the_tail_above_its_budget() 
     assert!(check_budget(&world).is_ok());
 }
 
+/// History of protocol version 1 has no limit on the bytes that one entry writes.
+#[test]
+#[should_panic(expected = "the view allocated")]
+fn known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory() {
+    let mut world = World::with_parameters(create_world().config, kumo_chain::Parameters::FIRST);
+    world.append_operations(2, 0, &[[FILL_ROWS, 3]]);
+    publish_in_bounded_memory(&mut world);
+}
+
 #[test]
 fn an_entry_that_writes_more_than_the_limit_is_rejected_in_bounded_memory() {
     let mut world = create_world();

@@ -125,6 +125,14 @@ impl World {
     }
 
     pub fn with_period_length(config: ViewConfig, period_length: u64) -> Self {
+        let parameters = kumo_chain::Parameters {
+            period_length,
+            ..Default::default()
+        };
+        Self::with_parameters(config, parameters)
+    }
+
+    pub fn with_parameters(config: ViewConfig, parameters: kumo_chain::Parameters) -> Self {
         let get_roles = |member| match member {
             0 | 1 => &[Role::Admin, Role::Confirmer, Role::Writer][..],
             _ => &[Role::Writer],
@@ -133,10 +141,7 @@ impl World {
             nonce: [0; 16],
             application: "accounts".into(),
             rules_version: 1,
-            parameters: kumo_chain::Parameters {
-                period_length,
-                ..Default::default()
-            },
+            parameters,
             members: (0..MEMBER_COUNT)
                 .map(|member| describe_member(member, get_roles(member)))
                 .collect(),
