@@ -4,7 +4,7 @@ use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, format_operation, parse_operation, parse_recorded_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, Outcome, Reason, RequestPart, Writer};
+use kumo_view::{Application, Context, Outcome, Raise, Reason, RequestPart, Writer};
 
 use crate::{encode_step, split_steps};
 
@@ -54,15 +54,25 @@ pub(crate) mod step {
 /// Applies any bytes, as a stolen key could sign them, among concurrent and legacy entries.
 pub fn check_ledger_operations(input: &[u8]) {
     let mut replay = Replay::new(&Ledger);
-    let (mut offline_replay, mut is_raised) = (replay.clone(), false);
+    let mut offline_replay = replay.clone();
+    // After the raise, the rows of a writer that has not received it.
+    let mut unmigrated_replay = None;
     let first_opcode = input.first().copied().unwrap_or_default();
     let legacy_version = 1 + u32::from((first_opcode & step::VERSION_MASK) / step::PREPARED);
     for (index, (opcode, bytes)) in (0..).zip(split_steps(input)) {
         let has_bit = |bit: u8| opcode & bit != 0;
         let (mut writer, id) = create_writer(opcode & 3, index);
-        match has_bit(step::LEGACY) {
-            true => writer.rules_version = legacy_version,
-            false => is_raised = true,
+        if has_bit(step::LEGACY) {
+            writer.rules_version = legacy_version;
+        } else if unmigrated_replay.is_none() {
+            unmigrated_replay = Some(offline_replay.clone());
+            let raise = Raise {
+                old_version: legacy_version,
+                new_version: writer.rules_version,
+                last_period: 0,
+            };
+            replay.migrate_rows(raise);
+            offline_replay.migrate_rows(raise);
         }
         if !has_bit(step::OFFLINE) {
             offline_replay = replay.clone();
@@ -75,14 +85,18 @@ pub fn check_ledger_operations(input: &[u8]) {
             .attach_request(bytes, request, &writer)
             .filter(|_| has_bit(step::KEYED));
         let bytes = keyed.as_deref().unwrap_or(bytes);
-        let prepared = offline_replay.prepare_operation(&Context::new(id, &writer), bytes);
+        let writer_replay = match &unmigrated_replay {
+            Some(rows) if has_bit(step::LEGACY) => rows,
+            _ => &offline_replay,
+        };
+        let prepared = writer_replay.prepare_operation(&Context::new(id, &writer), bytes);
         let bytes = if has_bit(step::PREPARED) {
             &prepared
         } else {
             bytes
         };
         writer.is_revoked = has_bit(step::REVOKED);
-        if is_raised {
+        if unmigrated_replay.is_some() {
             writer.rules_version = Ledger.default_rules_version();
         }
         let context = Context::new(id, &writer);
