@@ -12,6 +12,9 @@ raised the rules only to version 4.
 
 `acceptance_that_repeats_a_delivery_before_the_raise_is_refused_or_flagged` is the regression test.
 
-Still open: the raise has no record of a delivery of version 1, or of one of version 2 before its site's last 64, and it converts no
-cancellation of those versions. A later acceptance is listed as an early receipt, which marks both rows, but is neither refused nor
-flagged. Version 4 searched history for such deliveries (`LegacyDeliverySearch`); version 5 could too.
+The raise has no record of a delivery of version 1, or of one of version 2 before its site's last 64. As under version 4, the node
+searches its history for them (`LegacyDeliverySearch`) before it saves a `handoff.accept`.
+
+Still open: such a delivery that is repeated on a node without that history, with another quantity, with `precheck=false` or by
+`shipment.receive`, and the acceptance of a handoff that version 1 or 2 cancelled. Each is listed as an early receipt, but is neither
+refused nor flagged.

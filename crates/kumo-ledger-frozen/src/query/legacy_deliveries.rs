@@ -52,6 +52,17 @@ pub struct LegacyDeliverySearch {
 impl LegacyDeliverySearch {
     /// Returns `None` if no acceptance in `entries` needs the history of `reader`. Corrections are exempt.
     pub fn new(reader: &ViewReader, entries: &[Vec<u8>]) -> Result<Option<Self>, ViewError> {
+        Self::with_lookup(reader, entries, |name, route| {
+            has_waybill(reader, name, route)
+        })
+    }
+
+    /// Like [`Self::new`], for the rows of a later version. `has_row` returns whether they record a name and route.
+    pub fn with_lookup(
+        reader: &ViewReader,
+        entries: &[Vec<u8>],
+        has_row: impl Fn(&[u8], Route<'_>) -> Result<bool, ViewError>,
+    ) -> Result<Option<Self>, ViewError> {
         let (mut acceptances, mut offered_names) = (Vec::new(), BTreeSet::new());
         for (entry_index, bytes) in entries.iter().enumerate() {
             let is_correction = contains_operation(bytes, |operation| operation.is_decision());
@@ -76,7 +87,7 @@ impl LegacyDeliverySearch {
         }
         let mut candidates = Vec::new();
         for (entry_index, name, route, quantity) in acceptances {
-            if !has_waybill(reader, name, route)? {
+            if !has_row(name, route)? {
                 candidates.push(Candidate {
                     entry_index,
                     name: clean_stored_name(name),

@@ -1,13 +1,14 @@
-//! Checks a write under rules version 4 against the waybill steps of versions 1 and 2, which only history has.
+//! Checks a write under rules version 4 or later against the waybill steps of versions 1 and 2, which only history has.
 
 use kumo_ledger_frozen::formats::Prefix;
 use kumo_ledger_frozen::query::{
     EndedOffers, LegacyDeliverySearch, has_content_acceptance, has_correction, has_offer,
     mark_late_offers,
 };
-use kumo_view::{Reason, ViewError, ViewReader};
+use kumo_view::{Reason, Rows, ViewError, ViewReader};
 
 use crate::reason::NOT_FOUND;
+use crate::rows::{ReceiptRow, Table};
 
 pub fn needs_check(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
     reader.rules_version() >= 4
@@ -16,11 +17,25 @@ pub fn needs_check(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
 }
 
 fn has_waybill_step(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
-    reader.rules_version() == 4
-        && reader.chain().genesis().rules_version <= 2
-        && operations
-            .iter()
-            .any(|bytes| has_offer(bytes) || has_content_acceptance(bytes))
+    reader.chain().genesis().rules_version <= 2
+        && operations.iter().any(|bytes| {
+            (reader.rules_version() == 4 && has_offer(bytes)) || has_content_acceptance(bytes)
+        })
+}
+
+fn create_search(
+    operations: &[Vec<u8>],
+    reader: &ViewReader,
+) -> Result<Option<LegacyDeliverySearch>, ViewError> {
+    if reader.rules_version() == 4 {
+        return LegacyDeliverySearch::new(reader, operations);
+    }
+    LegacyDeliverySearch::with_lookup(reader, operations, |name, route| {
+        Ok(
+            Rows::get(reader, &Table::Transit.encode_key(&[name]))?.is_some()
+                || Rows::get(reader, &ReceiptRow::encode_key(name, route.to))?.is_some(),
+        )
+    })
 }
 
 /// Marks each offer that follows an early receipt of version 2, and gives each correction its offers. With
@@ -32,13 +47,15 @@ pub fn check_write(
 ) -> Result<Option<(usize, Reason)>, ViewError> {
     if has_waybill_step(operations, reader) {
         if precheck
-            && let Some(search) = LegacyDeliverySearch::new(reader, operations)?
+            && let Some(search) = create_search(operations, reader)?
             && let Some(index) = search.find_repetition(reader)
         {
             return Ok(Some((index, NOT_FOUND)));
         }
-        for bytes in &mut *operations {
-            mark_late_offers(reader, bytes)?;
+        if reader.rules_version() == 4 {
+            for bytes in &mut *operations {
+                mark_late_offers(reader, bytes)?;
+            }
         }
     }
     if EndedOffers::is_required(reader, operations)? {

@@ -105,19 +105,31 @@ fn repeated_acceptance_is_refused_after_the_raise_to_the_default_rules() {
     let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "4"]);
     hub.start(&["--site", "hub"]);
     hub.wait_until_ready();
+    assert_repetition_is_refused(hub);
+}
+
+#[test]
+fn repeated_acceptance_of_version_1_is_refused_after_the_raise_to_the_default_rules() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    assert_repetition_is_refused(hub);
+}
+
+fn assert_repetition_is_refused(mut hub: TestNode) {
     let [offer, acceptance] = ["handoff.offer", "handoff.accept"].map(|operation_type| {
-        json!({"type": operation_type, "handoff": "WB-17", "from": "depot", "to": "camp", "item": "rice", "quantity": 200})
+        json!({"type": operation_type, "handoff": "WB-17", "from": "depot", "to": "camp", "item": "lentils", "quantity": 200})
     });
     hub.write_confirmed(&[
-        build_receive("depot", "rice", 1000),
+        build_receive("depot", "lentils", 1000),
         offer,
-        acceptance.clone(),
+        json!({"type": "handoff.accept", "handoff": "WB-17"}),
     ]);
     raise_rules(&mut hub);
     (hub.post("/v1/operations", &acceptance)).assert_error(409, "not_found", "precheck=false");
     assert_eq!(
-        hub.get_quantities(""),
-        json!({"camp/rice/": 200, "depot/rice/": 800})
+        hub.get_quantities("?item=lentils"),
+        json!({"camp/lentils/": 200, "depot/lentils/": 800})
     );
 }
 
