@@ -15,6 +15,4 @@ raised the rules only to version 4.
 The raise has no record of a delivery of version 1, or of one of version 2 before its site's last 64. As under version 4, the node
 searches its history for them (`LegacyDeliverySearch`) before it saves a `handoff.accept`.
 
-Still open: such a delivery that is repeated on a node without that history, with another quantity, with `precheck=false` or by
-`shipment.receive`, and the acceptance of a handoff that version 1 or 2 cancelled. Each is listed as an early receipt, but is neither
-refused nor flagged.
+A repetition that this search misses was only listed as an early receipt. It now [flags both sites](../shipment-codes.md).

@@ -26,6 +26,7 @@ pub mod reason;
 pub mod reconcile;
 pub mod rows;
 mod rules;
+mod shipment_code;
 pub mod tag;
 
 pub use application::{
@@ -39,6 +40,7 @@ pub use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
 pub use kumo_schema::ParseError;
 pub use kumo_schema::limits::*;
 pub use rules::{Executor, StockEffect};
+pub use shipment_code::ShipmentCodeGenerator;
 
 /// The largest row of the lines that are in transit under one name.
 pub const MAX_TRANSIT_ROW_BYTES: usize = 512 << 10;

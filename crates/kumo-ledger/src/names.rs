@@ -11,6 +11,7 @@ use kumo_schema::{Field, Kind};
 use kumo_view::{Rows, ViewError};
 
 use crate::rows::{StockRow, Table, TransitRow};
+use crate::shipment_code::ShipmentCode;
 use crate::{json, tag};
 
 /// Returns the text of a field that holds a name. A key is a program's identifier, and stays exact.
@@ -23,15 +24,23 @@ fn get_name<'a>((field_tag, value): (u8, Value<'a>)) -> Option<&'a str> {
     }
 }
 
-fn iter_fields(mut operation: &[u8]) -> impl Iterator<Item = (u8, Value<'_>)> {
+pub(crate) fn iter_fields(mut operation: &[u8]) -> impl Iterator<Item = (u8, Value<'_>)> {
     std::iter::from_fn(move || read_field(&mut operation).ok())
 }
 
 /// Whether [`clean_name`] changes a name in the bytes of a parsed `operation`.
 pub fn has_unclean_name(operation: &[u8]) -> bool {
     iter_fields(operation)
-        .filter_map(get_name)
-        .any(|name| clean_name(name) != name)
+        .any(|field| get_name(field).is_some_and(|name| clean_field(field.0, name) != name))
+}
+
+/// Like [`clean_name`], but also gives a shipment code the spelling in which it was generated.
+fn clean_field(field_tag: u8, name: &str) -> Cow<'_, str> {
+    let name = clean_name(name);
+    match ShipmentCode::parse(name.as_bytes()) {
+        Some(code) if field_tag == tag::HANDOFF => code.to_string().into(),
+        _ => name,
+    }
 }
 
 /// Returns a parsed `operation` with clean names. A name stays as it is if `rows` or a member has exactly that
@@ -54,7 +63,7 @@ pub fn clean_operation(
         }
         match (get_name((field_tag, value)), value) {
             (Some(name), _) => {
-                let mut resolved = clean_name(name);
+                let mut resolved = clean_field(field_tag, name);
                 if resolved != name
                     && ((field_tag == tag::MEMBER && is_member(name))
                         || scope.is_stored(field_tag, name.as_bytes(), rows)?)

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path, start_with_first_rules};
+use crate::rules_upgrade::RAISES;
 use crate::support::{
     Response, TestNode, build_issue, build_receive, copy_directory, format_lines,
     get_rules_version, send_request, wait_until,
@@ -549,109 +550,125 @@ fn build_insulin_count(site: &str, counted: u64) -> Value {
 
 #[test]
 fn the_precheck_refuses_an_acceptance_that_repeats_a_delivery_of_the_first_rules() {
-    let mut hub = start_with_first_rules("hub", &[]);
-    hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
-    let build_acceptance = |name, quantity| build_waybill_step("accept", name, quantity);
-    hub.write_confirmed(&[
-        build_receive("port", "insulin", 1000),
-        build_waybill_step("offer", "WB-17", 200),
-        json!({"type": "handoff.accept", "handoff": "WB-17", "quantity": 190}),
-    ]);
-    for name in ["WB-18", "WB-19", "WB-20"] {
+    for raise_rules in RAISES {
+        let mut hub = start_with_first_rules("hub", &[]);
+        hub.identity = hub.run_json(&["status"]);
+        hub.run_json(&["confirmer", "trust-disk"]);
+        let build_acceptance = |name, quantity| build_waybill_step("accept", name, quantity);
         hub.write_confirmed(&[
-            build_waybill_step("offer", name, 10),
-            json!({"type": "handoff.accept", "handoff": name}),
+            build_receive("port", "insulin", 1000),
+            build_waybill_step("offer", "WB-17", 200),
+            json!({"type": "handoff.accept", "handoff": "WB-17", "quantity": 190}),
         ]);
-    }
-    hub.write_confirmed(&[
-        build_waybill_step("offer", "WB-21", 10),
-        json!({"type": "handoff.cancel", "handoff": "WB-21"}),
-    ]);
-    crate::rules_upgrade::raise_to_version_4(&mut hub);
-    // After both counts, an early receipt sets no flag.
-    hub.write_confirmed(&[
-        build_insulin_count("port", 770),
-        build_insulin_count("ward", 220),
-    ]);
-    let get_quantity = || hub.get_items("/v1/stock?site=ward")[0]["quantity"].clone();
-    let lines = [build_acceptance("WB-22", 1), build_acceptance("WB-18", 10)];
-    let batch = json!({"type": "batch", "operations": lines});
-    let repetitions = [200, 190].map(|quantity| build_acceptance("WB-17", quantity));
-    for operation in repetitions.iter().chain([&batch]) {
-        (hub.post("/v1/operations", operation)).assert_error(409, "not_found", "precheck=false");
-    }
-    (hub.post_lines("", format_lines(&lines))).assert_error(409, "not_found", "precheck=false");
-    assert_eq!(get_quantity(), 220);
+        for name in ["WB-18", "WB-19", "WB-20"] {
+            hub.write_confirmed(&[
+                build_waybill_step("offer", name, 10),
+                json!({"type": "handoff.accept", "handoff": name}),
+            ]);
+        }
+        hub.write_confirmed(&[
+            build_waybill_step("offer", "WB-21", 10),
+            json!({"type": "handoff.cancel", "handoff": "WB-21"}),
+        ]);
+        raise_rules(&mut hub);
+        // After both counts, an early receipt sets no flag.
+        hub.write_confirmed(&[
+            build_insulin_count("port", 770),
+            build_insulin_count("ward", 220),
+        ]);
+        let get_quantity = || hub.get_items("/v1/stock?site=ward")[0]["quantity"].clone();
+        let lines = [build_acceptance("WB-22", 1), build_acceptance("WB-18", 10)];
+        let batch = json!({"type": "batch", "operations": lines});
+        let repetitions = [200, 190].map(|quantity| build_acceptance("WB-17", quantity));
+        for operation in repetitions.iter().chain([&batch]) {
+            (hub.post("/v1/operations", operation)).assert_error(
+                409,
+                "not_found",
+                "precheck=false",
+            );
+        }
+        (hub.post_lines("", format_lines(&lines))).assert_error(409, "not_found", "precheck=false");
+        assert_eq!(get_quantity(), 220);
 
-    let mut other_route = build_acceptance("WB-17", 200);
-    other_route["from"] = "airfield".into();
-    let next_trip = ["offer", "accept"].map(|verb| build_waybill_step(verb, "WB-18", 10));
-    hub.post_lines("", format_lines(&next_trip)).expect_ok();
-    hub.write_confirmed(&[
-        other_route,
-        build_acceptance("WB-19", 7),
-        build_acceptance("WB-21", 10),
-    ]);
-    let next_shipment = build_acceptance("WB-20", 10);
-    (hub.post("/v1/operations?precheck=false", &next_shipment)).expect_ok();
-    assert_eq!(get_quantity(), 457);
+        let mut other_route = build_acceptance("WB-17", 200);
+        other_route["from"] = "airfield".into();
+        let next_trip = ["offer", "accept"].map(|verb| build_waybill_step(verb, "WB-18", 10));
+        hub.post_lines("", format_lines(&next_trip)).expect_ok();
+        hub.write_confirmed(&[
+            other_route,
+            build_acceptance("WB-19", 7),
+            build_acceptance("WB-21", 10),
+        ]);
+        let next_shipment = build_acceptance("WB-20", 10);
+        (hub.post("/v1/operations?precheck=false", &next_shipment)).expect_ok();
+        assert_eq!(get_quantity(), 457);
+    }
 }
 
 #[test]
 fn the_idempotency_key_precedes_the_search_for_a_delivery_of_the_first_rules() {
-    let mut hub = start_with_first_rules("hub", &[]);
-    hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
-    hub.write_confirmed(&[
-        build_receive("port", "insulin", 200),
-        build_waybill_step("offer", "WB-17", 200),
-        json!({"type": "handoff.accept", "handoff": "WB-17"}),
-    ]);
-    crate::rules_upgrade::raise_to_version_4(&mut hub);
-    let post = |operation: Value| {
-        let request = hub.build_request(reqwest::Method::POST, "/v1/operations");
-        send_request(request.header("Idempotency-Key", "k").json(&operation))
-    };
-    let repetition = build_waybill_step("accept", "WB-17", 200);
-    post(repetition.clone()).assert_error(409, "not_found", "nothing was saved");
-    post(build_receive("port", "insulin", 1)).expect_ok();
-    post(repetition).assert_error(422, "idempotency_mismatch", "Idempotency-Key");
+    for raise_rules in RAISES {
+        let mut hub = start_with_first_rules("hub", &[]);
+        hub.identity = hub.run_json(&["status"]);
+        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.write_confirmed(&[
+            build_receive("port", "insulin", 200),
+            build_waybill_step("offer", "WB-17", 200),
+            json!({"type": "handoff.accept", "handoff": "WB-17"}),
+        ]);
+        raise_rules(&mut hub);
+        let post = |operation: Value| {
+            let request = hub.build_request(reqwest::Method::POST, "/v1/operations");
+            send_request(request.header("Idempotency-Key", "k").json(&operation))
+        };
+        let repetition = build_waybill_step("accept", "WB-17", 200);
+        post(repetition.clone()).assert_error(409, "not_found", "nothing was saved");
+        post(build_receive("port", "insulin", 1)).expect_ok();
+        post(repetition).assert_error(422, "idempotency_mismatch", "Idempotency-Key");
+    }
 }
 
 #[test]
 fn the_precheck_refuses_a_delivery_that_the_second_rules_have_forgotten() {
-    let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
-    hub.start(&[]);
-    hub.wait_until_ready();
-    hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
-    assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
-    hub.write_confirmed(&[build_receive("port", "insulin", 1000)]);
-    let build_trip = |index| {
-        ["offer", "accept"].map(|verb| build_waybill_step(verb, &format!("trip-{index}"), 10))
-    };
-    hub.write_confirmed(&Vec::from_iter((0..70).flat_map(build_trip)));
-    crate::rules_upgrade::raise_to_version_4(&mut hub);
-    hub.write_confirmed(&[build_insulin_count("ward", 700)]);
-    let repetition = build_waybill_step("accept", "trip-0", 10);
-    (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
-    hub.write_confirmed(&[build_waybill_step("accept", "trip-70", 10)]);
+    for raise_rules in RAISES {
+        let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
+        hub.start(&[]);
+        hub.wait_until_ready();
+        hub.identity = hub.run_json(&["status"]);
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+        assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
+        hub.write_confirmed(&[build_receive("port", "insulin", 1000)]);
+        let build_trip = |index| {
+            ["offer", "accept"].map(|verb| build_waybill_step(verb, &format!("trip-{index}"), 10))
+        };
+        hub.write_confirmed(&Vec::from_iter((0..70).flat_map(build_trip)));
+        raise_rules(&mut hub);
+        hub.write_confirmed(&[build_insulin_count("ward", 700)]);
+        let repetition = build_waybill_step("accept", "trip-0", 10);
+        (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
+        hub.write_confirmed(&[build_waybill_step("accept", "trip-70", 10)]);
+    }
 }
 
 #[test]
 fn the_precheck_finds_a_delivery_of_the_first_rules_whose_names_have_extra_spaces() {
-    let mut hub = start_with_first_rules("spaced-names", &[]);
-    hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
-    let quantities = hub.get_quantities("");
-    assert_eq!(quantities["ward /insulin/"], 10, "{quantities}");
-    crate::rules_upgrade::raise_to_version_4(&mut hub);
-    for name in ["WB-17 ", "WB-17", "WB  18", "WB-19"] {
-        let repetition = build_waybill_step("accept", name, 10);
-        (hub.post("/v1/operations", &repetition)).assert_error(409, "not_found", "precheck=false");
+    for raise_rules in RAISES {
+        let mut hub = start_with_first_rules("spaced-names", &[]);
+        hub.identity = hub.run_json(&["status"]);
+        hub.run_json(&["confirmer", "trust-disk"]);
+        let quantities = hub.get_quantities("");
+        assert_eq!(quantities["ward /insulin/"], 10, "{quantities}");
+        raise_rules(&mut hub);
+        for name in ["WB-17 ", "WB-17", "WB  18", "WB-19"] {
+            let repetition = build_waybill_step("accept", name, 10);
+            (hub.post("/v1/operations", &repetition)).assert_error(
+                409,
+                "not_found",
+                "precheck=false",
+            );
+        }
+        hub.write_confirmed(&[build_waybill_step("accept", "WB-20", 10)]);
     }
-    hub.write_confirmed(&[build_waybill_step("accept", "WB-20", 10)]);
 }
 
 #[test]
@@ -701,53 +718,26 @@ fn assert_delivery_is_found_after_damage(entry_count: u32, hash_count: u8) {
 
 #[test]
 fn a_late_offer_flags_a_counted_source_if_its_early_receipt_is_of_the_second_rules() {
-    let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
-    hub.start(&[]);
-    hub.wait_until_ready();
-    hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
-    assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
-    hub.write_confirmed(&[
-        build_receive("port", "insulin", 100),
-        build_insulin_count("port", 90),
-        build_waybill_step("accept", "WB-17", 10),
-    ]);
-    crate::rules_upgrade::raise_to_version_4(&mut hub);
-    let get_source = || hub.get_items("/v1/stock?site=port&item=insulin")[0].take();
-    hub.write_confirmed(&[build_waybill_step("offer", "WB-18", 5)]);
-    assert_ne!(get_source()["needs_recount"], true);
-    hub.write_confirmed(&[build_waybill_step("offer", "WB-17", 10)]);
-    assert_eq!(get_source()["quantity"], 75);
-    assert_eq!(get_source()["needs_recount"], true);
-}
-
-#[test]
-#[should_panic(expected = "the writer's count took the reserved goods")]
-fn known_issue_a_count_takes_reserved_goods_after_a_stale_count_of_its_writer() {
-    let hub = TestNode::start_with_rules(4);
-    let tablet = hub.start_member("tablet", &["writer"]);
-    hub.write_confirmed(&[
-        build_receive("north", "rice", 100),
-        json!({"type": "stock.reserve", "site": "north", "item": "rice", "quantity": 80, "reservation": "r"}),
-    ]);
-    tablet.wait_for_same_view(&hub);
-    let count = json!({"type": "stock.count", "site": "north", "item": "rice", "counted": 0});
-    assert_eq!(tablet.post("/v1/operations", &count).status, 409);
-    let mut stale_count = count.clone();
-    stale_count["counted"] = 100.into();
-    stale_count["observed_quantity"] = 99.into();
-    tablet.write(stale_count);
-    tablet.post("/v1/operations", &count);
-    tablet.wait_for_same_view(&hub);
-
-    let mut issue = build_issue("north", "rice", 10);
-    issue["reservation"] = "r".into();
-    let response = hub.post("/v1/operations", &issue);
-    assert!(
-        !response.body.to_string().contains("insufficient_stock"),
-        "the writer's count took the reserved goods"
-    );
-    response.expect_ok();
+    for raise_rules in RAISES {
+        let mut hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
+        hub.start(&[]);
+        hub.wait_until_ready();
+        hub.identity = hub.run_json(&["status"]);
+        hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+        assert_eq!(hub.run_json(&["status"])["rules_version"], 2);
+        hub.write_confirmed(&[
+            build_receive("port", "insulin", 100),
+            build_insulin_count("port", 90),
+            build_waybill_step("accept", "WB-17", 10),
+        ]);
+        raise_rules(&mut hub);
+        let get_source = || hub.get_items("/v1/stock?site=port&item=insulin")[0].take();
+        hub.write_confirmed(&[build_waybill_step("offer", "WB-18", 5)]);
+        assert_ne!(get_source()["needs_recount"], true);
+        hub.write_confirmed(&[build_waybill_step("offer", "WB-17", 10)]);
+        assert_eq!(get_source()["quantity"], 75);
+        assert_eq!(get_source()["needs_recount"], true);
+    }
 }
 
 #[test]
@@ -770,62 +760,6 @@ fn known_issue_a_merge_under_the_first_rules_subtracts_an_issue_twice() {
             || hub.get_items("/v1/conflicts") != previous_conflicts,
         "the merge gave wrong stock with no conflict or flag: {row}"
     );
-}
-
-/// Returns a hub that has confirmed a delivery of 200, an offline device that lacks its offer, and its acceptance.
-fn start_with_delivery() -> (TestNode, TestNode, Value) {
-    let (hub, [device]) = start_partitioned_with_rules(4, &[build_receive("depot", "rice", 1000)]);
-    let offer = build_offer("depot", "camp", "rice", 200);
-    let mut acceptance = offer.clone();
-    acceptance["type"] = "handoff.accept".into();
-    hub.write_confirmed(&[offer, json!({"type": "handoff.accept", "handoff": "WB-2"})]);
-    (hub, device, acceptance)
-}
-
-#[track_caller]
-fn assert_single_delivery(hub: &TestNode) {
-    let row = &hub.get_items("/v1/stock?site=camp")[0];
-    assert!(
-        row["quantity"].as_u64().unwrap() <= 200,
-        "the waybill was counted twice: {row}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the second shipment is refused")]
-fn known_issue_a_second_shipment_with_an_equal_waybill_and_quantity_is_refused_before_its_offer() {
-    let (hub, _device, acceptance) = start_with_delivery();
-    let response = hub.post("/v1/operations", &acceptance);
-    assert_ne!(
-        response.status, 409,
-        "the second shipment is refused: {}",
-        response.body
-    );
-    response.expect_ok();
-}
-
-#[test]
-#[should_panic(expected = "the waybill was counted twice")]
-fn known_issue_a_waybill_that_is_accepted_again_with_another_quantity_counts_twice() {
-    let (hub, _device, mut acceptance) = start_with_delivery();
-    acceptance["quantity"] = 190.into();
-    hub.post("/v1/operations", &acceptance);
-    assert_single_delivery(&hub);
-}
-
-#[test]
-#[should_panic(expected = "the waybill was counted twice")]
-fn known_issue_a_waybill_that_an_offline_device_accepts_again_counts_twice() {
-    let (hub, mut device, acceptance) = start_with_delivery();
-    // A repetition of the waybill's last delivery is not credited, so a second delivery follows.
-    hub.write_confirmed(&[
-        build_offer("depot", "camp", "rice", 50),
-        json!({"type": "handoff.accept", "handoff": "WB-2"}),
-        build_issue("camp", "rice", 50),
-    ]);
-    device.write(acceptance);
-    device.reconnect(&hub);
-    assert_single_delivery(&hub);
 }
 
 /// An issue that happens after the count has the same entries.

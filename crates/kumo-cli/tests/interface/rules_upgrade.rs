@@ -20,6 +20,14 @@ fn start_hub() -> TestNode {
     hub
 }
 
+/// The raises after which a node searches its history for the handoffs of versions 1 and 2.
+pub const RAISES: [fn(&mut TestNode); 2] = [raise_to_version_4, raise_to_newest_version];
+
+fn raise_to_newest_version(hub: &mut TestNode) {
+    assert_eq!(hub.run_json(&["rules", "upgrade"])["status"], "confirmed");
+    hub.write_confirmed(&[json!({"type": "kv.delete", "key": "absent"})]);
+}
+
 /// Raises the rules of the only `hub` as release 0.2.0 did. It restarts the hub to use the library.
 pub fn raise_to_version_4(hub: &mut TestNode) {
     assert!(hub.terminate());

@@ -8,7 +8,7 @@ use kumo_ledger_frozen::query::{
 use kumo_view::{Reason, Rows, ViewError, ViewReader};
 
 use crate::reason::NOT_FOUND;
-use crate::rows::{ReceiptRow, Table};
+use crate::rows::{Table, TransitLine, TransitRow};
 
 pub fn needs_check(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
     reader.rules_version() >= 4
@@ -31,10 +31,9 @@ fn create_search(
         return LegacyDeliverySearch::new(reader, operations);
     }
     LegacyDeliverySearch::with_lookup(reader, operations, |name, route| {
-        Ok(
-            Rows::get(reader, &Table::Transit.encode_key(&[name]))?.is_some()
-                || Rows::get(reader, &ReceiptRow::encode_key(name, route.to))?.is_some(),
-        )
+        let value = Rows::get(reader, &Table::Transit.encode_key(&[name]))?.unwrap_or_default();
+        Ok(TransitRow::decode(&value)
+            .is_ok_and(|row| row.get_quantity(&TransitLine::from_route(route, 0)) > 0))
     })
 }
 

@@ -284,7 +284,7 @@ impl<'a> PostingReplay<'a> {
 /// Returns whether the postings to the stock rows at `keys` may depend on the row `key`. It removes the transit lines
 /// of other stock, because the replay skips the entries that close them.
 pub fn trim_row(keys: &Range<Vec<u8>>, key: &Vec<u8>, value: &mut Option<Vec<u8>>) -> bool {
-    if key[0] == Table::Transit as u8
+    if (key[0] == Table::Transit as u8 || key[0] == Table::RejectedDispatch as u8)
         && let Some(Ok(mut row)) = value.as_deref().map(TransitRow::decode)
     {
         row.lines.retain(|line| {
@@ -294,7 +294,13 @@ pub fn trim_row(keys: &Range<Vec<u8>>, key: &Vec<u8>, value: &mut Option<Vec<u8>
         });
         *value = (!row.lines.is_empty()).then(|| row.encode().to_vec());
     }
-    let tables = [Table::Transit, Table::Receipts, Table::Decision].map(|table| table as u8);
+    let tables = [
+        Table::Transit,
+        Table::RejectedDispatch,
+        Table::Receipts,
+        Table::Decision,
+    ]
+    .map(|table| table as u8);
     keys.contains(key) || tables.contains(&key[0]) || key[0] >= kumo_view::FIRST_RESERVED_KEY_BYTE
 }
 

@@ -37,7 +37,7 @@ pub struct Operation<'a> {
     pub(crate) client_length: usize,
 }
 
-impl Operation<'_> {
+impl<'a> Operation<'a> {
     /// The operation's `type` in JSON.
     pub fn type_name(&self) -> &'static str {
         crate::json::find_type(self.type_tag).map_or("malformed", |found| found.name)
@@ -49,6 +49,36 @@ impl Operation<'_> {
             self.action,
             Action::Move(_) | Action::EndHandoff(_) | Action::Count(_)
         )
+    }
+
+    /// Returns the shipment's name and the movement, if the operation is a dispatch or an offer.
+    pub(crate) fn as_dispatch(&self) -> Option<(&'a [u8], &Movement<'a>)> {
+        match &self.action {
+            Action::Move(
+                movement @ Movement {
+                    kind: MovementKind::Dispatch(shipment),
+                    ..
+                },
+            ) => Some((shipment.name, movement)),
+            _ => None,
+        }
+    }
+
+    /// Returns the destination of an acceptance of rules version 2, which names no source.
+    pub(crate) fn get_sourceless_destination(&self) -> Option<StockKey<'a>> {
+        match self.action {
+            Action::EndHandoff(end) => end.destination,
+            _ => None,
+        }
+    }
+
+    /// Returns the `waybill` of a `shipment.dispatch`.
+    pub(crate) fn find_waybill(&self) -> Option<&'a [u8]> {
+        let fields = (self.type_tag == crate::tag::SHIPMENT_DISPATCH).then_some(self.fields)?;
+        crate::names::iter_fields(&fields[..self.client_length]).find_map(|field| match field {
+            (crate::tag::WAYBILL, kumo_log::field::Value::Bytes(waybill)) => Some(waybill),
+            _ => None,
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use super::SiteList;
-use crate::rows::{StockKey, TransitLine, WriterPeriod};
+use crate::rows::{StockKey, TransitLine, TransitRow, WriterPeriod};
 
 /// An operation that moves goods between stock, transit and loss accounts.
 #[derive(Clone)]
@@ -280,6 +280,17 @@ pub struct HandoffEnd<'a> {
 }
 
 impl<'a> HandoffEnd<'a> {
+    /// Returns the receipt of the only open line in the transit row `value` that fits.
+    pub(crate) fn find_receipt(&self, value: &'a [u8]) -> Option<Movement<'a>> {
+        let row = TransitRow::decode(value).ok()?;
+        let mut lines = row.open_lines().filter(|line| {
+            self.destination
+                .is_none_or(|key| key == line.stock_keys()[1])
+        });
+        let line = lines.next().filter(|_| lines.next().is_none())?;
+        Some(self.build_receipt(*line))
+    }
+
     /// Returns the receipt that ends `line`.
     #[inline(always)]
     pub fn build_receipt(&self, line: TransitLine<'a>) -> Movement<'a> {

@@ -65,6 +65,7 @@ impl<'a> Operation<'a> {
                     ),
                     None => Action::EndHandoff(HandoffEnd {
                         destination: Some(handoff.destination),
+                        quantity: end.quantity.or(Some(handoff.quantity)),
                         ..*end
                     }),
                 };

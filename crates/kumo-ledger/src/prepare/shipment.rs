@@ -5,9 +5,10 @@ use kumo_view::Slot;
 
 use super::Preparer;
 use crate::operation::{Action, Instance, Movement, MovementKind, Observed, Operation, Shipment};
-use crate::reason::NOT_FOUND;
+use crate::reason::{ALREADY_EXISTS, NOT_FOUND};
 use crate::rows::{EndedWaybill, ReceiptRow, RecountCauses, TransitRow, decode_record};
 use crate::rules::{compute_digests, quote_name};
+use crate::shipment_code::ShipmentCode;
 use crate::tag;
 
 /// Fills in the line of a `handoff.accept` or `handoff.cancel`, if exactly one in the transit row `value` fits it.
@@ -72,12 +73,25 @@ impl Preparer<'_> {
                 observed.recount_causes |= RecountCauses::EXCESS_GOODS;
             }
             let is_in_transit = self.executor.is_in_transit(slot, movement);
+            if !is_in_transit {
+                self.check_early_receipt(shipment, &row, observed);
+            }
             return self.observe_receipt(
                 movement,
                 shipment,
                 is_in_transit.then_some(&row),
                 observed,
             );
+        }
+        if let Some(shipment) = movement.shipment()
+            && self.is_received_code(shipment, &row)
+        {
+            self.executor.reject(ALREADY_EXISTS, || {
+                format!(
+                    "the code {} has been used; generate a new one",
+                    quote_name(shipment.name)
+                )
+            });
         }
         // Goods that have arrived left some time ago, perhaps before the source's last count.
         for (line, posting) in movement.transit_postings().zip(movement.postings()) {
@@ -91,6 +105,56 @@ impl Preparer<'_> {
         }
     }
 
+    /// Whether `shipment`, which has the transit `row`, is named by a code, and has both a dispatch and a receipt.
+    fn is_received_code(&mut self, shipment: Shipment<'_>, row: &TransitRow<'_>) -> bool {
+        ShipmentCode::parse(shipment.name).is_some()
+            && row.lines.iter().all(|line| line.quantity > 0)
+            && {
+                let receipts = self.find_receipts(shipment);
+                receipts.digests != 0 && !receipts.is_rejected
+            }
+    }
+
+    fn find_receipts(&mut self, shipment: Shipment<'_>) -> ReceiptRow {
+        let slot = self
+            .executor
+            .transaction
+            .resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
+        self.executor.read_receipts(slot)
+    }
+
+    /// Marks a receipt that the transit `row` does not cover as stray, unless the view has every receipt of its name.
+    fn check_early_receipt(
+        &mut self,
+        shipment: Shipment<'_>,
+        row: &TransitRow<'_>,
+        observed: &mut Observed,
+    ) {
+        let period = self.executor.period;
+        let problem = match ShipmentCode::parse(shipment.name).map(|code| code.find_period(period))
+        {
+            None if period < 2 && self.executor.context.writer.periods.rules_start() == 0 => return,
+            None => None,
+            Some(None) => Some("has wrong check digits; compare it with the waybill"),
+            Some(Some(code_period)) if code_period < period - 1 => {
+                Some("is not in transit, and so old that it has probably been received")
+            }
+            Some(_) if self.is_received_code(shipment, row) => {
+                Some("has been received or cancelled; reverse that entry if it is wrong")
+            }
+            Some(_) => return,
+        };
+        observed.recount_causes |= RecountCauses::STRAY_RECEIPT;
+        if let Some(problem) = problem {
+            self.executor.reject(NOT_FOUND, || {
+                format!(
+                    "the code {} {problem}; `precheck=false` saves the receipt anyway",
+                    quote_name(shipment.name)
+                )
+            });
+        }
+    }
+
     /// `covering_row` is the transit row, if it has everything that `receipt` expects.
     fn observe_receipt(
         &mut self,
@@ -99,11 +163,7 @@ impl Preparer<'_> {
         covering_row: Option<&TransitRow<'_>>,
         observed: &mut Observed,
     ) {
-        let slot = self
-            .executor
-            .transaction
-            .resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
-        let (earlier, period) = (self.executor.read_receipts(slot), self.executor.period);
+        let (earlier, period) = (self.find_receipts(shipment), self.executor.period);
         observed.counter = Some(earlier.count_since(period)).filter(|&count| count > 0);
         if earlier.count_since(period - 1) == 0 {
             if covering_row.is_none() {
@@ -112,7 +172,7 @@ impl Preparer<'_> {
             return;
         }
         let [repeats_expected, repeats_received] =
-            compute_digests(receipt).map(|digest| earlier.digests.contains(&digest));
+            compute_digests(receipt).map(|digest| earlier.digests & digest != 0);
         let is_new = covering_row.is_some_and(|row| {
             let mut lines = receipt.transit_postings().zip(receipt.lines.iter());
             let is_whole =

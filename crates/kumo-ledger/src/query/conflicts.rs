@@ -10,7 +10,7 @@ use super::{
     QueryError, convert_text, frozen, has_earlier_rules,
 };
 use crate::operation::{Action, MovementKind, Operation, decode_operations};
-use crate::rows::{Reservation, StockKey, Table, Task};
+use crate::rows::{AcceptanceSources, Reservation, StockKey, Table, Task, decode_record};
 use crate::{Ledger, format_operation};
 
 /// Lists unresolved conflicts by id. `site` matches any site that an operation names, also inside a batch.
@@ -113,8 +113,15 @@ pub(super) fn describe_conflict(
         goods: Vec::new(),
         tasks: Vec::new(),
     };
+    let value = rows.get(&AcceptanceSources::encode_key(conflict.id))?;
+    let sources: Option<AcceptanceSources> = value.as_deref().map(decode_record).transpose()?;
+    let mut sources = sources.unwrap_or_default().sites.into_iter();
     for operation in decode_operations(conflict.operation).unwrap_or_default() {
-        item.goods.extend(list_goods(rows, &operation)?);
+        let mut goods = list_goods(rows, &operation)?;
+        if let (Some(_), [goods]) = (operation.get_sourceless_destination(), &mut goods[..]) {
+            goods.from = sources.next().flatten();
+        }
+        item.goods.extend(goods);
         item.tasks.extend(find_task(rows, &operation)?);
     }
     Ok(item)

@@ -57,7 +57,7 @@ const MESSAGES: &[(RecountCauses, &str)] = &[
     ),
     (
         RecountCauses::STRAY_RECEIPT,
-        "Goods were received under a waybill that may belong to another shipment.",
+        "Goods were received under a waybill that may belong to another shipment, or may have been received before.",
     ),
     (
         RecountCauses::UNCERTAIN_TIME,

@@ -21,6 +21,9 @@ pub struct ShipmentItem {
     pub to: String,
     /// By item and lot.
     pub lines: Vec<ShipmentLine>,
+    /// The label in the dispatch, such as the number of a paper waybill.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waybill: Option<String>,
 }
 
 /// One lot of one item in a shipment.
@@ -55,6 +58,7 @@ impl From<HandoffItem> for ShipmentItem {
                 lot,
                 quantity,
             }],
+            waybill: None,
         }
     }
 }
@@ -91,7 +95,12 @@ pub fn list_shipments(
     }
     let site = NameFilter::new(site);
     list_rows(rows, &[Table::Transit as u8], request, |key, value| {
-        let ([name], mut lines) = (decode_key(key)?, TransitRow::decode(value)?.lines);
+        let (
+            [name],
+            TransitRow {
+                mut lines, waybill, ..
+            },
+        ) = (decode_key(key)?, TransitRow::decode(value)?);
         lines.retain(|line| line.quantity > 0 && site.matches_any([line.from, line.to]));
         let build_line = |line: &TransitLine<'_>| ShipmentLine {
             item: convert_text(line.item),
@@ -105,6 +114,7 @@ pub fn list_shipments(
             from: convert_text(lines[0].from),
             to: convert_text(lines[0].to),
             lines: lines.iter().map(build_line).collect(),
+            waybill: waybill.map(convert_text),
         })))
     })
 }

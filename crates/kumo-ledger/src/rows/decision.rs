@@ -24,3 +24,20 @@ impl DecisionRow {
         key
     }
 }
+
+/// A [record](super::decode_record) that the raise writes for an open conflict with acceptances of rules version 2,
+/// which name no source.
+#[derive(Default, Serialize, Deserialize)]
+pub struct AcceptanceSources {
+    /// The source of each such acceptance, if earlier rules knew it.
+    pub sites: Vec<Option<String>>,
+}
+
+impl AcceptanceSources {
+    /// Returns the key of the row for the conflict `id`.
+    pub fn encode_key(id: EntryId) -> [u8; 25] {
+        let mut key = DecisionRow::encode_key(id);
+        key[0] = super::Table::AcceptanceSources as u8;
+        key
+    }
+}

@@ -15,7 +15,7 @@ pub use kumo_ledger_frozen::formats::{StockKey, decode_key};
 use kumo_log::{DecodeError, codec};
 use serde::{Deserialize, Serialize};
 
-pub use self::decision::DecisionRow;
+pub use self::decision::{AcceptanceSources, DecisionRow};
 pub use self::policy::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
@@ -27,10 +27,14 @@ pub use self::transit::{EndedWaybill, ReceiptRow, TransitLine, TransitRow};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Table {
+    /// By [the id of a conflict](AcceptanceSources::encode_key): its [`AcceptanceSources`].
+    AcceptanceSources = b'A',
     /// By name: a [`HoldRow`].
     Hold = b'H',
     /// By item: an [`ItemRow`].
     Item = b'I',
+    /// By name: a [`TransitRow`] with the lines of the dispatches that are open conflicts.
+    RejectedDispatch = b'J',
     /// By item and lot: a [`LotRow`].
     Lot = b'L',
     /// By member: the [`SiteList`](crate::operation::SiteList) to which it is limited.

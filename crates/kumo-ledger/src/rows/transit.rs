@@ -55,6 +55,8 @@ pub struct TransitRow<'a> {
     pub stamp: u64,
     /// Ascending by [names](TransitLine::names). None has the quantity 0.
     pub lines: Vec<TransitLine<'a>>,
+    /// The label of the last dispatch that had one.
+    pub waybill: Option<&'a [u8]>,
 }
 
 impl<'a> TransitRow<'a> {
@@ -65,6 +67,9 @@ impl<'a> TransitRow<'a> {
         let mut line = TransitLine::default();
         while !value.is_empty() {
             line.quantity = decode_zigzag(read_varint(&mut value)?);
+            if line.quantity == 0 {
+                break;
+            }
             for (name, is_site) in [
                 (&mut line.from, true),
                 (&mut line.item, false),
@@ -78,7 +83,12 @@ impl<'a> TransitRow<'a> {
             }
             lines.push(line);
         }
-        Ok(Self { stamp, lines })
+        let waybill = Some(value).filter(|label| !label.is_empty());
+        Ok(Self {
+            stamp,
+            lines,
+            waybill,
+        })
     }
 
     /// A site that the previous line has too is stored as an empty name.
@@ -100,7 +110,36 @@ impl<'a> TransitRow<'a> {
             }
             previous = *line;
         }
+        if let Some(waybill) = self.waybill {
+            value.push(0);
+            value.extend_from_slice(waybill);
+        }
         value
+    }
+
+    /// Adds `sign` times `lines` to the row `value`, and encodes the open lines. The result is empty if there are none.
+    pub(crate) fn add_open_lines<'b>(
+        value: &[u8],
+        lines: impl Iterator<Item = TransitLine<'b>>,
+        sign: i64,
+    ) -> RowBuffer {
+        let mut row = TransitRow::decode(value).unwrap_or_default();
+        for line in lines {
+            row.add_posting(TransitLine {
+                quantity: sign * line.quantity,
+                ..line
+            });
+        }
+        row.lines.retain(|line| line.quantity > 0);
+        match row.lines.is_empty() {
+            true => RowBuffer::new(),
+            false => row.encode(),
+        }
+    }
+
+    /// Whether no account of `postings` would be negative after them.
+    pub(crate) fn covers(mut self, mut postings: impl Iterator<Item = TransitLine<'a>>) -> bool {
+        postings.all(|posting| self.add_posting(posting).1 >= 0)
     }
 
     /// The lines that are dispatched and not received.
@@ -148,9 +187,9 @@ pub struct ReceiptRow {
     pub period: i64,
     /// Their number.
     pub receipts: Counter,
-    /// Checksums of the goods that the last one expected, and of those that it received. Only the writer's node reads
-    /// these and `is_rejected`.
-    pub digests: [u8; 2],
+    /// A set of 7-bit checksums: those of the goods that each one expected and received, unless it is reversed. Only the
+    /// writer's node reads this and `is_rejected`.
+    pub digests: u128,
     /// Whether the last one was rejected.
     pub is_rejected: bool,
 }
@@ -166,29 +205,39 @@ impl ReceiptRow {
 
     /// Decodes the row's `value`.
     pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
-        let [period, current, digest, previous, difference, is_rejected] =
-            decode_integers(&mut value)?;
+        let [period, current, first_digest, previous, is_rejected] = decode_integers(&mut value)?;
+        let digests = value.iter().copied().chain([first_digest as u8]);
         Ok(Self {
             period: period as i64,
             receipts: Counter { current, previous },
-            digests: [digest as u8, (digest ^ difference) as u8],
+            // No checksum is 0.
+            digests: digests.fold(0, |set, digest| set | 1 << (digest & 0x7f)) & !1,
             is_rejected: is_rejected != 0,
         })
     }
 
     #[inline]
-    pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; 64]) -> &'a [u8] {
-        let [expected, received] = self.digests.map(u64::from);
+    pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; 192]) -> &'a [u8] {
+        let mut remaining_digests = self.digests;
+        let mut digests = std::iter::from_fn(|| {
+            let digest = remaining_digests.checked_ilog2()?;
+            remaining_digests ^= 1 << digest;
+            Some(digest as u8)
+        });
         let Counter { current, previous } = self.receipts;
+        let first_digest = digests.next().unwrap_or(0).into();
         let integers = [
             self.period as u64,
             current,
-            expected,
+            first_digest,
             previous,
-            expected ^ received,
             self.is_rejected.into(),
         ];
-        let length = encode_integers(&integers, false, buffer);
+        let mut length = encode_integers(&integers, self.digests.count_ones() > 1, buffer);
+        for digest in digests {
+            buffer[length] = digest;
+            length += 1;
+        }
         &buffer[..length]
     }
 

@@ -36,7 +36,8 @@ impl Executor<'_> {
             Mode::Reject(Reason::DUPLICATE) => causes |= RecountCauses::POSSIBLE_RETRY,
             Mode::Reject(_) => causes |= RecountCauses::REJECTED_ENTRY,
             Mode::Apply | Mode::Precheck => {
-                self.check_count(count, has_missed_count && !writer.is_outdated, &row);
+                self.check_count(count, has_missed_count && !writer.is_outdated);
+                self.check_reserved_goods(count, causes, &row);
                 let mut observed_balance = count.observed_balance.unwrap_or(row.balance);
                 if !causes.intersects(RecountCauses::CONCURRENT | RecountCauses::STALE_COUNT) {
                     observed_balance = row.balance;
@@ -56,15 +57,24 @@ impl Executor<'_> {
         self.write_stock(slot, &row);
     }
 
-    fn check_count(&mut self, count: &Count<'_>, is_concurrent: bool, row: &StockRow) {
+    fn check_count(&mut self, count: &Count<'_>, is_concurrent: bool) {
         if is_concurrent {
             self.reject(CONCURRENT_COUNT, || {
                 format!("{} has been counted since", describe_stock(count.stock))
             });
         }
-        // A flagged row must be countable.
+    }
+
+    /// The precheck refuses a `count` that would leave less than is reserved. `causes` are those that it sets.
+    fn check_reserved_goods(&mut self, count: &Count<'_>, causes: RecountCauses, row: &StockRow) {
+        // An exact count must be able to clear a flag, unless a client merely asked for that flag.
+        let is_recount = causes.is_empty()
+            && !(RecountCauses::STALE_COUNT | RecountCauses::REQUESTED)
+                .contains(row.recount_causes());
         let reserved = row.reserved.min(row.quantity());
-        if self.mode == Mode::Precheck && count.counted < reserved && !row.needs_recount() {
+        let balance =
+            row.balance + count.counted as i64 - count.observed_balance.unwrap_or(row.balance);
+        if self.mode == Mode::Precheck && balance.max(0) < reserved as i64 && !is_recount {
             self.reject(INSUFFICIENT_STOCK, || format!(
                 "{reserved} of {} are reserved; release them, or save the count without the precheck", describe_stock(count.stock)));
         }

@@ -9,7 +9,7 @@ use crate::operation::{
     Observed, Operation, Posting, Target, decode_operations,
 };
 use crate::reason::NOT_FOUND;
-use crate::rows::{DecisionRow, RecountCauses, TransitLine, WriterPeriod};
+use crate::rows::{DecisionRow, RecountCauses, TransitLine, TransitRow, WriterPeriod};
 
 /// The conflict of a decision's target.
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ struct Repost {
     sign: i64,
     is_void: bool,
     flags_every_row: bool,
-    /// Whether a receipt is posted only if its goods are in transit.
+    /// Whether a receipt is posted only if its goods are in transit, or in a rejected dispatch.
     needs_transit: bool,
     /// Whether the rows of a handoff's end are flagged through its offer.
     has_ended_offer: bool,
@@ -68,10 +68,14 @@ impl Executor<'_> {
             &decision.target,
         ) {
             (Some(conflict), _) => {
+                let target = Target::from_entry(conflict.operation);
                 if !self.is_rejected() {
                     self.transaction.delete(conflict_slot);
+                    self.flag_acceptance_sources(decision.id, &target);
+                    for operation in &target.operations {
+                        self.post_rejected_dispatch(operation, -1);
+                    }
                 }
-                let target = Target::from_entry(conflict.operation);
                 let rejection = conflict.outcome.decode(&crate::Ledger).reason();
                 if !target.operations.is_empty() {
                     // Another import may have recorded the same shelves, so its correction only flags them.
@@ -193,7 +197,9 @@ impl Executor<'_> {
     fn repost_operation(&mut self, operation: &Operation<'_>, repost: Repost) -> bool {
         let mut is_posted = false;
         match &operation.action {
-            Action::Move(movement) => is_posted = self.repost_movement(movement, repost),
+            Action::Move(movement) => {
+                is_posted = self.repost_movement(movement, operation.find_waybill(), repost)
+            }
             Action::Count(count) => {
                 self.check_site(count.stock.site);
                 self.repost_stock(
@@ -209,9 +215,15 @@ impl Executor<'_> {
             }
             Action::EndHandoff(end) => {
                 if repost.sign > 0 {
-                    self.visit_open_line(end, &mut |this, receipt| {
-                        is_posted = this.repost_movement(receipt, repost)
-                    });
+                    // A rejected offer of a reused name must not make the open line ambiguous.
+                    let transit = self
+                        .copy_transit(end.name)
+                        .map(|(_, value)| value)
+                        .unwrap_or_default();
+                    let values = [transit, self.copy_corrected_transit(end.name)];
+                    let receipt = values.iter().find_map(|value| end.find_receipt(value));
+                    is_posted =
+                        receipt.is_some_and(|receipt| self.repost_movement(&receipt, None, repost));
                 }
                 // No row could be flagged instead, so the precheck keeps the conflict open.
                 if self.mode == super::Mode::Precheck
@@ -220,7 +232,7 @@ impl Executor<'_> {
                     && end.destination.is_none()
                     && !repost.has_ended_offer
                 {
-                    self.reject(NOT_FOUND, || format!("no handoff named {} is open; correct its offer first, or resolve this conflict", super::quote_name(end.name)));
+                    self.reject(NOT_FOUND, || format!("no handoff named {} is open, and this node's history lacks its offer; correct this conflict on a hub, or resolve it", super::quote_name(end.name)));
                 }
                 end.destination
                     .inspect(|&key| self.flag_stock(key, RecountCauses::DECISION));
@@ -230,7 +242,12 @@ impl Executor<'_> {
         is_posted
     }
 
-    fn repost_movement(&mut self, movement: &Movement<'_>, mut repost: Repost) -> bool {
+    fn repost_movement(
+        &mut self,
+        movement: &Movement<'_>,
+        waybill: Option<&[u8]>,
+        mut repost: Repost,
+    ) -> bool {
         self.check_movement_sites(movement);
         if let Some(shipment) = movement.shipment().filter(|_| repost.sign != 0)
             && let Some((slot, _)) = self.copy_transit(shipment.name)
@@ -240,16 +257,23 @@ impl Executor<'_> {
             if is_receipt && repost.writer_period.period == EARLIER_RULES_PERIOD {
                 self.flag_route(movement, RecountCauses::DECISION);
             }
-            if is_receipt && repost.needs_transit && !self.is_in_transit(slot, movement) {
+            if is_receipt
+                && repost.needs_transit
+                && !TransitRow::decode(&self.copy_corrected_transit(shipment.name))
+                    .unwrap_or_default()
+                    .covers(movement.transit_postings())
+            {
                 repost.sign = 0;
             } else if repost.sign > 0 {
                 self.mark_return(shipment, movement);
+            } else if is_receipt {
+                self.remove_digests(shipment, movement);
             }
             let postings = movement.transit_postings().map(|line| TransitLine {
                 quantity: repost.sign * line.quantity,
                 ..line
             });
-            self.post_transit(slot, shipment.name, postings);
+            self.post_transit(slot, shipment.name, waybill, postings);
         }
         self.post_losses(movement, repost.sign);
         movement

@@ -8,8 +8,10 @@ use kumo_view::{Conflict, Reason, RequestPart, Rows, ViewError, Writer};
 
 use super::Executor;
 use crate::migration::LAST_PERIOD_WITH_EARLIER_ROWS;
-use crate::operation::{Action, Decision, Target};
-use crate::rows::{RecountCauses, StockKey, convert_identity, decode_key, decode_record};
+use crate::operation::{Action, Decision, Operation, Target};
+use crate::rows::{
+    AcceptanceSources, RecountCauses, StockKey, convert_identity, decode_key, decode_record,
+};
 
 /// The key of the row in which earlier rules record `request` of the member named `writer`, and its bit in that row.
 fn locate_request(writer: &[u8], request: RequestPart) -> (Vec<u8>, u64) {
@@ -90,6 +92,29 @@ impl Executor<'_> {
             }
         }
         names
+    }
+
+    /// Flags the source of each acceptance of version 2 in `target`, whose conflict `id` closes.
+    pub(super) fn flag_acceptance_sources(&mut self, id: EntryId, target: &Target<'_>) {
+        let slot = self
+            .transaction
+            .resolve_key(&AcceptanceSources::encode_key(id));
+        let Some(AcceptanceSources { sites }) = self.read_record(slot) else {
+            return;
+        };
+        self.transaction.delete(slot);
+        let destinations = target
+            .operations
+            .iter()
+            .filter_map(Operation::get_sourceless_destination);
+        for (destination, site) in destinations.zip(&sites) {
+            if let Some(site) = site {
+                self.flag_stock(
+                    destination.with_site(site.as_bytes()),
+                    RecountCauses::DECISION,
+                );
+            }
+        }
     }
 
     /// Whether the conflict `id` is open, or has left its rows in a tombstone.

@@ -9,6 +9,7 @@ pub(crate) mod earlier;
 mod keys;
 mod movement;
 mod policy;
+mod rejected_dispatch;
 mod reservation;
 mod task;
 mod transit;
@@ -185,7 +186,12 @@ impl<'a> Executor<'a> {
             RecountCauses::REJECTED_ENTRY,
             !can_conflict && reason != Reason::DUPLICATE,
         );
-        let _ = visit_operations(self.bytes, |operation| self.execute_operation(operation));
+        let _ = visit_operations(self.bytes, |operation| {
+            self.execute_operation(operation);
+            if can_conflict {
+                self.post_rejected_dispatch(operation, 1);
+            }
+        });
         if has_goods && !can_conflict {
             self.void_rejected_entry();
         }

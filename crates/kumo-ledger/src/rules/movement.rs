@@ -1,5 +1,7 @@
 //! The stock postings of movements, and the checks of claims.
 
+use kumo_view::Reason;
+
 use super::{Executor, Mode, describe_stock};
 use crate::operation::{EARLIER_RULES_PERIOD, Movement, MovementKind, Operation, Posting};
 use crate::reason::INSUFFICIENT_STOCK;
@@ -12,6 +14,12 @@ impl Executor<'_> {
         let mut causes = self.entry_causes | operation.observed.recount_causes;
         if movement.options.requests_recount {
             causes |= RecountCauses::REQUESTED;
+        }
+        // Its client was told that it applies, so the goods have left.
+        if matches!(self.mode, Mode::Reject(reason) if reason != Reason::DUPLICATE)
+            && self.is_guaranteed(operation)
+        {
+            causes |= RecountCauses::REJECTED_ENTRY;
         }
         self.check_movement_sites(movement);
         if !matches!(movement.kind, MovementKind::Stock) {
@@ -67,8 +75,7 @@ impl Executor<'_> {
         operation: &Operation<'_>,
         row: &mut StockRow,
     ) {
-        let is_completed = movement.options.is_completed
-            || (operation.observed.is_guaranteed && !self.is_refused_earlier_entry());
+        let is_completed = movement.options.is_completed || self.is_guaranteed(operation);
         let is_claim = posting.delta != 0 && (!is_completed || matches!(self.mode, Mode::Precheck));
         let (key, mut quantity) = (posting.key, posting.nominal_delta.unsigned_abs());
         let is_in_other_escrow = movement.reservation.is_none() && self.is_in_other_escrow(key);
@@ -127,8 +134,10 @@ impl Executor<'_> {
     }
 
     /// Versions 1 and 2 did not record whether a reservation covered an issue, but rejected it otherwise.
-    fn is_refused_earlier_entry(&self) -> bool {
-        self.writer_period.period == EARLIER_RULES_PERIOD
-            && self.transaction.is_rejected_by_writer()
+    #[inline(always)]
+    fn is_guaranteed(&self, operation: &Operation<'_>) -> bool {
+        operation.observed.is_guaranteed
+            && !(self.writer_period.period == EARLIER_RULES_PERIOD
+                && self.transaction.is_rejected_by_writer())
     }
 }

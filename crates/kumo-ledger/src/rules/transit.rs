@@ -17,8 +17,9 @@ const ROUTE_CAUSES: RecountCauses = RecountCauses::REPEATED_RECEIPT
     .union(RecountCauses::POSSIBLE_RETRY)
     .union(RecountCauses::EXCESS_GOODS);
 
-/// Returns the [digests](ReceiptRow::digests) of `receipt`. They do not depend on the order of its lines.
-pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u8; 2] {
+/// Returns the [digests](ReceiptRow::digests) of the expected and of the received goods of `receipt`.
+/// They do not depend on the order of its lines.
+pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u128; 2] {
     let mut digests = [0_u8; 2];
     for line in receipt.lines.iter() {
         let goods_hash = xxh3_64_with_seed(line.lot, xxh3_64_with_seed(line.item, 0));
@@ -28,7 +29,7 @@ pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u8; 2] {
                 & 0x7f;
         }
     }
-    digests
+    digests.map(|digest| 1 << digest.max(1))
 }
 
 impl Executor<'_> {
@@ -48,7 +49,15 @@ impl Executor<'_> {
             route_causes |= RecountCauses::REJECTED_ENTRY;
             let slot =
                 self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
-            let receipt_count = self.count_receipt(slot, Some(compute_digests(movement)));
+            let [expected_digest, received_digest] = compute_digests(movement);
+            let receipt_count = self.count_receipt(slot, expected_digest | received_digest);
+            // The writer could not rule out a repetition. The dispatch does, whenever it is ordered.
+            if causes.contains(RecountCauses::STRAY_RECEIPT) {
+                causes -= RecountCauses::STRAY_RECEIPT;
+                if transit_slot.is_some_and(|slot| !self.is_in_transit(slot, movement)) {
+                    self.mark_route(movement);
+                }
+            }
             if self.writer_period.is_outdated
                 || operation.observed.counter.unwrap_or(0) != receipt_count
             {
@@ -65,7 +74,12 @@ impl Executor<'_> {
         if !self.is_rejected() {
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
                 self.check_transit(slot, shipment, movement, needs_transit);
-                self.post_transit(slot, shipment.name, movement.transit_postings());
+                self.post_transit(
+                    slot,
+                    shipment.name,
+                    operation.find_waybill(),
+                    movement.transit_postings(),
+                );
                 self.mark_return(shipment, movement);
             }
             let line = movement.lines[0];
@@ -107,18 +121,31 @@ impl Executor<'_> {
     }
 
     /// Adds a receipt to the counter in `slot`, and returns the number of earlier ones since the writer period began.
-    fn count_receipt(&mut self, slot: Slot, digests: Option<[u8; 2]>) -> u64 {
+    fn count_receipt(&mut self, slot: Slot, digests: u128) -> u64 {
         let old_row = self.read_receipts(slot);
         let mut row = ReceiptRow {
             period: self.period,
             receipts: old_row.receipts.advance(self.period - old_row.period),
-            digests: digests.unwrap_or(old_row.digests),
+            digests: digests | old_row.digests,
             is_rejected: self.is_rejected(),
         };
         let receipt_count = row.count_since(self.writer_period.period);
         row.receipts.current += 1;
         self.transaction.put(slot, row.encode(&mut [0; _]));
         receipt_count
+    }
+
+    /// Lets the precheck accept the goods of the reversed `receipt` again.
+    pub(super) fn remove_digests(&mut self, shipment: Shipment<'_>, receipt: &Movement<'_>) {
+        let slot = self
+            .transaction
+            .resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
+        let (mut row, [expected_digest, received_digest]) =
+            (self.read_receipts(slot), compute_digests(receipt));
+        if row.digests != 0 {
+            row.digests &= !(expected_digest | received_digest);
+            self.transaction.put(slot, row.encode(&mut [0; _]));
+        }
     }
 
     pub(crate) fn read_receipts(&mut self, slot: Slot) -> ReceiptRow {
@@ -137,29 +164,36 @@ impl Executor<'_> {
 
     /// Returns the slot and a copy of the transit row of `name`, which the operation has not declared.
     pub(crate) fn copy_transit(&mut self, name: &[u8]) -> Option<(Slot, RowBuffer)> {
-        let slot = self.measure_row(|this| this.resolve_row(Table::Transit, &[name]))?;
+        self.copy_large_row(Table::Transit, name)
+    }
+
+    pub(super) fn copy_large_row(
+        &mut self,
+        table: Table,
+        name: &[u8],
+    ) -> Option<(Slot, RowBuffer)> {
+        let slot = self.measure_row(|this| this.resolve_row(table, &[name]))?;
         Some((slot, self.transaction.get(slot).unwrap_or_default().into()))
     }
 
     /// Whether the transit row in `slot` has everything that `receipt` expects.
     pub(crate) fn is_in_transit(&mut self, slot: Slot, receipt: &Movement<'_>) -> bool {
-        let mut row = self.read_transit(slot);
-        receipt
-            .transit_postings()
-            .all(|posting| row.add_posting(posting).1 >= 0)
+        self.read_transit(slot).covers(receipt.transit_postings())
     }
 
     pub(super) fn post_transit<'b>(
         &mut self,
         slot: Slot,
         name: &[u8],
+        waybill: Option<&[u8]>,
         postings: impl Iterator<Item = TransitLine<'b>>,
     ) {
         let old_value = RowBuffer::from_slice(self.transaction.get(slot).unwrap_or_default());
         let mut row = TransitRow::decode(&old_value).unwrap_or_else(|_| TransitRow {
             stamp: compute_row_stamp(name, self.context.id),
-            lines: Vec::new(),
+            ..TransitRow::default()
         });
+        row.waybill = waybill.or(row.waybill);
         for posting in postings {
             let (old_quantity, new_quantity) = row.add_posting(posting);
             self.add_quantity(new_quantity, 0);
@@ -211,16 +245,20 @@ impl Executor<'_> {
         }
     }
 
-    /// A return may cancel goods that an early receipt with a mistyped name has delivered. The mark flags both rows
-    /// for as long as they have an early receipt, whichever of the two is ordered first.
+    /// A return may cancel goods that an early receipt with a mistyped name has delivered, whichever is ordered first.
     pub(super) fn mark_return(&mut self, shipment: Shipment<'_>, movement: &Movement<'_>) {
         if movement.destination.is_some_and(|site| site != shipment.to) {
-            for key in movement
-                .transit_postings()
-                .flat_map(|posting| posting.stock_keys())
-            {
-                self.update_stock(key, &mut |_, row| row.may_have_stray_receipt = true);
-            }
+            self.mark_route(movement);
+        }
+    }
+
+    /// Flags the rows at both ends of `movement` for as long as they have an early receipt.
+    fn mark_route(&mut self, movement: &Movement<'_>) {
+        for key in movement
+            .transit_postings()
+            .flat_map(|posting| posting.stock_keys())
+        {
+            self.update_stock(key, &mut |_, row| row.may_have_stray_receipt = true);
         }
     }
 
@@ -234,32 +272,17 @@ impl Executor<'_> {
         }
     }
 
-    /// Calls `visit` with the receipt of the only open line that fits `end`, and returns whether there is one.
-    pub(super) fn visit_open_line(
-        &mut self,
-        end: &HandoffEnd<'_>,
-        visit: &mut dyn FnMut(&mut Self, &Movement<'_>),
-    ) -> bool {
+    #[inline(never)]
+    pub(super) fn end_handoff(&mut self, end: &HandoffEnd<'_>, operation: &Operation<'_>) {
+        let next_slot = self.next_slot.take();
         let value = self
             .copy_transit(end.name)
             .map(|(_, value)| value)
             .unwrap_or_default();
-        let row = TransitRow::decode(&value).unwrap_or_default();
-        let mut lines = row.open_lines().filter(|line| {
-            end.destination
-                .is_none_or(|key| key == line.stock_keys()[1])
-        });
-        let line = lines.next().filter(|_| lines.next().is_none());
-        line.inspect(|line| visit(self, &end.build_receipt(**line)))
-            .is_some()
-    }
-
-    #[inline(never)]
-    pub(super) fn end_handoff(&mut self, end: &HandoffEnd<'_>, operation: &Operation<'_>) {
-        let next_slot = self.next_slot.take();
-        let is_open = self.visit_open_line(end, &mut |this, receipt| {
-            this.execute_movement(receipt, operation)
-        });
+        let is_open = end
+            .find_receipt(&value)
+            .inspect(|receipt| self.execute_movement(receipt, operation))
+            .is_some();
         self.next_slot = next_slot;
         if !is_open || self.writer_period.period != EARLIER_RULES_PERIOD {
             self.reject(NOT_FOUND, || format!("no single handoff named {} is open; give its `from`, `to`, `item` and `quantity`, or use `shipment.receive`", quote_name(end.name)));
@@ -292,10 +315,11 @@ impl Executor<'_> {
                 )
             });
         }
-        self.post_transit(shipment_slot, shipment, lines.iter().copied());
+        self.post_transit(shipment_slot, shipment, None, lines.iter().copied());
         self.post_transit(
             receipt_slot,
             receipt,
+            None,
             lines.iter().map(|line| TransitLine {
                 quantity: -line.quantity,
                 ..*line
@@ -313,8 +337,8 @@ impl Executor<'_> {
                     .resolve_key(&ReceiptRow::encode_key(name, to))
             });
             let digests = self.read_receipts(receipt_slot).digests;
-            self.count_receipt(receipt_slot, None);
-            self.count_receipt(shipment_slot, Some(digests));
+            self.count_receipt(receipt_slot, 0);
+            self.count_receipt(shipment_slot, digests);
         }
         for key in lines.iter().flat_map(TransitLine::stock_keys) {
             self.update_stock(key, &mut |this, row| {

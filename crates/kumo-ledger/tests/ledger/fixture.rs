@@ -48,7 +48,9 @@ pub struct View {
     confirmed: Replay<'static>,
     history: BTreeMap<EntryId, OrderedOperation>,
     rules_version: u32,
-    /// 0 under earlier rules, and then the period plus 1.
+    /// The checkpoint count at which the current rules start: 0, or 1 after a raise.
+    rules_start: u64,
+    /// 0 under earlier rules, and then the period plus `rules_start`.
     checkpoint_count: u64,
 }
 
@@ -67,7 +69,8 @@ impl View {
             revoked_writer: None,
             history: BTreeMap::new(),
             rules_version,
-            checkpoint_count: (rules_version == RULES_VERSION).into(),
+            rules_start: (rules_version < RULES_VERSION).into(),
+            checkpoint_count: 0,
         }
     }
 
@@ -83,7 +86,7 @@ impl View {
             is_admin: name == "admin",
             is_confirmer: name == "hub",
             is_revoked: self.revoked_writer == Some(name),
-            periods: Periods::from_starts(1..=self.checkpoint_count),
+            periods: Periods::from_starts(self.rules_start..=self.checkpoint_count),
             ..Writer::new(PublicKey::default(), name, self.rules_version)
         }
     }

@@ -60,7 +60,10 @@ fn acceptance_that_repeats_a_delivery_before_the_raise_is_refused_or_flagged() {
             let mut view = view.clone();
             view.force("bo", build_handoff("accept", "WB-17", quantity));
             for site in ["north", "south"] {
-                assert_eq!(view.get_state(site).1, RecountCauses::REPEATED_RECEIPT);
+                assert_eq!(
+                    view.get_state(site).1,
+                    RecountCauses::REPEATED_RECEIPT | RecountCauses::STRAY_RECEIPT
+                );
             }
         }
         // Neither the next trip with this name nor an early receipt with another name is a repetition.
@@ -85,7 +88,10 @@ fn acceptance_of_a_handoff_that_was_cancelled_before_the_raise_flags() {
         view.write("bo", build_handoff_end("cancel", "WB-1"));
         view.raise_rules();
         view.force("bo", build_handoff("accept", "WB-1", 20));
-        assert_eq!(view.get_state("north").1, RecountCauses::REPEATED_RECEIPT);
+        assert_eq!(
+            view.get_state("north").1,
+            RecountCauses::REPEATED_RECEIPT | RecountCauses::STRAY_RECEIPT
+        );
     }
 }
 
@@ -221,14 +227,6 @@ fn open_conflicts_are_corrected_after_the_raise() {
         );
         view.raise_rules();
         view = view.with_stock(5);
-        if version == 1 {
-            let message = view.assert_refused(
-                "ana",
-                build_decision("conflict.correct", &conflicts[1]),
-                "not_found",
-            );
-            assert!(message.contains("correct its offer first"), "{message}");
-        }
         view.write(
             "ana",
             build_batch(

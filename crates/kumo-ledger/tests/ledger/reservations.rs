@@ -1,5 +1,6 @@
 //! Reservations, guarantees and escrow.
 
+use kumo_ledger::rows::RecountCauses;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -123,4 +124,34 @@ fn protected_stock_has_one_spender_for_each_unit() {
         (view.get_exact_balances(), get_reserved(&view)),
         ([3, 0], 0)
     );
+}
+
+#[test]
+fn stale_count_takes_no_reserved_goods() {
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_reservation("r", 80));
+    let build_stale_count = |shown_quantity| {
+        build_stock(
+            "count",
+            json!({"counted": 100, "observed_quantity": shown_quantity}),
+        )
+    };
+    // It would subtract 100.
+    view.assert_refused("cy", build_stale_count(200), "insufficient_stock");
+    view.write("cy", build_stale_count(99));
+    view.assert_refused("cy", build_count(0), "insufficient_stock");
+    view.write("bo", build_draw(80));
+}
+
+#[test]
+fn guaranteed_issue_of_a_revoked_writer_flags_its_row() {
+    let mut view = View::new().with_stock(10);
+    view.write("ana", build_reservation("r", 6));
+    view.confirm_entries();
+    let draw = view.write_offline("bo", build_draw(4));
+    view.revoked_writer = Some("bo");
+    assert_eq!(view.merge(&draw), "writer_revoked");
+    assert_eq!(view.get_state("north"), (10, RecountCauses::REJECTED_ENTRY));
+    view.write("ana", build_decision("conflict.correct", &draw));
+    assert_eq!(view.get_state("north").0, 6);
 }

@@ -1,4 +1,4 @@
-//! Deliveries of rules version 1 that the precheck's search of history misses. Each test is expected to fail.
+//! A delivery of rules version 1 has no row. Its repetition is refused from history, or else flagged.
 
 use serde_json::{Value, json};
 
@@ -20,7 +20,7 @@ fn start_with_counted_legacy_delivery() -> TestNode {
         build_step("offer", 200),
         json!({"type": "handoff.accept", "handoff": "WB-17"}),
     ]);
-    crate::rules_upgrade::raise_to_version_4(&mut hub);
+    super::raise_to_newest_version(&mut hub);
     hub.write_confirmed(&[("port", 800), ("ward", 200)].map(|(site, counted)| {
         json!({"type": "stock.count", "site": site, "item": "insulin", "counted": counted})
     }));
@@ -34,8 +34,7 @@ fn get_ward_row(node: &TestNode) -> Value {
 }
 
 #[test]
-#[should_panic(expected = "the waybill counts twice")]
-fn known_issue_a_delivery_of_the_first_rules_counts_twice_after_another_trip() {
+fn a_delivery_of_the_first_rules_is_refused_after_another_trip() {
     let hub = start_with_counted_legacy_delivery();
     hub.write_confirmed(&["offer", "accept"].map(|verb| build_step(verb, 50)));
     assert_eq!(get_ward_row(&hub)["quantity"], 250);
@@ -49,8 +48,7 @@ fn known_issue_a_delivery_of_the_first_rules_counts_twice_after_another_trip() {
 }
 
 #[test]
-#[should_panic(expected = "the waybill counts twice, and has no flag")]
-fn known_issue_a_delivery_of_the_first_rules_counts_twice_on_a_pruned_device() {
+fn a_repeated_delivery_of_the_first_rules_is_flagged_on_a_pruned_device() {
     let hub = start_with_counted_legacy_delivery();
     hub.write_until_snapshot();
     let device = hub.start_member("device", &["writer"]);

@@ -224,12 +224,6 @@ impl World {
         {
             return Ok(());
         }
-        // The correction of an earlier version's receipt posts nothing if it precedes that of the dispatch.
-        if (self.fleet.iter_confirmed_outcomes())
-            .any(|outcome| outcome == Outcome::Rejected(reason::NOT_FOUND))
-        {
-            return Ok(());
-        }
         self.statistics.add_events("compared transits", 1_u64);
         let rows = iter_table(self.fleet.confirmed_view(), Table::Transit as u8);
         let actual: i64 = rows

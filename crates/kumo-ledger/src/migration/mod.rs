@@ -1,5 +1,7 @@
 //! Converts the rows of rules versions 1 to 4. The result is hashed into the view's digest, so it is part of the rules.
 
+mod conflicts;
+
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
@@ -8,6 +10,7 @@ use kumo_ledger_frozen::query::{HandoffItem, PageRequest, QueryError, list_early
 use kumo_log::codec;
 use kumo_view::{FIRST_RESERVED_KEY_BYTE, RowWriter, Rows, ViewError};
 
+use self::conflicts::OpenConflicts;
 use crate::operation::EARLIER_RULES_PERIOD;
 use crate::rows::{
     EndedWaybill, RecountCauses, Reservation, StockRow, Table, Task, TransitLine, TransitRow,
@@ -37,6 +40,12 @@ pub(crate) fn migrate_rows(
     write_row: &mut RowWriter<'_>,
 ) -> Result<(), ViewError> {
     let mut early_receipts = EarlyReceipts::load(rows)?;
+    let OpenConflicts {
+        new_rows,
+        ended_offers,
+        losses,
+    } = OpenConflicts::load(rows)?;
+    early_receipts.add_items(ended_offers);
     early_receipts.write_transit_rows(rows, write_row)?;
     let convert_stock = |key: &[u8], value: Option<&[u8]>| {
         let is_counted = rows
@@ -61,9 +70,9 @@ pub(crate) fn migrate_rows(
             _ if is_in(Table::Transit) => Some(convert_handoff(key, value)?.encode().to_vec()),
             _ if is_in(Table::Task) => Some(convert_task(key, value)?),
             _ if is_in(Table::Reservation) => Some(convert_reservation(value)?),
-            _ if is_in(Table::Loss) => Some(frozen::Balance::decode(value)?.quantity as i64)
-                .filter(|&loss| loss > 0)
-                .map(|loss| codec::encode(&loss)),
+            _ if is_in(Table::Loss) => encode_loss(
+                frozen::Balance::decode(value)?.quantity + losses.get(key).unwrap_or(&0),
+            ),
             _ => None,
         };
         if converted.as_deref() != Some(value) {
@@ -98,10 +107,29 @@ pub(crate) fn migrate_rows(
             write_row(key, convert_stock(key, None)?.as_deref());
         }
     }
+    for (key, &loss) in &losses {
+        if rows.get(key)?.is_none() {
+            write_row(key, encode_loss(loss).as_deref());
+        }
+    }
+    for (key, value) in &new_rows {
+        write_row(key, Some(value));
+    }
     Ok(())
 }
 
+fn encode_loss(loss: u64) -> Option<Vec<u8>> {
+    (loss > 0).then(|| codec::encode(&(loss.min(crate::MAX_QUANTITY) as i64)))
+}
+
 impl EarlyReceipts {
+    fn add_items(&mut self, items: Vec<HandoffItem>) {
+        for item in items {
+            let key = Table::Transit.encode_key(&[item.handoff.as_bytes()]);
+            self.by_transit_key.entry(key).or_default().push(item);
+        }
+    }
+
     fn load(rows: &dyn Rows) -> Result<Self, ViewError> {
         let (mut receipts, mut cursor) = (Self::default(), None);
         loop {
@@ -113,13 +141,7 @@ impl EarlyReceipts {
                 QueryError::View(error) => error,
                 _ => kumo_log::DecodeError::Invalid("cursor of early receipts").into(),
             })?;
-            for item in page.items {
-                receipts
-                    .by_transit_key
-                    .entry(Table::Transit.encode_key(&[item.handoff.as_bytes()]))
-                    .or_default()
-                    .push(item);
-            }
+            receipts.add_items(page.items);
             cursor = page.next;
             if cursor.is_none() {
                 return Ok(receipts);
@@ -227,7 +249,7 @@ fn convert_handoff<'a>(key: &[u8], value: &'a [u8]) -> Result<TransitRow<'a>, Vi
     let old = frozen::Handoff::decode(value)?;
     let mut row = TransitRow {
         stamp: convert_stamp(key, old.stamp, old.id)?,
-        lines: Vec::new(),
+        ..TransitRow::default()
     };
     row.add_posting(TransitLine::from_route(old.route, old.quantity as i64));
     Ok(row)
