@@ -11,12 +11,24 @@
 
 | Kind | Where it ends | Why it stays |
 | --- | --- | --- |
-| Unconfirmed rows on a full disk | The node refuses local writes once they exceed their budget (`local_writes_are_refused_while_a_full_disk_keeps_the_tail_above_its_budget`). Those of entries that it has already stored stay in memory, which can run out before the view stops with an error at 2 GiB. `known_issue_a_tail_on_a_full_disk_takes_bounded_memory` shows the growth. | Stopping at the budget of 64 MiB would take the view from an offline device that has the memory. |
 | 9 bytes per anchored entry | A gigabyte takes over 100 million unconfirmed entries. Confirmation frees it. | [Two designs](../ordering.md) were not built. |
 | Own receipts | They take disk space, a few bytes each. | A receipt must stay readable. |
 | A stock card replays all handoffs | It gets slower. A pruned device answers 503 `hub_busy` if its hub needs over 60 s. | [An acceptance names no item](../audit.md). |
 
-The last three have no test.
+These have no test.
 
-An attempt stopped the view on a full disk at four times the overlay's budget. The test's view then had 0 of its 768 entries, so it
-was undone. Without a disk, the rows have no other storage. Recomputing one on demand executes the earlier entries, which needs their rows too.
+## Rows on a full disk (fixed)
+
+Rows that the disk refused stayed in memory: unconfirmed ones up to 2 GiB, and confirmed ones without a limit.
+
+| Option | Result |
+| --- | --- |
+| Fail the round at four times the budget | Undone. Each retry discarded the overlay, and executed the tail again. |
+| Recompute a row on demand | Not built. That executes the earlier entries, which needs their rows too. |
+| Publish the prefix of the order that fits | Not built. It can lack a saved write of the node itself. |
+| **Pause the round at 1.5 times the budget** | Chosen. The published view stays, with every local write, and the round continues where it stopped. |
+
+Local writes are refused at the budget itself, so a restart can apply them all again. A node that restarts with more entries of other
+writers than fit has no view until it has disk space. In `a_view_on_a_full_disk_pauses_in_bounded_memory_until_there_is_space`, 48 MiB of
+rows allocated 210 MiB before, and less than 24 now. The confirmed side has
+`confirmed_changes_that_cannot_be_flushed_pause_the_view_until_there_is_space`.

@@ -12,7 +12,8 @@ use kumo_store::{
 pub struct ViewConfig {
     /// Unconfirmed entries spill to disk once their records in memory exceed this size.
     pub overlay_bytes: usize,
-    /// Local writes are refused while those records exceed this size, and the disk accepts no spill.
+    /// Local writes are refused while those records exceed this size, and the disk accepts no spill. At 1.5 times this
+    /// size of records or of confirmed changes, the view pauses until the disk accepts them.
     pub unspilled_bytes: usize,
     /// Confirmed changes are committed to the store once they exceed this size, or a quarter of it in an idle view.
     pub unflushed_bytes: usize,

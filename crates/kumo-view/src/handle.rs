@@ -45,7 +45,7 @@ pub struct ViewStatus {
     pub legacy_change_checkpoint_count: u64,
     /// The memory of the unconfirmed entries' records.
     pub overlay_bytes: usize,
-    /// Whether that exceeds [`ViewConfig::unspilled_bytes`](crate::ViewConfig::unspilled_bytes).
+    /// Whether that exceeds [`ViewConfig::unspilled_bytes`](crate::ViewConfig::unspilled_bytes), or the view has paused.
     pub is_overlay_full: bool,
     /// Whether unconfirmed entries are spilled to disk.
     pub is_spilled: bool,

@@ -6,6 +6,7 @@
 
 mod confirm;
 mod maintenance;
+mod memory_limit;
 mod scheduler;
 mod tail;
 mod target;
@@ -179,6 +180,7 @@ impl ViewWorker {
         self.retry_deadline = None;
         match self.round.as_ref().map(|round| round.phase) {
             None => self.run_maintenance(now, self.new_entries_deadline),
+            Some(_) if self.is_at_memory_limit() => self.wait_for_disk_space(now),
             Some(Phase::Confirm) => self.advance_confirmed(now),
             Some(Phase::Deferred(_)) => self.check_deferral(now),
             Some(Phase::Apply) => self.advance_tail(now),
@@ -312,7 +314,8 @@ impl ViewWorker {
             self.status.flushed_checkpoint_count = self.confirmed.flushed_checkpoint_count();
         }
         self.status.overlay_bytes = self.overlay.memory_bytes();
-        self.status.is_overlay_full = self.status.overlay_bytes > self.config.unspilled_bytes;
+        self.status.is_overlay_full =
+            self.status.overlay_bytes > self.config.unspilled_bytes || self.is_at_memory_limit();
         self.status.is_spilled = self.overlay.has_written_segment();
         self.status.is_reorder_deferred =
             (self.round.as_ref()).is_some_and(|round| matches!(round.phase, Phase::Deferred(_)));

@@ -21,8 +21,6 @@ const MAX_UNLOCKED_ATTEMPTS: usize = 3;
 const MAX_PART_ENTRIES: usize = 16_384;
 /// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
-/// While the disk accepts no spill, the view stops at this size of its overlay, whose offsets have 32 bits.
-const MAX_UNSPILLED_BYTES: usize = 2 << 30;
 
 impl ViewWorker {
     /// Orders the target's tail, and undoes the overlay to the first changed position.
@@ -171,6 +169,9 @@ impl ViewWorker {
         let mut reader = order.open_reader(start);
         let mut limit = ExecutionLimit::new(self.config.execution_bytes);
         while self.overlay.end() < end {
+            if self.is_at_memory_limit() {
+                return Ok(false);
+            }
             let position = self.overlay.end();
             if reader.position() != position {
                 reader = order.open_reader(position);
@@ -207,12 +208,6 @@ impl ViewWorker {
             } else if self.overlay.memory_bytes() > budget && may_spill {
                 self.spill_overlay(now)?;
             }
-            let byte_count = self.overlay.memory_bytes();
-            if byte_count > MAX_UNSPILLED_BYTES && !self.maintenance.can_write(now) {
-                return Err(ViewError::Load(format!(
-                    "unconfirmed entries take {byte_count} bytes of memory, and the disk accepts no writes"
-                )));
-            }
         }
         self.maintenance.record_entries((end - start) as usize);
         Ok(end == order.length())
@@ -243,7 +238,9 @@ impl ViewWorker {
             // Spilling waits for the disk, so it is not done while local writes wait.
             let may_spill = held_lock.is_none() && self.maintenance.can_write(now);
             self.add_local_writes(previous.as_deref())?;
-            self.apply_tail(u64::MAX, may_spill, now)?;
+            if !self.apply_tail(u64::MAX, may_spill, now)? {
+                return Ok(());
+            }
             let next = self.build_published();
             if let Some(previous) = &previous {
                 // A write depends on the earlier ones, so it moves none of them.

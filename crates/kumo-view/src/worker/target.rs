@@ -24,6 +24,7 @@ impl ViewWorker {
         match round.phase {
             Phase::Confirm => false,
             Phase::Deferred(deadline) => now >= deadline || has_new_checkpoints(),
+            Phase::Apply if self.is_at_memory_limit() => has_new_checkpoints(),
             Phase::Apply => self.is_work_obsolete(self.describe_tail_work().entry_count),
         }
     }

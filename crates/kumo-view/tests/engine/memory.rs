@@ -1,9 +1,17 @@
 //! The view's memory stays near its budgets, whatever its entries read and write.
 
-use kumo_view::{Rows, ViewConfig, ViewKind};
+use std::sync::Arc;
+
+use kumo_store::view_store::{
+    Ingestion, IngestionMode, MemoryViewStore, StoreSnapshot, ViewStore, ViewStoreError,
+};
+use kumo_store::{FileSystem, MemoryFileSystem};
+use kumo_view::{Rows, ViewConfig, ViewKind, ViewStores, open_view};
 
 use crate::{
-    application::{CHECK_ROWS, ERASE, ERASE_ROWS, ERASE_UNDECLARED_ROWS, FILL_ROWS, GROW},
+    application::{
+        Accounts, CHECK_ROWS, ERASE, ERASE_ROWS, ERASE_UNDECLARED_ROWS, FILL_ROWS, GROW,
+    },
     check::check_converged,
     world::{LOCAL_MEMBER, NEAR, World, create_keypair},
 };
@@ -194,21 +202,114 @@ fn undoing_the_deletion_of_many_large_rows_takes_bounded_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the view allocated")]
-fn known_issue_a_tail_on_a_full_disk_takes_bounded_memory() {
+fn a_view_on_a_full_disk_pauses_in_bounded_memory_until_there_is_space() {
     let mut world = create_world();
+    world.append_operations(2, 0, &[[GROW, 9, 9, 1]]);
+    world.run_until_published();
+    let digest = world.read(ViewKind::Latest).digest();
     world.file_system.set_free_bytes(Some(0));
     append_large_rows(&mut world);
     let peak_bytes = allocation_counter::measure(|| {
-        world.set_target();
-        world.run_until_idle();
+        for _ in 0..100 {
+            world.now += std::time::Duration::from_secs(60);
+            world.set_target();
+            world.run_until_idle();
+        }
     })
     .bytes_max;
-    assert_eq!(world.read(ViewKind::Latest).length(), 768);
     assert!(
         peak_bytes < MAX_PEAK_BYTES,
         "the view allocated {peak_bytes} bytes"
     );
+    assert_eq!(world.read(ViewKind::Latest).digest(), digest);
+    let error = world.handle.get_status().last_error.unwrap();
+    assert!(error.contains("memory limit"), "{error}");
+
+    world.file_system.set_free_bytes(None);
+    world.now += std::time::Duration::from_secs(60);
+    world.run_until_idle();
+    assert_eq!(world.read(ViewKind::Latest).length(), 769);
+    check_converged(&mut world);
+}
+
+/// A store that refuses ingestions while its file system is full.
+struct LimitedStore(MemoryViewStore, MemoryFileSystem);
+
+impl ViewStore for LimitedStore {
+    fn snapshot(&self) -> Arc<dyn StoreSnapshot> {
+        self.0.snapshot()
+    }
+
+    fn begin_ingestion(
+        &mut self,
+        mode: IngestionMode,
+    ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError> {
+        match self.1.get_free_bytes()? {
+            0 => Err(ViewStoreError::Io(std::io::ErrorKind::StorageFull.into())),
+            _ => self.0.begin_ingestion(mode),
+        }
+    }
+
+    fn compact(&mut self) -> Result<bool, ViewStoreError> {
+        self.0.compact()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.0.size_bytes()
+    }
+}
+
+#[test]
+fn confirmed_changes_that_cannot_be_flushed_pause_the_view_until_there_is_space() {
+    let mut world = create_world();
+    let stores = ViewStores {
+        confirmed: Box::new(LimitedStore(
+            MemoryViewStore::new(),
+            world.file_system.clone(),
+        )),
+        ..ViewStores::in_memory()
+    };
+    world.config.step_entry_count = 16;
+    (world.handle, world.worker) = open_view(
+        world.config,
+        Arc::new(Accounts),
+        stores,
+        world.history.clone(),
+    );
+    world.file_system.set_free_bytes(Some(0));
+    append_large_rows(&mut world);
+    while world.confirm_entries(NEAR, 16) {}
+    world.set_target();
+    let peak_bytes = allocation_counter::measure(|| {
+        for _ in 0..100 {
+            world.now += std::time::Duration::from_secs(60);
+            world.run_until_idle();
+        }
+    })
+    .bytes_max;
+    assert!(
+        peak_bytes < MAX_PEAK_BYTES,
+        "the view allocated {peak_bytes} bytes"
+    );
+
+    world.file_system.set_free_bytes(None);
+    world.now += std::time::Duration::from_secs(60);
+    world.run_until_idle();
+    assert_eq!(world.read(ViewKind::Confirmed).length(), 768);
+    check_converged(&mut world);
+}
+
+#[test]
+fn checkpoints_end_the_pause_of_a_tail_that_cannot_be_spilled() {
+    let mut world = create_world();
+    world.file_system.set_free_bytes(Some(0));
+    append_large_rows(&mut world);
+    world.set_target();
+    world.run_until_idle();
+    assert!(world.handle.get_status().last_error.is_some());
+    while world.confirm_entries(NEAR, 64) {}
+    world.run_until_published();
+    assert_eq!(world.read(ViewKind::Confirmed).length(), 768);
 }
 
 #[test]
