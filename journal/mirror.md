@@ -33,10 +33,23 @@ Neither version stayed within 10 ms at p99 under that load, and no idle machine 
 Padding keeps the file's length out of most fsyncs. The first version of it more than tripled the writes, probably because Linux
 cached the zeros as one large folio. The mirror takes 380 bytes per single write: 3 MB for four days.
 
+## A full disk
+
+At first the WAL could accept a write that the mirror then refused, and the client got a receipt for one copy.
+
+| Option | Result |
+| --- | --- |
+| Fail the sync | Not built. Storage would stop until a restart, and every write at the limit would be `possibly_saved`. |
+| Have each sync leave a fixed amount of padding | Not built. One write can have 16 MiB. |
+| **Reserve the frame's space before the WAL's append** | Chosen. The core thread takes the file's lock once per 64 KiB, and a replacement of the file keeps the reservation. |
+
+A reservation does not cover a copy-on-write file system, or a retry after a crash between the two fsyncs. Group commit therefore also turns
+each receipt of unconfirmed entries into a `possibly_saved` error while the mirror is incomplete. The tests are
+`every_write_that_is_acknowledged_before_the_disk_fills_survives_the_loss_of_the_wal` and
+`a_retry_is_not_acknowledged_while_a_full_disk_keeps_its_write_out_of_the_mirror`. The simulator no longer excuses a loss after a full disk.
+
 ## Limits
 
-- The WAL can accept a write that a full disk keeps out of the mirror. Reserving the space first would make the core thread share the
-  file with a running sync. The slot records that the mirror is incomplete, and later syncs complete it.
 - Damage to the mirror is found only at a start, like most damage to the WAL.
 - Other writers' entries are not mirrored, so an own write can still lose a dependency ([K18](bugs/k18.md)).
 

@@ -13,3 +13,9 @@
   would decide.
 - **Limit.** A log's id does not reveal its writer. If no hub has any part or announcement of a log, and every dependent writer has lost its
   copy, nobody can know of another one. A hub of an earlier release keeps its old advice.
+
+## A waived entry that turns up (no fix exists)
+
+A write `w` depends on an entry `d` that every reachable node lacks. In the first execution, no copy of `d` exists. In the second, a
+device that is switched off has one. The hubs receive the same messages in both until the admin waives `d`. The first requires them to
+confirm `w`, by P1, so they do in the second too. By P2, `d` can then only follow `w`, or become a conflict if its index was waived.

@@ -123,7 +123,9 @@ impl From<RequestError> for ApiError {
             RequestError::Change(_) | RequestError::ItemCount(_) => {
                 return Self::bad_request(error);
             }
-            RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
+            RequestError::Storage(_) | RequestError::MirrorIncomplete => {
+                (StatusCode::INSUFFICIENT_STORAGE, "storage_failed")
+            }
             RequestError::HistoryMissing(_) | RequestError::UnlinkedHistory(_) => {
                 return Self::pruned(error);
             }

@@ -56,7 +56,9 @@ impl NodeError {
             self,
             Self::PossiblySaved(_)
                 | Self::Request(
-                    RequestError::PromotionPending { .. } | RequestError::PromotionAbandoned { .. }
+                    RequestError::PromotionPending { .. }
+                        | RequestError::PromotionAbandoned { .. }
+                        | RequestError::MirrorIncomplete
                 )
                 | Self::Receipt(_)
         )

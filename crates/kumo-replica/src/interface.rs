@@ -472,6 +472,11 @@ pub enum RequestError {
     /// The disk is full or failed. After a failed sync, the write may or may not have been saved.
     #[error("{0}")]
     Storage(String),
+    /// The write is saved and takes effect, but the disk has refused its second copy.
+    #[error(
+        "the disk has refused the second copy of this node's unconfirmed writes; free disk space, and retry with the same idempotency key"
+    )]
+    MirrorIncomplete,
     /// An export needs the checkpoints at these indexes.
     #[error(
         "checkpoints {start} to {last} are pruned, missing or damaged on this node; export on a hub that has them, or pass --from-checkpoint {end} to leave them out",

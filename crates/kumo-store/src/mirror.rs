@@ -10,7 +10,7 @@ use kumo_log::batch::{self, Batch, split_runs};
 use kumo_log::{LogId, Run, codec};
 
 use crate::error::StoreError;
-use crate::frame::{FrameBuffer, FrameFile, FrameScanner, SECTOR_LENGTH, Scanned};
+use crate::frame::{FrameBuffer, FrameFile, FrameScanner, HEADER_LENGTH, SECTOR_LENGTH, Scanned};
 use crate::wal::{RecordChange, WalPosition};
 
 /// The frame kind whose payload is a WAL position and record changes, followed by a batch's bytes or by nothing.
@@ -44,8 +44,8 @@ pub(crate) struct MirrorUpdate {
     pub writes: Vec<MirrorWrite>,
     /// Whether the file lacks nothing but `writes`.
     pub is_complete: bool,
-    /// The file grows in multiples of this, so that most fsyncs write no metadata.
-    pub allocation_bytes: u64,
+    /// The part of the file's reservation that was made for `writes`.
+    pub reserved_bytes: u64,
 }
 
 /// The result of a [`MirrorUpdate`].
@@ -69,6 +69,15 @@ impl MirrorContent {
             })
             .collect()
     }
+}
+
+/// The greatest length of the frame of a write with `changes` and `batch`, at any WAL position.
+pub(crate) fn compute_max_frame_length(changes: &[RecordChange], batch: &[u8]) -> u64 {
+    let wal_end = WalPosition {
+        segment: u64::MAX,
+        offset: u64::MAX,
+    };
+    (HEADER_LENGTH + codec::encode(&(wal_end, changes)).len() + batch.len()) as u64
 }
 
 /// Encodes `writes` as frames from the file offset `offset` on.

@@ -259,17 +259,20 @@ impl Storage {
         changes: Vec<RecordChange>,
         is_local: bool,
     ) -> Result<Insertion, StoreError> {
-        let (sequence, own_runs) = (self.sequence + 1, self.select_own_runs(&batch, &changes));
+        let sequence = self.sequence + 1;
+        let own_runs = self.run_write(|storage| storage.reserve_own_runs(&batch, &changes))?;
         let insertion = self.change_tail(|tail, wal, _| {
             let id = wal.get_next_batch_id();
             let insertion = tail.append_batch(wal, batch, changes)?;
             (tail.unsynced_local_ids).extend(is_local.then_some((sequence, id)));
             Ok(insertion)
-        })?;
-        if let Some(runs) = own_runs {
-            self.queue_own_runs(runs);
+        });
+        match own_runs {
+            Some(runs) if insertion.is_ok() => self.queue_own_runs(runs),
+            Some(_) => self.release_spare_space(),
+            None => {}
         }
-        Ok(insertion)
+        insertion
     }
 
     /// The branches that were in the WAL at the start, and that the chain contradicts.

@@ -55,6 +55,8 @@ pub(crate) struct SyncedEndFile {
     slot: Slot,
     /// The offset of the mirror's next frame.
     mirror_end: u64,
+    /// The file has at least this many allocated bytes after `mirror_end`, and so has each file that replaces it.
+    reserved_bytes: u64,
     /// The index in [`SLOT_OFFSETS`] of the next write.
     pair_index: usize,
     valid_slot_count: usize,
@@ -98,6 +100,7 @@ impl SyncedEndFile {
             file,
             slot: first.1.max(second.1).unwrap_or_default(),
             mirror_end: scan.end.max(MIRROR_START),
+            reserved_bytes: 0,
             pair_index: usize::from(second < first),
             valid_slot_count,
             has_flag,
@@ -135,6 +138,25 @@ impl SyncedEndFile {
         self.has_flag && self.valid_slot_count < 2
     }
 
+    /// Allocates disk space for `byte_count` more bytes of frames.
+    pub fn reserve_space(&mut self, byte_count: u64) -> Result<(), StoreError> {
+        // Without a valid slot, the next sync replaces the file.
+        if let Some(file) = self.file.as_ref().filter(|_| self.valid_slot_count > 0) {
+            let length = file.get_length()?;
+            (file.write_zeros(length..self.mirror_end + self.reserved_bytes + byte_count))
+                .inspect_err(|_| drop(file.truncate(length)))?;
+        }
+        self.reserved_bytes += byte_count;
+        Ok(())
+    }
+
+    /// Frees `byte_count` bytes of the reservation.
+    pub fn release_space(&mut self, byte_count: u64) -> Result<(), StoreError> {
+        self.reserved_bytes -= byte_count;
+        let length = self.mirror_end + self.reserved_bytes;
+        (self.file.iter()).try_for_each(|file| file.truncate(length.min(file.get_length()?)))
+    }
+
     /// Durably applies `update` and records `end`. Only a failed fsync is an error: the WAL is already durable, so a
     /// shortage of space or descriptors must not stop the storage.
     pub fn write_update(
@@ -147,6 +169,7 @@ impl SyncedEndFile {
             end: None,
             is_replacement_refused: update.replacement.is_some(),
         };
+        self.reserved_bytes -= update.reserved_bytes;
         if self.needs_first_release_flag {
             if !is_accepted(create_flag_file(file_system, FIRST_RELEASE_FLAG_PATH))? {
                 return Ok(outcome);
@@ -189,6 +212,7 @@ impl SyncedEndFile {
         let file = (SLOT_OFFSETS.iter())
             .try_for_each(|offsets| write_slots(&file, offsets, slot))
             .and_then(|()| file.overwrite_frames(&frames))
+            .and_then(|()| file.write_zeros(slot.1..slot.1 + self.reserved_bytes))
             .and_then(|()| file.sync().map_err(StoreError::into_stopped))
             .and_then(|()| file.rename_to(file_system, PATH))
             .inspect_err(|_| drop(file_system.remove_file(&temporary_path)))?;
@@ -235,13 +259,8 @@ impl SyncedEndFile {
             return Ok(());
         }
         let frames = mirror::encode_writes(self.mirror_end, &update.writes)?;
-        let is_growing = frames.get_end() > file.get_length()?;
         file.overwrite_frames(&frames)?;
         self.mirror_end = frames.get_end();
-        if is_growing {
-            let end = self.mirror_end.next_multiple_of(update.allocation_bytes);
-            is_accepted(file.write_zeros(self.mirror_end..end))?;
-        }
         Ok(())
     }
 }

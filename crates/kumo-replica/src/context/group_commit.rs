@@ -95,7 +95,14 @@ impl GroupCommit {
     pub fn release_waiters(&mut self, storage: &Storage, env: &mut Environment) {
         let durable_sequence = storage.durable_sequence();
         let is_durable = |(sequence, _): &mut (u64, Waiter)| *sequence <= durable_sequence;
-        while let Some((_, waiter)) = self.waiters.pop_front_if(is_durable) {
+        while let Some((_, mut waiter)) = self.waiters.pop_front_if(is_durable) {
+            if let Waiter::Reply(_, reply) = &mut waiter
+                && reply
+                    .as_ref()
+                    .is_ok_and(|reply| may_have_one_copy(storage, reply))
+            {
+                *reply = Err(RequestError::MirrorIncomplete);
+            }
             env.emit_event(Event::WaiterReleased(waiter));
             env.wake_now();
         }
@@ -110,4 +117,19 @@ impl GroupCommit {
             }
         }
     }
+}
+
+/// Whether `reply` acknowledges unconfirmed entries that the mirror may lack. Reserved space does not rule that out on a
+/// copy-on-write file system, or after a crash between the two fsyncs.
+fn may_have_one_copy(storage: &Storage, reply: &Reply) -> bool {
+    let (
+        Reply::Written {
+            first, entry_count, ..
+        },
+        Some(chain),
+    ) = (reply, storage.chain())
+    else {
+        return false;
+    };
+    !storage.is_mirror_complete() && chain.get_log_length(&first.log) < first.index + entry_count
 }

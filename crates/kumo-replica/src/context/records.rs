@@ -48,6 +48,8 @@ pub(crate) enum RecordKind {
     WrittenChain = b'k',
     /// The confirmers and the removed members of that chain.
     Receivers = b'e',
+    /// A checkpoint count at which a member was removed, by its key.
+    RemovedKey = b'X',
     // Earlier releases stored records with the prefixes `g`, `M` and `V`, so they are not reused.
     /// Present once the node has caught up for the first time.
     HasView = b'r',

@@ -10,6 +10,7 @@ pub(crate) mod marker;
 pub(crate) mod pending_loss;
 pub(crate) mod readiness;
 pub(crate) mod recovered_runs;
+pub(crate) mod removal_records;
 pub(crate) mod startup;
 pub(crate) mod writer;
 pub(crate) mod written_chain;

@@ -142,6 +142,7 @@ impl LocalWriter {
         env: &mut Environment,
         write: Write<'_>,
     ) -> Result<Reply, RequestError> {
+        storage.request_mirror_repair();
         if let Some(reply) = find_earlier_write(storage, write.idempotency)? {
             return Ok(reply);
         }

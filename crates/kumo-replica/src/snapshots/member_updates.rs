@@ -26,7 +26,7 @@ use kumo_sync::{
 use crate::{
     Output,
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
-    local_log::readiness::Readiness,
+    local_log::{readiness::Readiness, removal_records::update_removal_records},
     membership::proofs::MembershipProofs,
     replication::divergence::refuse_epoch_proofs,
     snapshots::SnapshotManager,
@@ -81,6 +81,8 @@ pub(crate) struct MemberUpdates {
     effect_count: Option<u64>,
     /// The checkpoint count of the stored snapshot that awaits installation, and the other keys that it removes.
     snapshot_removals: Option<(u64, BTreeSet<PublicKey>)>,
+    /// The removals that an earlier process knew, and that follow the chain and `received`.
+    stored_removals: BTreeSet<PublicKey>,
     /// Whether this node is the only confirmer of its chain, and is not current or not readable.
     is_recovering_alone: bool,
 }
@@ -149,10 +151,32 @@ impl MemberUpdates {
             })
     }
 
+    /// Whether a removal of `key` follows both the chain and the received updates.
+    fn has_later_removal(&self, key: &PublicKey) -> bool {
+        self.stored_removals.contains(key) || self.is_removed_by_snapshot(key)
+    }
+
+    fn store_removals(&mut self, Context { storage, env, .. }: &mut Context) {
+        let chain = storage.chain();
+        let mut removed_keys: BTreeSet<_> = (chain.membership().all_members())
+            .filter_map(|member| member.roles.is_empty().then_some(member.key))
+            .collect();
+        if let Some((update, _)) = &self.received {
+            removed_keys.retain(|key| !update.added.contains(key));
+            removed_keys.extend(&update.removed);
+        }
+        let checkpoint_count = self.get_version(chain).checkpoint_count;
+        self.stored_removals = update_removal_records(storage, checkpoint_count, removed_keys);
+        // If the removal is lost on every node, the confirmers of the remaining chain must still reach each other.
+        let is_confirmer = storage.is_confirmer(&env.key());
+        (self.stored_removals)
+            .retain(|key| *key != env.key() && !(is_confirmer && storage.is_confirmer(key)));
+    }
+
     /// What the peer with `key` may do.
     pub fn get_access(&self, chain: Option<&ChainState>, key: &PublicKey) -> Access {
         match &self.received {
-            _ if self.is_removed_by_snapshot(key) => Access::Removed,
+            _ if self.has_later_removal(key) => Access::Removed,
             Some((update, _)) if update.removed.contains(key) => Access::Removed,
             Some((update, _)) if update.added.contains(key) => Access::Member,
             _ => match Access::of(chain.map(ChainState::membership), key) {
@@ -190,6 +214,8 @@ impl MemberUpdates {
             update.checkpoint_count <= chain.checkpoint_count()
                 || confirmers.epoch < chain.confirmers().epoch
         });
+        self.store_removals(context);
+        let chain = context.storage.chain();
         let mut set = collect_members(chain);
         let proven_keys = self.proofs.get_proven_keys().iter();
         set.members
@@ -200,9 +226,8 @@ impl MemberUpdates {
             set.members.retain(|key| !update.removed.contains(key));
             set.confirmers = confirmers.keys.iter().copied().collect();
         }
-        set.members.retain(|key| !self.is_removed_by_snapshot(key));
-        set.confirmers
-            .retain(|key| !self.is_removed_by_snapshot(key));
+        set.members.retain(|key| !self.has_later_removal(key));
+        set.confirmers.retain(|key| !self.has_later_removal(key));
         set.is_disk_full = context.storage.is_disk_full();
         set.is_recovering_alone = self.is_recovering_alone;
         set.is_bootstrapping |= !readiness.has_view()

@@ -265,6 +265,7 @@ impl Cluster {
                             || (state.needs_repair
                                 && (request.had_corrupt_view || state.view_disk.is_corrupt()))
                     }
+                    RequestError::MirrorIncomplete => state.is_disk_failing,
                     RequestError::Rejected { .. } => true,
                     RequestError::NotWriter => {
                         !request.must_accept
@@ -279,7 +280,11 @@ impl Cluster {
                 };
                 ensure!(is_excused, Availability, "{write:?} is refused: {error}");
                 match previous {
-                    WriteState::Pending if is_stopped => WriteState::Unknown,
+                    WriteState::Pending
+                        if is_stopped || error == RequestError::MirrorIncomplete =>
+                    {
+                        WriteState::Unknown
+                    }
                     WriteState::Pending => WriteState::Refused(error),
                     previous => previous.clone(),
                 }

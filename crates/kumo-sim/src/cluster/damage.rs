@@ -162,7 +162,7 @@ impl Cluster {
         self.record_latent_damage(node);
     }
 
-    /// Notes if the process of `node` has replaced a damaged mirror, or completed one that its full disk had refused.
+    /// Notes if the process of `node` has replaced a damaged mirror.
     pub(super) fn record_mirror_repair(&mut self, node: NodeId) {
         let is_complete =
             (self.get_storage(node)).is_some_and(|storage| storage.is_mirror_complete());

@@ -194,7 +194,6 @@ impl Cluster {
         tracing::info!(now = ?self.now, "node {node} has {free_bytes:?} free bytes");
         self.nodes[node].disk.set_free_bytes(free_bytes);
         self.nodes[node].is_disk_failing |= free_bytes.is_some();
-        self.nodes[node].is_mirror_damaged |= free_bytes.is_some();
         self.nodes[node].is_disk_full = free_bytes.is_some();
     }
 

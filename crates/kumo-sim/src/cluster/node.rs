@@ -47,7 +47,7 @@ pub(crate) struct Node {
     pub needs_repair: bool,
     /// The damage since the storage was last opened.
     pub latent_damage: Option<LatentDamage>,
-    /// Whether damage or a full disk may have left the mirror without a saved write.
+    /// Whether damage may have left the mirror without a saved write.
     pub is_mirror_damaged: bool,
     /// The writes whose loss the node has reported. It must keep doing so, unless it is damaged again.
     pub reported_losses: BTreeSet<WriteId>,

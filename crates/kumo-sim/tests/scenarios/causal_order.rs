@@ -268,8 +268,7 @@ fn a_removed_device_uploads_writes_after_it_loses_checkpoints_and_receiver_recor
 }
 
 #[test]
-#[should_panic(expected = "goes to a key that has been no member since then")]
-fn known_issue_a_device_without_receiver_records_uploads_to_the_stolen_key_of_a_removed_hub() {
+fn a_device_without_receiver_records_uploads_nothing_to_the_stolen_key_of_a_removed_hub() {
     use kumo_sync::replication::{Message, Status};
 
     let (removed_hub, device) = (2, 3);
@@ -295,6 +294,32 @@ fn known_issue_a_device_without_receiver_records_uploads_to_the_stolen_key_of_a_
     };
     cluster.inject_message(removed_hub, &Message::Status(false_report));
     run_seconds(&mut cluster, 5).unwrap();
+}
+
+#[test]
+fn a_device_that_loses_the_checkpoint_of_a_removal_sends_the_removed_device_no_write() -> TestResult
+{
+    let (device, removed_device, member) = (1, 2, 3);
+    let mut cluster = start_cluster_with(create_config(1, 3))?;
+    confirm_writes(&mut cluster, 5)?;
+    confirm_writes(&mut cluster, 5)?;
+    cluster.stop_node(removed_device, false);
+    cluster.stop_node(member, false);
+    confirm_roles(&mut cluster, 0, &[(removed_device, &[])])?;
+    confirm_writes(&mut cluster, 5)?;
+    cluster.isolate_nodes(&[device, removed_device, member]);
+    restart_without_history(&mut cluster, device)?;
+    assert!(get_status(&cluster, device).checkpoint_count < 10);
+    cluster.start_node(removed_device)?;
+    let write = save_operations(&mut cluster, device, &[PUT])?;
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(find_receipt(&cluster, removed_device, write), None);
+
+    cluster.stop_node(removed_device, false);
+    restart_node(&mut cluster, member, false)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, member, write).is_some()
+    })
 }
 
 fn build_log_record_key(cluster: &Cluster, write: WriteId) -> Vec<u8> {

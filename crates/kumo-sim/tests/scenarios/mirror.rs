@@ -1,6 +1,7 @@
 //! Damage to the WAL alone takes none of a node's own writes.
 
-use kumo_sim::{NodeId, WriteState};
+use kumo_replica::RequestError;
+use kumo_sim::{ClusterConfig, NodeId, WriteState};
 
 use crate::support::*;
 
@@ -45,4 +46,62 @@ fn a_damaged_write_is_restored_with_its_id_its_position_and_its_idempotency_key(
         assert!(writes.into_iter().map(get_position).is_sorted());
     }
     Ok(())
+}
+
+#[test]
+fn every_write_that_is_acknowledged_before_the_disk_fills_survives_the_loss_of_the_wal()
+-> TestResult {
+    for free_bytes in (0..2000).step_by(150) {
+        let mut config = ClusterConfig::new(3, 1);
+        // The mirror grows in steps of a fraction of this.
+        config.storage.wal_segment_bytes = 4096;
+        let mut cluster = start_cluster_with(config)?;
+        cluster.isolate_nodes(&[DEVICE]);
+        let mut writes = vec![save_operations(&mut cluster, DEVICE, &[PUT])?];
+        cluster.set_free_bytes(DEVICE, Some(free_bytes));
+        loop {
+            let write = cluster.write_operations(DEVICE, &[PUT], true)?;
+            match wait_for_reply(&mut cluster, write)? {
+                WriteState::Saved(_) => writes.push(write),
+                WriteState::Refused(RequestError::Storage(_)) => break,
+                state => panic!("the write is neither saved nor refused: {state:?}"),
+            }
+        }
+        cluster.delete_file(DEVICE, "wal/");
+        cluster.set_free_bytes(DEVICE, None);
+        restart_node(&mut cluster, DEVICE, true)?;
+        for write in writes {
+            assert!(
+                find_receipt(&cluster, DEVICE, write).is_some(),
+                "{write:?} is lost with {free_bytes} free bytes"
+            );
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retry_is_not_acknowledged_while_a_full_disk_keeps_its_write_out_of_the_mirror() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    save_operations(&mut cluster, DEVICE, &[PUT])?;
+    // The process crashes after the WAL's write and fsync.
+    cluster.crash_after_calls(DEVICE, 2, false);
+    let write = cluster.write_operations(DEVICE, &[PUT], true)?;
+    assert_eq!(wait_for_reply(&mut cluster, write)?, WriteState::Unknown);
+    cluster.set_free_bytes(DEVICE, Some(500));
+    restart_node(&mut cluster, DEVICE, false)?;
+    assert_eq!(get_status(&cluster, DEVICE).own_unconfirmed_count, 2);
+    cluster.retry_write(write)?;
+    assert_eq!(wait_for_reply(&mut cluster, write)?, WriteState::Unknown);
+
+    cluster.set_free_bytes(DEVICE, None);
+    cluster.retry_write(write)?;
+    let state = wait_for_reply(&mut cluster, write)?;
+    assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+    cluster.delete_file(DEVICE, "wal/");
+    restart_node(&mut cluster, DEVICE, true)?;
+    assert!(find_receipt(&cluster, DEVICE, write).is_some());
+    finish_scenario(&mut cluster)
 }

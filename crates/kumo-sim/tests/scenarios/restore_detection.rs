@@ -39,6 +39,23 @@ fn a_restored_hub_is_trusted_only_if_the_operator_accepts_the_loss() -> TestResu
 }
 
 #[test]
+fn a_hub_whose_file_system_is_rolled_back_with_equal_votes_is_not_current() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    cluster.isolate_nodes(&[HUB]);
+    run_seconds(&mut cluster, 30)?;
+    let backup = cluster.back_up_disk(HUB);
+    save_operations(&mut cluster, HUB, &[PUT])?;
+    cluster.restore_disk(HUB, &backup);
+    cluster.start_node(HUB)?;
+    run_seconds(&mut cluster, 1)?;
+    assert_eq!(
+        get_status(&cluster, HUB).confirmer_state,
+        Some(ConfirmerState::Recovering)
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn a_crash_at_any_call_of_a_start_looks_like_no_restore() -> TestResult {
     let mut cluster = start_cluster(1, 0)?;
     for call_count in 0..60 {

@@ -11,11 +11,11 @@ use kumo_order::Graph;
 use super::Storage;
 use crate::error::StoreError;
 use crate::mirror::{
-    MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate, MirrorWrite,
+    self, MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate, MirrorWrite,
 };
 use crate::wal::RecordChange;
 
-/// The mirror grows in steps of this fraction of a WAL segment.
+/// The mirror grows in steps of this fraction of a WAL segment, so that most fsyncs write no metadata.
 const ALLOCATIONS_PER_SEGMENT: u64 = 16;
 /// The most syncs between two attempts to replace the mirror.
 const MAX_RETRY_INTERVAL: u32 = 256;
@@ -29,7 +29,7 @@ pub struct MirrorFilter {
     pub is_mirrored_record: fn(&ChainState, &[u8], &[u8]) -> bool,
 }
 
-/// The core thread's knowledge of the mirror. Only sync jobs write the file.
+/// The core thread's knowledge of the mirror. Only sync jobs write frames.
 #[derive(Default)]
 pub(super) struct MirrorState {
     filter: Option<MirrorFilter>,
@@ -38,6 +38,9 @@ pub(super) struct MirrorState {
     /// Whether the file lacks nothing but `pending_writes` and those of the running job.
     is_complete: bool,
     pending_writes: Vec<MirrorWrite>,
+    /// The parts of the file's reservation that `pending_writes` need, and that no write needs yet.
+    pending_bytes: u64,
+    spare_bytes: u64,
     /// The logs in the file, and the number of their entries there.
     logs: BTreeSet<LogId>,
     entry_count: u64,
@@ -53,6 +56,7 @@ pub(super) struct MirrorState {
 pub(super) struct OwnRuns {
     batch: Batch,
     changes: Vec<RecordChange>,
+    reserved_bytes: u64,
 }
 
 impl MirrorState {
@@ -82,6 +86,10 @@ impl MirrorState {
         }
     }
 
+    fn get_allocation_bytes(&self) -> u64 {
+        self.min_replaced_bytes.div_ceil(ALLOCATIONS_PER_SEGMENT)
+    }
+
     fn count_unconfirmed_entries(&self, graph: &Graph) -> u64 {
         let lengths = self.logs.iter().map(|log| graph.get_lengths(log));
         lengths
@@ -102,8 +110,16 @@ impl Storage {
         let scan = std::mem::take(&mut self.mirror.scan);
         self.mirror.is_complete &= self.is_covered_by(&scan, filter);
         self.mirror.filter = Some(filter);
-        // A crash between the two fsyncs leaves a write in the WAL only. No retry may acknowledge it before a sync.
-        self.sequence += u64::from(!self.mirror.is_complete && self.tail.is_some());
+        // A crash between the two fsyncs leaves a write in the WAL only.
+        self.request_mirror_repair();
+    }
+
+    /// Requires a sync that tries to complete the mirror, unless it is complete.
+    pub fn request_mirror_repair(&mut self) {
+        if !self.mirror.is_complete && self.mirror.filter.is_some() && self.tail.is_some() {
+            self.mirror.syncs_until_retry = 0;
+            self.sequence += 1;
+        }
     }
 
     /// Whether every synced own run has a second copy. Only a disk that refuses writes keeps this false.
@@ -143,12 +159,40 @@ impl Storage {
             .filter(move |(key, value)| (filter.is_mirrored_record)(chain, key, value))
     }
 
-    /// The part of `batch` and `changes` that must be mirrored, if `batch` has an own run.
-    pub(super) fn select_own_runs(
-        &self,
+    /// Selects the own runs of `batch`, and allocates their space in the mirror. A full disk thus refuses them before
+    /// the WAL has them.
+    pub(super) fn reserve_own_runs(
+        &mut self,
         batch: &Batch,
         changes: &[RecordChange],
-    ) -> Option<OwnRuns> {
+    ) -> Result<Option<OwnRuns>, StoreError> {
+        let runs = self.select_own_runs(batch, changes);
+        if let Some(runs) = runs
+            .as_ref()
+            .filter(|runs| runs.reserved_bytes > self.mirror.spare_bytes)
+        {
+            let byte_count = (runs.reserved_bytes - self.mirror.spare_bytes)
+                .next_multiple_of(self.mirror.get_allocation_bytes());
+            self.synced_end.lock().reserve_space(byte_count)?;
+            self.mirror.spare_bytes += byte_count;
+        }
+        Ok(runs)
+    }
+
+    /// Frees the space of a large write that the WAL has refused, since smaller writes may need it.
+    pub(super) fn release_spare_space(&mut self) {
+        let byte_count =
+            (self.mirror.spare_bytes).saturating_sub(self.mirror.get_allocation_bytes());
+        self.mirror.spare_bytes -= byte_count;
+        if byte_count > 0
+            && let Err(error) = self.synced_end.lock().release_space(byte_count)
+        {
+            tracing::warn!("cannot free {byte_count} bytes of the mirror: {error}");
+        }
+    }
+
+    /// The part of `batch` and `changes` that must be mirrored, if `batch` has an own run.
+    fn select_own_runs(&self, batch: &Batch, changes: &[RecordChange]) -> Option<OwnRuns> {
         let (filter, chain) = (self.mirror.filter?, self.chain()?);
         let runs = (batch.runs().iter()).filter(|run| run.header.writer == filter.writer);
         let batch = match runs.clone().count() {
@@ -159,13 +203,19 @@ impl Storage {
         let is_mirrored = |RecordChange { key, value }: &&RecordChange| {
             (value.as_ref()).is_none_or(|value| (filter.is_mirrored_record)(chain, key, value))
         };
-        let changes = changes.iter().filter(is_mirrored).cloned().collect();
-        Some(OwnRuns { batch, changes })
+        let changes = Vec::from_iter(changes.iter().filter(is_mirrored).cloned());
+        Some(OwnRuns {
+            reserved_bytes: mirror::compute_max_frame_length(&changes, batch.bytes()),
+            batch,
+            changes,
+        })
     }
 
     /// Has the next sync job mirror runs that the WAL has just taken.
-    pub(super) fn queue_own_runs(&mut self, OwnRuns { batch, changes }: OwnRuns) {
-        let (mirror, (batch, runs)) = (&mut self.mirror, batch.into_parts());
+    pub(super) fn queue_own_runs(&mut self, own_runs: OwnRuns) {
+        let (mirror, (batch, runs)) = (&mut self.mirror, own_runs.batch.into_parts());
+        mirror.spare_bytes -= own_runs.reserved_bytes;
+        mirror.pending_bytes += own_runs.reserved_bytes;
         for run in runs {
             mirror.logs.insert(run.slice.log);
             mirror.entry_count =
@@ -173,7 +223,7 @@ impl Storage {
         }
         mirror.pending_writes.push(MirrorWrite {
             wal_end: self.wal.get_end(),
-            changes,
+            changes: own_runs.changes,
             batch,
         });
     }
@@ -184,10 +234,7 @@ impl Storage {
             replacement: self.collect_replacement(),
             writes: std::mem::take(&mut self.mirror.pending_writes),
             is_complete: self.mirror.is_complete,
-            allocation_bytes: self
-                .mirror
-                .min_replaced_bytes
-                .div_ceil(ALLOCATIONS_PER_SEGMENT),
+            reserved_bytes: std::mem::take(&mut self.mirror.pending_bytes),
         }
     }
 

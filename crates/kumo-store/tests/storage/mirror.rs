@@ -209,11 +209,33 @@ fn the_mirror_is_bounded_by_the_unconfirmed_entries() {
 }
 
 #[test]
-fn a_write_that_a_full_disk_kept_out_of_the_mirror_is_mirrored_once_there_is_space() {
+fn a_write_is_mirrored_although_the_disk_fills_before_its_sync() {
+    for is_replacing in [false, true] {
+        let (disk, mut storage) = create_mirrored_storage();
+        save_entries(&mut storage, 0..13);
+        // Confirming most entries makes the next sync replace the mirror.
+        for records in get_records(0..6 * u64::from(is_replacing)).chunks(2) {
+            storage.commit_checkpoints(records).unwrap();
+        }
+        let job = storage.begin_sync();
+        storage.append_batch(encode_batch(13), Vec::new()).unwrap();
+        storage.finish_sync(job.run()).unwrap();
+        disk.set_free_bytes(Some(0));
+        storage.sync_now().unwrap();
+        assert!(storage.is_mirror_complete());
+        disk.set_free_bytes(None);
+        delete_wal(&disk);
+        assert_eq!(get_stored_length(&open_storage(&disk)), 14);
+    }
+}
+
+#[test]
+fn a_damaged_mirror_on_a_full_disk_is_completed_once_there_is_space() {
     let (disk, mut storage) = create_mirrored_storage();
-    save_entries(&mut storage, 0..1);
-    storage.append_batch(encode_batch(1), Vec::new()).unwrap();
+    save_entries(&mut storage, 0..2);
+    disk.truncate_file(MIRROR_PATH, Some(4096));
     disk.set_free_bytes(Some(0));
+    let mut storage = start_mirror(open_storage(&disk));
     for _ in 0..3 {
         storage.sync_now().unwrap();
         assert!(!storage.is_mirror_complete());
@@ -226,5 +248,5 @@ fn a_write_that_a_full_disk_kept_out_of_the_mirror_is_mirrored_once_there_is_spa
     save_entries(&mut storage, 2..6);
     assert!(storage.is_mirror_complete());
     delete_wal(&disk);
-    assert_stored(&open_storage(&disk), 2..6, 0);
+    assert_stored(&open_storage(&disk), 0..6, 0);
 }
