@@ -13,7 +13,7 @@ pub struct ProgramArgs {
     /// The ledger's rules version of a new database. Release 0.1.0 needs 1 [default: that of `kumo init`].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=kumo_ledger::RULES_VERSION as i64))]
     rules_version: Option<u32>,
-    /// The chain's protocol version of a new database. Releases up to 0.2.0 need 1 [default: the newest].
+    /// The chain's protocol version of a new database. Releases up to 0.2.0 need 1 [default: 1 if --node-binary runs earlier rules, or else the newest].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=kumo_chain::PROTOCOL_VERSION as i64))]
     protocol_version: Option<u32>,
     /// The confirmed entries per period of a new database [default: 16777216; for `bench merge`, a period starts during the absence].
@@ -29,7 +29,11 @@ impl ProgramArgs {
         if let Some(length) = self.period_entries {
             config.plan.parameters.period_length = length;
         }
-        if self.protocol_version == Some(kumo_chain::FIRST_PROTOCOL_VERSION) {
+        let is_earlier_release =
+            self.node_binary.is_some() && config.plan.rules_version < kumo_ledger::RULES_VERSION;
+        if self.protocol_version.map_or(is_earlier_release, |version| {
+            version == kumo_chain::FIRST_PROTOCOL_VERSION
+        }) {
             config.plan.parameters = kumo_chain::Parameters::FIRST;
         }
         config
