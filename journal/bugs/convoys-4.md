@@ -7,5 +7,7 @@
   `north,5,rice,red` were still misread.
 - **Fix:** [one rule](../ambiguous-csv.md). Unless every row has the header's cell count, a row is refused if joining two
   adjacent cells gives another valid row.
-- **Test:** `a_file_with_two_readings_is_refused`.
+  Any other file is refused if the joined cells are a known name, or look like one cell in every row.
+- **Tests:** `a_file_with_two_readings_is_refused`, `a_known_name_is_not_split_at_its_unquoted_comma` and
+  `a_file_whose_rows_all_have_a_comma_in_the_form_of_text_is_refused`.
 - **Cost:** a good file with uneven rows and numeric lots directly after the quantity is refused.

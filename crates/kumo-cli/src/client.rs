@@ -212,7 +212,7 @@ impl Client {
         let request = request
             .build()
             .map_err(|error| describe_failure(&self.api_url, error))?;
-        let is_write = !request.method().is_safe();
+        let is_write = kumo_http::is_write(request.method(), request.url().path());
         let probe_timeout = match request.body().map(|body| body.as_bytes()) {
             Some(None) => UPLOAD_PROBE_TIMEOUT,
             _ => PROBE_TIMEOUT,

@@ -5,7 +5,6 @@ mod bench;
 mod client;
 mod commands;
 mod output;
-mod spreadsheet;
 
 use std::io;
 use std::process::ExitCode;

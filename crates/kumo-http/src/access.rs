@@ -37,7 +37,8 @@ pub async fn admit_request(
     );
     let mut response = next.run(request).await;
     // A write has taken effect, so its receipts are never replaced by an error.
-    if method.is_safe() {
+    let is_read = !crate::is_write(&method, uri.path());
+    if is_read {
         let refuse = |error| ([(header::CONNECTION, "close")], error).into_response();
         response = state
             .responses
@@ -48,7 +49,7 @@ pub async fn admit_request(
     let (status, duration) = (response.status(), start.elapsed());
     state
         .request_metrics
-        .record_request(method.is_safe(), status, duration);
+        .record_request(is_read, status, duration);
     tracing::debug!(%method, %uri, status = status.as_u16(), duration_us = duration.as_micros() as u64, "request answered");
     Ok(response)
 }

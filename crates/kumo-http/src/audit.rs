@@ -282,7 +282,7 @@ async fn search_by_names<
     Lengths::from(reader).respond(page)
 }
 
-async fn read_page<S: HistorySearch>(
+pub async fn read_page<S: HistorySearch>(
     node: &Node,
     reader: &ViewReader,
     search: S,

@@ -16,6 +16,7 @@ pub mod fleet;
 mod history;
 pub mod hub;
 mod idempotency_keys;
+mod imports;
 pub mod invitations;
 mod ledger;
 mod lengths;
@@ -61,10 +62,19 @@ pub use self::read::WithLengths;
 use self::state::ApiState;
 pub use self::work::divide_blocking_pool;
 
+/// The prefix of the routes that take a document, and return operations without saving them.
+pub const DRAFTS_PATH: &str = "/v1/drafts/";
+
+/// Whether a request may change the node. `path` may have a gateway's prefix.
+pub fn is_write(method: &Method, path: &str) -> bool {
+    !method.is_safe() && !path.contains(DRAFTS_PATH)
+}
+
 fn list_routes() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
         .routes(routes!(operations::post_operations))
         .routes(routes!(idempotency_keys::issue_idempotency_key))
+        .routes(routes!(imports::draft_import))
         .routes(routes!(periods::get_periods, periods::set_period_length))
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))

@@ -20,6 +20,8 @@ pub const MAX_LINE_COUNT: usize = 10_000;
 pub const MAX_BULK_LINE_COUNT: usize = 250_000;
 /// The largest NDJSON body.
 pub const MAX_NDJSON_BYTES: usize = 64 << 20;
+/// The largest CSV file or workbook.
+pub const MAX_FILE_BYTES: usize = 64 << 20;
 /// The largest JSON body.
 pub const MAX_JSON_BYTES: usize = 4 << 20;
 /// The longest `Idempotency-Key`.

@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::Result;
+use kumo_documents::spreadsheet::CsvExport;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
@@ -10,7 +11,6 @@ use super::cells::parse_cells;
 use crate::client::pages::{ListRange, PageEnd, ViewSelection};
 use crate::client::{Client, ResponseError};
 use crate::output::{PrintedFailure, Table, create_progress_bar};
-use crate::spreadsheet::CsvExport;
 
 /// A list of the API, and the fields that a table or CSV file shows.
 pub struct List {

@@ -6,6 +6,7 @@ mod cells;
 mod cluster_tools;
 mod confirmer;
 mod conflicts;
+mod drafts;
 pub mod import;
 mod init;
 mod invite;
@@ -86,7 +87,7 @@ pub enum Command {
     History(Connected<ListArguments<list::HistoryFilter>>),
     /// Add, remove and list members.
     Member(Group<member::MemberCommand>),
-    /// Import members or opening stock from CSV, all or nothing.
+    /// Import members, items, sites or opening stock from CSV or .xlsx, all or nothing.
     Import(Group<import::ImportCommand>),
     /// Raise the version of the ledger's rules.
     Rules(Group<rules::RulesCommand>),

@@ -16,8 +16,11 @@ use serde_json::{Value, json};
 use crate::support::{TestNode, build_issue, build_receive, send_request, wait_until};
 
 /// Forwards connections to `target`, and returns its own address. Before it forwards bytes from `target`, it
-/// calls `should_forward`, which may block, or return false to close the connection.
-fn start_proxy(target: &str, should_forward: impl Fn() -> bool + Clone + Send + 'static) -> String {
+/// passes them to `should_forward`, which may block, or return false to close the connection.
+fn start_proxy(
+    target: &str,
+    should_forward: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let target = target.trim_start_matches("http://").to_owned();
@@ -31,7 +34,7 @@ fn start_proxy(target: &str, should_forward: impl Fn() -> bool + Clone + Send + 
             thread::spawn(move || {
                 let mut buffer = [0; 4096];
                 while let Ok(byte_count @ 1..) = server.read(&mut buffer)
-                    && should_forward()
+                    && should_forward(&buffer[..byte_count])
                 {
                     client.write_all(&buffer[..byte_count])?;
                 }
@@ -53,7 +56,7 @@ fn parse_output(output: &Output) -> (Option<i32>, Value) {
 fn a_write_whose_response_is_lost_once_succeeds_and_counts_once() {
     let node = TestNode::start_founder();
     let has_dropped = Arc::new(AtomicBool::new(false));
-    let proxy = start_proxy(&node.api_url, move || {
+    let proxy = start_proxy(&node.api_url, move |_| {
         has_dropped.swap(true, Ordering::SeqCst)
     });
     let receive = build_receive("north", "rice", 5).to_string();
@@ -64,7 +67,10 @@ fn a_write_whose_response_is_lost_once_succeeds_and_counts_once() {
 #[test]
 fn a_write_whose_result_stays_unknown_reports_its_idempotency_key() {
     let node = TestNode::start_founder();
-    let proxy = start_proxy(&node.api_url, || false);
+    // An import fetches its draft before it writes.
+    let proxy = start_proxy(&node.api_url, |bytes| {
+        String::from_utf8_lossy(bytes).contains("row_numbers")
+    });
     let receive = build_receive("north", "rice", 5).to_string();
     for (arguments, input) in [
         (&["write"][..], &*receive),
@@ -251,7 +257,7 @@ fn waiting_for_status_includes_checkpoints_that_are_still_in_transit() {
     tablet.disconnect();
     let lock = Arc::new(std::sync::RwLock::new(()));
     let proxy_lock = lock.clone();
-    let proxy = start_proxy(&hub.listen_address, move || proxy_lock.read().is_ok());
+    let proxy = start_proxy(&hub.listen_address, move |_| proxy_lock.read().is_ok());
     assert!(tablet.terminate());
     tablet.start(&["--no-quic", "--peer", &proxy]);
     tablet.run_json(&["status", "--wait"]);

@@ -13,7 +13,9 @@ use super::{
     decode_cursor, frozen, has_earlier_rules, is_default, list_rows, scan_prefix,
 };
 use crate::operation::SiteList;
-use crate::rows::{HoldRow, ItemRow, LotRow, SiteRow, StockRow, Table, decode_key, decode_record};
+use crate::rows::{
+    HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockRow, Table, decode_key, decode_record,
+};
 
 /// The last `item.set` of an item.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -93,17 +95,88 @@ pub fn list_items(
 ) -> Result<Page<CatalogueItem>, QueryError> {
     let filter = NameFilter::new(barcode);
     list_policies(rows, &[Table::Item as u8], request, |key, value| {
-        let ([item], row) = (decode_key(key)?, decode_record::<ItemRow<'_>>(value)?);
-        let [name, unit, barcode] =
-            [row.name, row.unit, row.barcode].map(|text| text.map(convert_text));
-        Ok(filter.matches_any(row.barcode).then_some(CatalogueItem {
-            item,
-            name,
-            unit,
-            barcode,
-            protected: row.is_protected,
-        }))
+        let item = decode_item(key, value)?;
+        Ok(filter
+            .matches_any(item.barcode.as_deref().map(str::as_bytes))
+            .then_some(item))
     })
+}
+
+fn decode_item(key: &[u8], value: &[u8]) -> Result<CatalogueItem, ViewError> {
+    let ([item], row) = (decode_key(key)?, decode_record::<ItemRow<'_>>(value)?);
+    let [name, unit, barcode] =
+        [row.name, row.unit, row.barcode].map(|text| text.map(convert_text));
+    Ok(CatalogueItem {
+        item,
+        name,
+        unit,
+        barcode,
+        protected: row.is_protected,
+    })
+}
+
+fn decode_site(key: &[u8], value: &[u8]) -> Result<SiteItem, ViewError> {
+    let ([site], row) = (decode_key(key)?, decode_record::<SiteRow<'_>>(value)?);
+    let [name, escrow_owner] = [row.name, row.escrow_owner].map(|text| text.map(convert_text));
+    Ok(SiteItem {
+        site,
+        name,
+        escrow_owner,
+    })
+}
+
+fn decode_lot(key: &[u8], value: &[u8]) -> Result<LotItem, ViewError> {
+    let ([item, lot], row) = (decode_key(key)?, decode_record::<LotRow>(value)?);
+    Ok(LotItem {
+        item,
+        lot,
+        expires_on: row.expires_on.and_then(format_date),
+        held: row.hold_count > 0,
+    })
+}
+
+/// Returns the last `item.set` of `item`.
+pub fn get_item(rows: &dyn Rows, item: &str) -> Result<Option<CatalogueItem>, ViewError> {
+    get_policy(
+        rows,
+        &Table::Item.encode_key(&[item.as_bytes()]),
+        decode_item,
+    )
+}
+
+/// Returns the last `site.set` of `site`.
+pub fn get_site(rows: &dyn Rows, site: &str) -> Result<Option<SiteItem>, ViewError> {
+    get_policy(
+        rows,
+        &Table::Site.encode_key(&[site.as_bytes()]),
+        decode_site,
+    )
+}
+
+/// Returns `lot` of `item`, if it has an expiry date or a hold.
+pub fn get_lot(rows: &dyn Rows, item: &str, lot: &str) -> Result<Option<LotItem>, ViewError> {
+    get_policy(
+        rows,
+        &Table::Lot.encode_key(&[item, lot].map(str::as_bytes)),
+        decode_lot,
+    )
+}
+
+/// Whether the precheck refuses new stock of an item without an `item.set`.
+pub fn has_item_catalogue(rows: &dyn Rows) -> Result<bool, ViewError> {
+    let counts = get_policy(rows, PolicyCounts::KEY, |_, value| {
+        Ok(decode_record::<PolicyCounts>(value)?)
+    })?;
+    Ok(counts.is_some_and(|counts| counts.catalogue_item_count > 0))
+}
+
+fn get_policy<T>(
+    rows: &dyn Rows,
+    key: &[u8],
+    decode: fn(&[u8], &[u8]) -> Result<T, ViewError>,
+) -> Result<Option<T>, ViewError> {
+    let value = rows.get(key)?.filter(|_| !has_earlier_rules(rows));
+    value.map(|value| decode(key, &value)).transpose()
 }
 
 /// Lists the lots of `item` by item and lot. With `expires_by`, only those that expire on that day or earlier.
@@ -119,15 +192,10 @@ pub fn list_lots(
     };
     let last_date = expires_by.map(|date| date.to_string());
     list_policies(rows, &prefix, request, |key, value| {
-        let ([item, lot], row) = (decode_key(key)?, decode_record::<LotRow>(value)?);
-        let expires_on = row.expires_on.and_then(format_date);
-        let is_selected = last_date.is_none() || (expires_on.is_some() && expires_on <= last_date);
-        Ok(is_selected.then_some(LotItem {
-            item,
-            lot,
-            expires_on,
-            held: row.hold_count > 0,
-        }))
+        let lot = decode_lot(key, value)?;
+        let is_selected =
+            last_date.is_none() || (lot.expires_on.is_some() && lot.expires_on <= last_date);
+        Ok(is_selected.then_some(lot))
     })
 }
 
@@ -176,17 +244,8 @@ pub fn list_sites(rows: &dyn Rows, request: PageRequest<'_>) -> Result<Page<Site
         &prefix,
         &[&prefix, &start[1..]].concat(),
         |key, value| {
-            let ([site], row) = (decode_key(key)?, decode_record::<SiteRow<'_>>(value)?);
-            let [name, escrow_owner] =
-                [row.name, row.escrow_owner].map(|text| text.map(convert_text));
-            sites.insert(
-                site.clone(),
-                SiteItem {
-                    site,
-                    name,
-                    escrow_owner,
-                },
-            );
+            let item = decode_site(key, value)?;
+            sites.insert(item.site.clone(), item);
             Ok(if sites.len() < max_count {
                 ControlFlow::Continue(())
             } else {

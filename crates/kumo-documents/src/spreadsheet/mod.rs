@@ -1,16 +1,22 @@
-//! CSV files as spreadsheets read and write them.
+//! Workbooks, and CSV files as spreadsheets read and write them.
 
 mod artifacts;
+mod columns;
+mod date;
 mod export;
 mod header;
 mod import;
 mod number;
+mod options;
 mod quotes;
 mod shifts;
+mod workbook;
 
+pub use date::{DateOrder, parse_dates};
 pub use export::CsvExport;
-pub use import::{CsvOptions, Row, Schema, read_rows};
+pub use import::{MAX_ROW_COUNT, Row, Schema, Sheet, read_rows};
 pub use number::parse_quantity;
+pub use options::FileOptions;
 
 /// A spreadsheet may evaluate a cell that starts with one of these, also after spaces.
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
@@ -60,7 +66,7 @@ fn is_reformatted(text: &str) -> bool {
 }
 
 /// Whether an export escapes `name` with an apostrophe that the importers of earlier releases keep.
-pub fn has_newer_escape(name: &str) -> bool {
+pub(crate) fn has_newer_escape(name: &str) -> bool {
     let text = name.trim_start_matches('\'');
     let is_digit = |character: char| character.is_ascii_digit();
     let is_ascii_number = text.trim_start_matches([' ', '.']).starts_with(is_digit)

@@ -41,7 +41,7 @@ impl Header<'_> {
 
     fn has_matching_value(&self, cells: &[&str], is_quantity: fn(&str) -> bool) -> bool {
         let key = self.get_cell(cells, "public_key");
-        is_quantity(self.get_cell(cells, "quantity"))
+        is_quantity(self.get_cell(cells, self.schema.quantity_column()))
             || key.chars().filter(char::is_ascii_hexdigit).count() >= MIN_KEY_HEX_DIGITS
     }
 }

@@ -4,8 +4,12 @@ const SCHEMA: Schema = Schema {
     required: &["item", "quantity"],
     optional: &["lot"],
 };
-const OPTIONS: CsvOptions = CsvOptions {
-    encoding: encoding_rs::UTF_8,
+const OPTIONS: FileOptions = FileOptions {
+    site: None,
+    encoding: None,
+    decimal_separator: None,
+    date_order: None,
+    sheet: None,
 };
 
 fn read_cells(bytes: &[u8]) -> Result<Vec<[String; 3]>> {

@@ -13,6 +13,7 @@ pub struct CsvExport {
 }
 
 impl CsvExport {
+    /// Starts a file with `columns`.
     pub fn new(columns: &'static [&'static str]) -> Self {
         Self {
             columns,

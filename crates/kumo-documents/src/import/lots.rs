@@ -1,0 +1,312 @@
+//! Saves opening stock so that each site, item and lot counts once, whatever file and node it comes from.
+//!
+//! The entry that receives a lot also creates a marker: a key-value row with the quantity, on the condition
+//! that there is none. So of two nodes that import a lot while they are apart, only the first applies.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use anyhow::{Result, bail, ensure};
+use kumo_ledger::audit::UnmarkedEntry;
+use kumo_ledger::names::clean_name;
+use kumo_ledger::{IMPORT_MARKER_PREFIX, MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TEXT_BYTES, query};
+use kumo_log::Hash;
+use kumo_view::Rows;
+use serde_json::{Value, json};
+
+use crate::lists::collect_items;
+use crate::spreadsheet::has_newer_escape;
+
+/// The number and the `stock.receive` of each row.
+pub type Receipts = Vec<(u64, Value)>;
+
+const MARKER_HEX_DIGITS: usize = 20;
+
+/// The rows of a file with one site, item and lot.
+pub struct Lot {
+    marker: String,
+    /// The markers of the spellings under which an earlier release imports this lot. That of an export is last.
+    escaped_markers: Vec<String>,
+    pub row_numbers: Vec<u64>,
+    quantity: u64,
+    /// One `stock.receive` for each distinct note.
+    operations: Vec<Value>,
+}
+
+impl Lot {
+    fn iter_markers(&self) -> impl Iterator<Item = &String> {
+        [&self.marker].into_iter().chain(&self.escaped_markers)
+    }
+
+    /// Returns the quantity with which the lot was imported.
+    fn read_imported_quantity(&self, rows: &dyn Rows) -> Result<Option<Value>> {
+        for marker in self.iter_markers() {
+            if let Some(row) = query::get_value(rows, marker)? {
+                return Ok(Some(json!(row.value)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Makes the operations apply only if the lot is not imported yet.
+    pub fn add_markers(&mut self, uses_counts: bool) {
+        if uses_counts {
+            convert_to_counts(&mut self.operations);
+        }
+        // A correction compares the last marker, which is therefore the lot's own.
+        let markers = self
+            .escaped_markers
+            .last()
+            .into_iter()
+            .chain([&self.marker]);
+        let transactions = markers.map(|marker| {
+            let condition = json!({"key": marker, "absent": true});
+            let mutation = json!({"key": marker, "put": self.quantity});
+            json!({"type": "kv.transact", "conditions": [condition], "mutations": [mutation]})
+        });
+        self.operations.splice(..0, transactions);
+    }
+
+    pub fn into_operation(self) -> Value {
+        match <[Value; 1]>::try_from(self.operations) {
+            Ok([operation]) => operation,
+            Err(operations) => {
+                Value::from_iter([("type", json!("batch")), ("operations", operations.into())])
+            }
+        }
+    }
+}
+
+/// Replaces the receipts of an empty lot by counts of their running total, which no correction adds twice.
+fn convert_to_counts(receipts: &mut [Value]) {
+    let mut total = 0;
+    for operation in receipts {
+        operation["observed_quantity"] = total.into();
+        total += get_quantity(operation);
+        (operation["type"], operation["counted"]) = ("stock.count".into(), total.into());
+        if let Some(fields) = operation.as_object_mut() {
+            fields.remove("quantity");
+        }
+    }
+}
+
+/// The marker's key for the `site`, `item` and `lot` of an operation or a stock row.
+pub fn compute_marker(stock: &Value) -> String {
+    let names =
+        ["site", "item", "lot"].map(|field| clean_name(stock[field].as_str().unwrap_or_default()));
+    let hash = Hash::compute("kumo stock import 2", &[names.join("\0").as_bytes()]);
+    format!(
+        "{IMPORT_MARKER_PREFIX}{}",
+        &hash.to_string()[..MARKER_HEX_DIGITS]
+    )
+}
+
+/// Returns a marker for each combination of the names in `stock` that may have kept an apostrophe.
+fn compute_escaped_markers(stock: &Value) -> Vec<String> {
+    let mut spellings = vec![stock.clone()];
+    for field in ["site", "item", "lot"] {
+        if let Some(name) = stock[field].as_str().filter(|name| has_newer_escape(name)) {
+            for mut spelling in spellings.clone() {
+                spelling[field] = format!("'{name}").into();
+                spellings.push(spelling);
+            }
+        }
+    }
+    spellings[1..].iter().map(compute_marker).collect()
+}
+
+pub fn group_rows(receipts: &Receipts) -> Result<Vec<Lot>> {
+    let mut note_indexes = HashMap::<_, usize>::new();
+    let (mut lots, mut indexes) = (Vec::new(), HashMap::new());
+    for (number, operation) in receipts {
+        let index = *indexes
+            .entry(compute_marker(operation))
+            .or_insert_with_key(|marker| {
+                lots.push(Lot {
+                    marker: marker.clone(),
+                    escaped_markers: compute_escaped_markers(operation),
+                    row_numbers: Vec::new(),
+                    quantity: 0,
+                    operations: Vec::new(),
+                });
+                lots.len() - 1
+            });
+        let lot = &mut lots[index];
+        lot.row_numbers.push(*number);
+        lot.quantity += get_quantity(operation);
+        ensure!(
+            lot.quantity <= MAX_QUANTITY,
+            "row {number}: the lot's total is above {MAX_QUANTITY} (overflow)"
+        );
+        match note_indexes.entry((index, get_note(operation))) {
+            Entry::Occupied(entry) => add_quantity(&mut lot.operations[*entry.get()], operation),
+            Entry::Vacant(entry) => {
+                entry.insert(lot.operations.len());
+                lot.operations.push(operation.clone());
+            }
+        }
+    }
+    let mut used_markers: HashSet<_> = indexes.into_keys().collect();
+    for lot in &mut lots {
+        // Spellings that the file distinguishes are different lots.
+        lot.escaped_markers
+            .retain(|marker| used_markers.insert(marker.clone()));
+        // Each written marker is one more operation of the batch.
+        let max_receipt_count = MAX_LIST_LENGTH - lot.iter_markers().take(2).count();
+        if lot.operations.len() > max_receipt_count {
+            join_notes(&mut lot.operations);
+        }
+        ensure!(
+            lot.operations.len() <= max_receipt_count,
+            "row {}: the notes of this lot's {} rows exceed the size of one entry; shorten them",
+            lot.row_numbers[0],
+            lot.row_numbers.len()
+        );
+    }
+    Ok(lots)
+}
+
+fn get_quantity(operation: &Value) -> u64 {
+    operation["quantity"].as_u64().unwrap_or_default()
+}
+
+fn get_note(operation: &Value) -> Option<&str> {
+    operation["note"].as_str()
+}
+
+fn add_quantity(target: &mut Value, operation: &Value) {
+    target["quantity"] = (get_quantity(target) + get_quantity(operation)).into();
+}
+
+/// Merges consecutive `operations` of one lot while their notes fit into one note.
+fn join_notes(operations: &mut Vec<Value>) {
+    operations.dedup_by(|operation, target| {
+        let note =
+            Vec::from_iter(get_note(target).into_iter().chain(get_note(operation))).join("; ");
+        let is_merged = note.len() <= MAX_TEXT_BYTES;
+        if is_merged {
+            target["note"] = note.into();
+            add_quantity(target, operation);
+        }
+        is_merged
+    });
+}
+
+/// Drops the lots that were imported with the same quantity. Fails at one that may or may not be counted.
+///
+/// `has_lot_alias` says that an earlier release ignores the file's column of lots.
+pub fn select_new_lots(
+    rows: &dyn Rows,
+    lots: Vec<Lot>,
+    empty_receipts: &Receipts,
+    unmarked_entries: &[UnmarkedEntry],
+    has_lot_alias: bool,
+) -> Result<Vec<Lot>> {
+    let markers: HashSet<_> = lots.iter().flat_map(Lot::iter_markers).cloned().collect();
+    let empty_lots = group_rows(empty_receipts)?
+        .into_iter()
+        .filter(|lot| !markers.contains(&lot.marker));
+    let mut new_lots = Vec::new();
+    for lot in lots.into_iter().chain(empty_lots) {
+        match lot.read_imported_quantity(rows)? {
+            Some(quantity) if quantity != lot.quantity => {
+                return reject_lot(
+                    &lot,
+                    &format!("was already imported with the quantity {quantity}"),
+                );
+            }
+            None if lot.quantity > 0 => new_lots.push(lot),
+            _ => {}
+        }
+    }
+    let (on_hand, unmarked_imports) = (
+        read_quantities(rows, &new_lots)?,
+        sum_receipts(unmarked_entries),
+    );
+    for lot in &new_lots {
+        if let Some(quantity) = lot.iter_markers().find_map(|marker| on_hand.get(marker)) {
+            return reject_lot(lot, &format!("already has the quantity {quantity}"));
+        }
+        if lot
+            .iter_markers()
+            .any(|marker| unmarked_imports.contains(&(marker.clone(), lot.quantity)))
+        {
+            return reject_lot(
+                lot,
+                &format!("was already received with the quantity {}", lot.quantity),
+            );
+        }
+        if has_lot_alias {
+            let marker = compute_marker(
+                &json!({"site": lot.operations[0]["site"], "item": lot.operations[0]["item"]}),
+            );
+            if !markers.contains(&marker)
+                && (on_hand.contains_key(&marker) || query::get_value(rows, &marker)?.is_some())
+            {
+                return reject_lot(
+                    lot,
+                    "may be part of the stock without a lot (if it is not, name its column `lot`)",
+                );
+            }
+        }
+    }
+    Ok(new_lots)
+}
+
+fn reject_lot<T>(lot: &Lot, cause: &str) -> Result<T> {
+    let (number, stock) = (
+        lot.row_numbers[lot.row_numbers.len() - 1],
+        &lot.operations[0],
+    );
+    bail!(
+        "row {number}: this lot of {} at {} {cause}, and the file has {}; remove its rows and \
+         correct it with a count, or pass --repeat to add every row of the file to the present stock",
+        stock["item"],
+        stock["site"],
+        lot.quantity
+    );
+}
+
+/// Returns the quantity of each stock row at the sites of `lots`, by its marker.
+fn read_quantities(rows: &dyn Rows, lots: &[Lot]) -> Result<HashMap<String, u64>> {
+    let sites = BTreeSet::from_iter(
+        lots.iter()
+            .filter_map(|lot| lot.operations[0]["site"].as_str()),
+    );
+    let mut quantities = HashMap::new();
+    for stored in collect_items(|request| query::list_sites(rows, request))? {
+        // A stored site may have another spelling than the file's.
+        let site = clean_name(&stored.site);
+        let unescaped_site = site
+            .strip_prefix('\'')
+            .filter(|site| has_newer_escape(site));
+        if sites.contains(&*site) || unescaped_site.is_some_and(|site| sites.contains(site)) {
+            for row in
+                collect_items(|request| query::list_stock(rows, Some(&stored.site), None, request))?
+            {
+                quantities.insert(
+                    compute_marker(&json!({"site": row.site, "item": row.item, "lot": row.lot})),
+                    row.quantity,
+                );
+            }
+        }
+    }
+    Ok(quantities)
+}
+
+/// Returns the marker and total quantity of each lot in each write of `entries`.
+fn sum_receipts(entries: &[UnmarkedEntry]) -> HashSet<(String, u64)> {
+    let mut totals = HashMap::<_, u64>::new();
+    for entry in entries {
+        for receipt in &entry.receipts {
+            let total = totals
+                .entry((entry.log, entry.timestamp_ms, compute_marker(receipt)))
+                .or_default();
+            *total = total.saturating_add(get_quantity(receipt));
+        }
+    }
+    totals
+        .into_iter()
+        .map(|((_, _, marker), total)| (marker, total))
+        .collect()
+}

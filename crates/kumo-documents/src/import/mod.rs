@@ -1,0 +1,35 @@
+//! Imports of the catalogue and of opening stock.
+
+mod catalogue;
+mod lots;
+mod stock;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+pub use self::catalogue::{CatalogueFile, CatalogueKind};
+pub use self::stock::{STOCK_SCHEMA, StockFile, StockPolicy, convert_stock};
+
+/// The operations that import a file.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ImportDraft {
+    /// The lines of one NDJSON write. It is empty if the database has every row.
+    #[schema(value_type = Vec<Object>)]
+    pub operations: Vec<Value>,
+    /// The first row in the file of each operation.
+    pub row_numbers: Vec<u64>,
+    /// The number of rows, without stock of the quantity 0.
+    pub row_count: usize,
+    /// The number of those that the database already has.
+    pub skipped_row_count: usize,
+    /// What the file has and the operations lack.
+    pub warnings: Vec<String>,
+}
+
+impl ImportDraft {
+    fn add_operation(&mut self, row_number: u64, operation: Value) {
+        self.row_numbers.push(row_number);
+        self.operations.push(operation);
+    }
+}

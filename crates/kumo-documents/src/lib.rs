@@ -1,0 +1,9 @@
+//! Spreadsheets and waybills, and the ledger operations that they stand for.
+//!
+//! Nothing here writes. A function checks a document against a view, and returns a draft: the operations that record
+//! it. The caller reviews those, and saves them as any other write.
+
+pub mod import;
+mod lists;
+mod names;
+pub mod spreadsheet;
