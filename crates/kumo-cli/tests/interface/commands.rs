@@ -203,7 +203,8 @@ fn stock_import_is_all_or_nothing_and_round_trips() {
     assert!(export.contains("\"thé\",\"'007\",3,0"), "{export}");
     let other = TestNode::start_founder();
     other.run_text(&arguments, export.as_bytes());
-    assert_eq!(other.get_items("/v1/stock"), node.get_items("/v1/stock"));
+    assert_eq!(other.run_text(&["stock", "--csv"], b""), export);
+    assert_eq!(other.get_quantities(""), node.get_quantities(""));
 }
 
 #[test]
