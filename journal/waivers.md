@@ -52,3 +52,6 @@ Two mistakes were found by tests:
   the copy, and lost the record. The holder now syncs the WAL before that checkpoint.
 - The waiver followed its admin's earlier writes, like any membership change. On the damaged node it waited for itself, in about 20 of the
   first 600 seeds that destroy both copies.
+
+A copy that arrived only in a bundle was dropped, since the importer's log was already past it. The importer now saves it as a holder
+would (`a_late_copy_in_a_bundle_is_one_conflict`).

@@ -2,7 +2,11 @@
 
 use bytes::Bytes;
 use kumo_chain::{RangeWaiver, Role};
-use kumo_log::{EntriesBuilder, Entry, EntryFields, EntryId, LogWriter, Payload, Request, codec};
+use kumo_log::{
+    EntriesBuilder, Entry, EntryFields, EntryId, LogWriter, Payload, Request, Slice,
+    batch::{Batch, read_directory},
+    codec,
+};
 use kumo_store::{RecordChange, StoreError};
 use rand::RngExt;
 
@@ -20,18 +24,8 @@ impl ChainStorage {
             for index in
                 (lengths.confirmed..lengths.stored).filter(|index| !waiver.keeps_index(*index))
             {
-                let key =
-                    RecordKind::LateCopy.build_key(&[&log.0[..], &index.to_be_bytes()].concat());
-                if self.get_record(&key).is_none()
-                    && let Some(slice) = self.graph().load_slice(&log, index..index + 1)?
-                    && let Payload::Operation { request, .. } = slice.entries.get(0).payload
-                    && request != Some(Request::Placeholder)
-                {
-                    let copy: LateCopy = (
-                        EntryId { log, index },
-                        Bytes::copy_from_slice(slice.entries.get_bytes(0)),
-                    );
-                    changes.push(RecordChange::put(&key, codec::encode(&copy)));
+                if let Some(slice) = self.graph().load_slice(&log, index..index + 1)? {
+                    changes.extend(self.build_copy_record(&slice, 0));
                 }
             }
         }
@@ -39,6 +33,49 @@ impl ChainStorage {
             true => Ok(()),
             false => self.change_records_before_history(changes),
         }
+    }
+
+    /// Records the waived operations of an imported `batch`, since the node that exported them may never return.
+    /// Returns the batch without those runs, if their writer has signed their other entries again.
+    pub fn record_imported_copies(
+        &mut self,
+        env: &Environment,
+        batch: Bytes,
+    ) -> Result<Bytes, StoreError> {
+        let (chain, membership) = (self.chain(), self.chain().membership());
+        if !read_directory(&batch)?
+            .iter()
+            .any(|run| membership.get_waiver(&run.log).is_some())
+        {
+            return Ok(batch);
+        }
+        let (mut changes, mut runs) = (Vec::new(), Batch::decode(batch)?.into_parts().1);
+        runs.retain(|run| {
+            let waiver = membership.get_waiver(&run.slice.log);
+            let Some(waiver) = waiver.filter(|_| run.verify(&env.database()).is_ok()) else {
+                return true;
+            };
+            let offsets = (0..run.slice.entries.len())
+                .filter(|offset| chain.is_waived(run.slice.get_id(*offset)));
+            changes.extend(offsets.filter_map(|offset| self.build_copy_record(&run.slice, offset)));
+            waiver.is_pending(chain)
+        });
+        self.change_records(changes)?;
+        Ok(Batch::encode(runs).into_parts().0)
+    }
+
+    /// The record of the entry at `offset` of `slice`, if that is an operation and has none yet.
+    fn build_copy_record(&self, slice: &Slice, offset: usize) -> Option<RecordChange> {
+        let Payload::Operation { request, .. } = slice.entries.get_payload(offset) else {
+            return None;
+        };
+        let id = slice.get_id(offset);
+        let key =
+            RecordKind::LateCopy.build_key(&[&id.log.0[..], &id.index.to_be_bytes()].concat());
+        (request != Some(Request::Placeholder) && self.get_record(&key).is_none()).then(|| {
+            let copy: LateCopy = (id, Bytes::copy_from_slice(slice.entries.get_bytes(offset)));
+            RecordChange::put(&key, codec::encode(&copy))
+        })
     }
 
     /// Saves the recorded operations that have left the graph, in a new log. A view counts each at most once.

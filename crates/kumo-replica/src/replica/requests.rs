@@ -12,7 +12,7 @@ use crate::{
     membership::ChangeRequest,
     replication::{
         bundle::{
-            BundleRecord, check_export, export_records,
+            BundleRecord, check_export, convert_store_error, export_records,
             history::{
                 backfill_checkpoints, compare_checkpoints, compare_position, lacks_checkpoint,
             },
@@ -270,7 +270,14 @@ impl Replica {
                     .any(|item| lacks_checkpoint(&context.storage, &context.env, &item.checkpoint));
             }
             BundleRecord::Position(position) => compare_position(&context.storage, position)?,
-            BundleRecord::Batch(bytes) => self.replicator.import_batch(context, bytes)?,
+            BundleRecord::Batch(bytes) => {
+                let bytes = context.storage.record_imported_copies(&context.env, bytes);
+                let result = self
+                    .replicator
+                    .import_batch(context, bytes.map_err(convert_store_error)?);
+                context.storage.save_late_copies(&mut context.env)?;
+                result?
+            }
             BundleRecord::LegacyPage(bytes) => self
                 .snapshots
                 .migration

@@ -1,5 +1,7 @@
 //! A waiver of destroyed entries confirms the rest of their log, and a late copy of them becomes a conflict.
 
+use std::time::Duration;
+
 use kumo_chain::{Change, RangeWaiver};
 use kumo_ledger::query;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
@@ -123,6 +125,27 @@ fn a_waiver_confirms_the_intact_writes_and_each_late_copy_is_one_conflict() -> T
         assert_recovered(&mut cluster, &writes)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_late_copy_in_a_bundle_is_one_conflict() -> TestResult {
+    let (mut cluster, writes) = destroy_writes(ClusterConfig::new(3, 3))?;
+    cluster.isolate_nodes(&NEIGHBOURS);
+    restart_node(&mut cluster, NEIGHBOURS[0], false)?;
+    let bundle = cluster.export_bundle(NEIGHBOURS[0])?;
+    for node in NEIGHBOURS {
+        cluster.wipe_disk(node);
+    }
+    let waiver = get_needed_waiver(&cluster);
+    confirm_waiver(&mut cluster, waiver)?;
+    wait_until_confirmed(&mut cluster, writes[ITEMS.len()])?;
+    run_seconds(&mut cluster, 5)?;
+    for hub in [0, 1] {
+        cluster
+            .import_bundle(hub, &bundle, bundle.len(), Duration::ZERO)?
+            .unwrap();
+    }
+    assert_recovered(&mut cluster, &writes)
 }
 
 #[test]
