@@ -25,6 +25,10 @@ disk is full was rejected: a device whose disk is too small would download the s
 Chunk files also stop at a reserve of free space, so that a clerk can write while a snapshot does not fit. The existing backoff
 needs no change: its probe doubles until it exceeds the free space, and downloads then stay paused.
 
+A fixed reserve of 4 MiB was wrong. Once rules 5 had shrunk the reproduction's snapshot to 0.29 MB and its disk to 1.43 MB, the device
+stored no chunk at all. Chunks now leave as much free as they take, up to 4 MiB. A share of the disk's capacity was rejected, since a large
+disk that other files have nearly filled would again refuse a small snapshot.
+
 ## A leader with a full disk blocked a healthy majority
 
 The leader resigned only after it had refused a peer's batch. With downloads paused it requested none, so it refused none, and

@@ -78,7 +78,7 @@ pub struct SnapshotConfig {
     pub retained_entry_count: u64,
     /// When a peer is told to fast-forward.
     pub replay_limits: ReplayLimits,
-    /// The disk space that chunks leave free for local writes.
+    /// Chunks leave as much disk space free for local writes as they take, up to this.
     pub reserved_bytes: u64,
 }
 

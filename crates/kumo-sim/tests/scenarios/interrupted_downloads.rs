@@ -106,3 +106,15 @@ fn a_download_leaves_space_for_local_writes() -> TestResult {
     cluster.set_free_bytes(DEVICE, None);
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_small_snapshot_is_downloaded_to_a_disk_that_is_smaller_than_the_reserve() -> TestResult {
+    let mut config = create_config(1);
+    config.snapshots.reserved_bytes = 64 << 20;
+    let mut cluster = start_with_lagging_device(config)?;
+    cluster.set_free_bytes(DEVICE, Some(16 << 20));
+    cluster.heal_network();
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
+    finish_scenario(&mut cluster)
+}

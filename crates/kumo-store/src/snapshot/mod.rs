@@ -61,7 +61,8 @@ impl SnapshotStore {
         }
     }
 
-    /// Refuses a chunk that would leave fewer than `byte_count` bytes free, as if the disk were full.
+    /// Makes chunks leave as many bytes free as they take, up to `byte_count`. A chunk that would not is refused, as if
+    /// the disk were full.
     pub fn set_reserved_bytes(&mut self, byte_count: u64) {
         self.reserved_bytes = byte_count;
     }
@@ -150,11 +151,7 @@ impl SnapshotStore {
     pub fn write_compressed(&self, hash: &Hash, bytes: &[u8]) -> Result<(), StoreError> {
         let mut frames = FrameBuffer::new(0);
         frames.push_frame(CHUNK_FRAME, &[bytes])?;
-        let free_bytes = self
-            .file_system
-            .get_free_bytes()
-            .context("measure", DIRECTORY)?;
-        if free_bytes < self.reserved_bytes + bytes.len() as u64 {
+        if !(self.has_space(bytes.len() as u64)).context("measure", DIRECTORY)? {
             return Err(std::io::Error::from(std::io::ErrorKind::StorageFull))
                 .context("write", &format_path(hash));
         }
@@ -168,6 +165,17 @@ impl SnapshotStore {
         let result = file.append(&frames).map(drop);
         self.lock_sync_states().remove(hash);
         result.or_else(|error| self.remove_chunk(hash).and(Err(error)))
+    }
+
+    /// Whether a chunk of `byte_count` bytes leaves the [reserve](Self::set_reserved_bytes) free.
+    fn has_space(&self, byte_count: u64) -> std::io::Result<bool> {
+        let free_bytes = self.file_system.get_free_bytes()?;
+        if free_bytes >= byte_count + self.reserved_bytes {
+            return Ok(true);
+        }
+        let entries = self.file_system.list_directory(DIRECTORY)?;
+        let stored_bytes: u64 = entries.iter().map(|entry| entry.length).sum();
+        Ok(free_bytes >= 2 * byte_count + stored_bytes)
     }
 
     /// Reads a chunk as it is sent to a peer. A damaged one is removed.
