@@ -36,6 +36,21 @@ What it costs, against the agreement:
 With no data of the preview left there is no fix. In one execution 0.1.0 applies the first resolve, and in the other the preview does. The
 histories are equal byte for byte, and a later count is rejected in the first and applied in the second.
 
+## Uncertified imports
+
+A hub first adopted another hub's bundle by itself if it had every row, and stopped again at a contradicting one. Both were wrong:
+
+- One hub's rows are not the majority's. In one execution, hubs A, B and C all run the preview during a resolve. In the other, only C does.
+  A and B then lose their disks. The history and C's bundle are equal in both, but A and B had applied a later count in the first, and rejected it
+  in the second. No rule on the remaining data is right in both, whoever exported the bundle.
+- A stopped view does not withdraw what it has published, so the first import stayed visible.
+
+Requiring equal bundles of a majority would be safe, but such hubs have kept their data and certify the rows themselves. So both steps are
+deleted: uncertified rows count only after the operator's acknowledgment. A second acknowledgment replaces the first until a snapshot is
+certified, since hubs that had selected different rows could otherwise never certify one.
+
+The imports that 0.2.0 had stored were ignored, so an acknowledgment after the upgrade assumed no rows. They are now migrated.
+
 ## The agreement of 0.2.0
 
 The input is explicit, and the nodes agree on it instead of on views. [The format](../docs/formats/snapshots.md#legacy-rows) has the rule.

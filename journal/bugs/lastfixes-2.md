@@ -9,5 +9,5 @@
 - **Cost.** One record per distinct bundle. A restart forgets the selection, which the status shows.
 
 The [migration snapshot](../legacy-rows.md#the-migration-snapshot) reintroduced the bug: the first confirmer's bundle decided. Imports are now stored in
-the `O` record, and one that contradicts provisional rows stops the view again. Requiring one row in the bundle was not enough, since the order
+the `O` record, and [only the operator selects one](../legacy-rows.md#uncertified-imports). Requiring one row in the bundle was not enough, since the order
 of the imports would still decide. A bundle that arrives after the snapshot is certified changes nothing.

@@ -9,4 +9,4 @@
 - **Cost:** if the lost hubs had no row either, and an entry has read one, the operator must run `acknowledge-loss --legacy-rows`.
 
 The [migration snapshot](../legacy-rows.md#the-migration-snapshot) reintroduced the bug for a confirmer's bundle, and deleted the test. Now a bundle
-without any row is ignored, and one with only some rows needs the acknowledgment.
+without any row is ignored, and any other uncertified one needs the acknowledgment.

@@ -93,7 +93,7 @@ fn assert_waits_for_rows(node: &TestNode, history: &Value) {
     wait_until("the view has stopped", || lacks_legacy_rows(node));
     let count = find_count(history);
     let receipt = node.get(&format!("/v1/operations/{}", count["id"].as_str().unwrap()));
-    assert_ne!(receipt.status, 200, "{}", receipt.body);
+    assert!([404, 503].contains(&receipt.status), "{}", receipt.body);
     for path in [
         "/v1/stock",
         "/v1/stock?view=confirmed",
@@ -101,13 +101,31 @@ fn assert_waits_for_rows(node: &TestNode, history: &Value) {
         "/v1/history",
     ] {
         let response = node.get(path);
-        let is_earlier = response.body["confirmed_length"].as_u64() < count["position"].as_u64();
-        assert!(
-            response.status == 503 || is_earlier,
-            "{path}: {}",
-            response.body
-        );
+        if response.status == 503 {
+            assert_eq!(response.body["error"]["code"], "catching_up", "{path}");
+        } else {
+            let confirmed_length = response.expect_ok()["confirmed_length"].as_u64().unwrap();
+            assert!(
+                confirmed_length < count["position"].as_u64().unwrap(),
+                "{path}: confirmed_length is {confirmed_length}"
+            );
+        }
     }
+}
+
+/// Checks that `hub` does not use the uncertified rows that it has imported, and then selects them.
+#[track_caller]
+fn select_imported_rows(hub: &TestNode, history: &Value) {
+    wait_for_problem(hub, "uses the rows of the last imported bundle");
+    assert_waits_for_rows(hub, history);
+    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
+}
+
+#[track_caller]
+fn wait_for_problem(hub: &TestNode, expected: &str) {
+    wait_until(expected, || {
+        get_problems(hub).to_string().contains(expected)
+    });
 }
 
 #[track_caller]
@@ -450,6 +468,7 @@ fn a_halted_hub_without_the_certified_rows_exports_the_rows_that_it_showed() {
     });
     let path = export_bundle(&hub);
     restore_hub(&mut hub, &path);
+    select_imported_rows(&hub, &expected);
     wait_for_history(&hub, &expected);
 }
 
@@ -472,5 +491,6 @@ fn acknowledging_lost_writes_does_not_end_the_wait_for_the_rows() {
     assert!(!reports_lost_writes());
     assert_waits_for_rows(&hub, &expected);
     hub.run_json(&["bundle", "import", &rows_path]);
+    select_imported_rows(&hub, &expected);
     wait_for_history(&hub, &expected);
 }

@@ -50,7 +50,7 @@ pub(crate) enum RecordKind {
     Receivers = b'e',
     /// A checkpoint count at which a member was removed, by its key.
     RemovedKey = b'X',
-    // Earlier releases stored records with the prefixes `g`, `M` and `V`, so they are not reused.
+    // Earlier releases stored records with the prefixes `g` and `V`, so they are not reused.
     /// Present once the node has caught up for the first time.
     HasView = b'r',
     /// The checkpoint count after the last whole bundle that the node imported without a view.
@@ -61,6 +61,8 @@ pub(crate) enum RecordKind {
     LegacyRows = b'L',
     /// The legacy rows of imported bundles, until rows are certified or the operator selects them.
     LegacyImports = b'O',
+    /// One such import as release 0.2.0 stored it, by its hash.
+    UnorderedLegacyImport = b'M',
     /// Present from a candidate's answer that it stores all history until it does so as a confirmer.
     Candidacy = b'N',
     /// The membership requests that have added readers, and have yet to promote them.

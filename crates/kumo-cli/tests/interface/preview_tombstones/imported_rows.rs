@@ -37,13 +37,6 @@ fn export_modified_rows(source: &TestNode, modify_rows: impl Fn(&mut LegacyRows)
     path
 }
 
-#[track_caller]
-fn wait_for_problem(hub: &TestNode, expected: &str) {
-    wait_until(expected, || {
-        get_problems(hub).to_string().contains(expected)
-    });
-}
-
 #[test]
 fn imported_bundles_disagree_after_a_crash_until_the_operator_selects_one() {
     let source = start_preview_node("counted", &[]);
@@ -87,6 +80,7 @@ fn a_bundle_of_a_node_that_showed_no_legacy_row_does_not_end_the_wait_for_them()
     restore_hub(&mut hub, &empty_path);
     assert_waits_for_rows(&hub, &expected);
     hub.run_json(&["bundle", "import", &rows_path]);
+    select_imported_rows(&hub, &expected);
     wait_for_history(&hub, &expected);
 }
 
@@ -103,5 +97,50 @@ fn a_later_bundle_without_legacy_rows_does_not_discard_the_imported_ones() {
         hub.run_json(&["bundle", "import", &path]);
     }
     trust_disk(&mut hub);
+    select_imported_rows(&hub, &get_history(&source));
     wait_for_history(&hub, &get_history(&source));
+}
+
+/// The exporter may have been the only hub that ran the preview during the resolve.
+#[test]
+fn the_rows_that_one_hub_showed_count_only_after_an_acknowledgment() {
+    let source = start_preview_node("counted", &[]);
+    let (expected, path) = (get_history(&source), export_history(&source, "rows.kumo"));
+    let [hub, _] = restore_one_of_two_hubs(start_preview_node("counted", &[]));
+    hub.run_json(&["bundle", "import", &path]);
+    select_imported_rows(&hub, &expected);
+    wait_for_history(&hub, &expected);
+}
+
+#[test]
+fn a_second_acknowledgment_replaces_the_view_of_the_first() {
+    let source = start_preview_node("counted", &[]);
+    let (expected, path) = (get_history(&source), export_history(&source, "rows.kumo"));
+    let [mut hub, _] = restore_one_of_two_hubs(start_preview_node("counted", &[]));
+    assert_waits_for_rows(&hub, &expected);
+    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
+    wait_for_counted_length(&hub);
+    assert_eq!(find_count(&get_history(&hub))["outcome"], "rejected");
+
+    hub.run_json(&["bundle", "import", &path]);
+    wait_for_problem(&hub, "has other hidden rows");
+    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
+    wait_for_history(&hub, &expected);
+    hub.kill();
+    hub.start(&[]);
+    wait_for_counted_length(&hub);
+    assert_eq!(get_history(&hub), expected);
+}
+
+#[test]
+fn the_rows_that_release_0_2_0_had_imported_survive_the_upgrade() {
+    let expected = read_counted_history();
+    let mut hub = copy_preview_node("importing");
+    hub.start(&[]);
+    assert_waits_for_rows(&hub, &expected);
+    hub.kill();
+    hub.start(&[]);
+    trust_disk(&mut hub);
+    select_imported_rows(&hub, &expected);
+    wait_for_history(&hub, &expected);
 }

@@ -65,6 +65,9 @@ fn a_bundle_without_the_rows_stops_the_view_of_a_device_but_not_its_writes() {
     assert_waits_for_rows(&tablet, &expected);
 
     tablet.run_json(&["bundle", "import", &export_history(&hub, "rows.kumo")]);
+    assert_waits_for_rows(&tablet, &expected);
+    let (hub, _) = start_nodes_with_certified_rows();
+    tablet.run_json(&["bundle", "import", &export_bundle(&hub)]);
     wait_for_history(&tablet, &expected);
     assert_eq!(tablet.get("/v1/kv/key").expect_ok()["value"], 1);
 }
@@ -83,11 +86,13 @@ fn hubs_without_their_data_certify_nothing_until_a_majority_has_a_bundle_with_th
     assert_waits_for_rows(&hub, &expected);
 
     hub.run_json(&["bundle", "import", &path]);
+    select_imported_rows(&hub, &expected);
     wait_for_history(&hub, &expected);
     // One of two signatures certifies nothing.
     hub.write_confirmed(&[json!({"type": "kv.put", "key": "key", "value": 1})]);
     assert_waits_for_rows(&second, &expected);
     second.run_json(&["bundle", "import", &path]);
+    select_imported_rows(&second, &expected);
     let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
     for node in [&second, &tablet] {
         wait_for_history(node, &expected);
@@ -109,13 +114,7 @@ fn the_rows_that_a_device_showed_count_only_after_an_acknowledgment() {
     let mut hub = start_preview_node("counted", &[]);
     let expected = get_history(&hub);
     restore_hub(&mut hub, &export_history(&device, "rows.kumo"));
-    assert_waits_for_rows(&hub, &expected);
-    assert!(
-        get_problems(&hub)
-            .to_string()
-            .contains("uses the rows of the last imported bundle")
-    );
-    hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
+    select_imported_rows(&hub, &expected);
     wait_for_history(&hub, &expected);
 }
 

@@ -19,7 +19,7 @@ use kumo_view::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::imports::{Import, Imports, find_unambiguous_rows};
+use self::imports::Imports;
 pub use self::pages::is_legacy_page;
 use self::pages::{
     PageAssembly, Provenance, SignedPage, SignedRows, decode_batch, encode_batch, sign_rows,
@@ -63,7 +63,7 @@ enum Record {
 #[derive(Serialize, Deserialize)]
 struct KnownRows {
     rows: LegacyRows,
-    /// Whether they come from the operator or from one confirmer's view. Certified rows replace them.
+    /// Whether the operator selected them. Certified rows replace them.
     is_provisional: bool,
     /// Whether a comparison has found them in the view.
     is_in_view: bool,
@@ -146,9 +146,7 @@ impl Migration {
             scanned_count: 0,
             assembly: PageAssembly::default(),
             certified_import: None,
-            imports: RecordKind::LegacyImports
-                .read(storage, &[])
-                .unwrap_or_default(),
+            imports: Imports::read_records(storage),
             is_loss_acknowledged: false,
             repaired_count: None,
             is_job_running: false,
@@ -201,10 +199,17 @@ impl Migration {
     }
 
     pub fn describe_problem(&self) -> Option<String> {
+        if self.has_contradicting_import() {
+            return Some(
+                "the last imported bundle has other hidden rows of the 0.2.0 preview than those selected on this hub; \
+                 `kumo storage acknowledge-loss --legacy-rows` uses its rows instead, and can change confirmed outcomes"
+                    .to_owned(),
+            );
+        }
         if !self.view.get_status().needs_legacy_rows {
             return None;
         }
-        let tables = self.imports.list_rows(&self.keys, |_| true);
+        let tables = self.imports.list_rows(&self.keys);
         let source = match tables.last() {
             Some(last) if tables.iter().any(|rows| rows != last) => {
                 "uses the rows of the last imported bundle that has any (the imported bundles disagree; to use one bundle, import it again)"
@@ -221,9 +226,20 @@ impl Migration {
         ))
     }
 
-    /// Lets a confirmer continue without the rows, if [`Self::describe_problem`] offers that.
+    /// Whether the last import has other rows than the provisional ones.
+    fn has_contradicting_import(&self) -> bool {
+        let Record::Known(known) = &self.record else {
+            return false;
+        };
+        known.is_provisional
+            && (self.imports.list_rows(&self.keys).last())
+                .is_some_and(|rows| *rows != select_rows(&known.rows, &self.keys))
+    }
+
+    /// Lets a confirmer continue with uncertified rows, if [`Self::describe_problem`] offers that.
     pub fn acknowledge_loss(&mut self, context: &Context) {
-        self.is_loss_acknowledged |= self.view.get_status().needs_legacy_rows
+        self.is_loss_acknowledged |= (self.view.get_status().needs_legacy_rows
+            || self.has_contradicting_import())
             && context.storage.is_confirmer(&context.env.key());
     }
 
@@ -248,8 +264,8 @@ impl Migration {
             if self.get_certified_rows().is_none() {
                 self.select_known_rows(context, legacy_end);
             }
-            if catalog.get_newest_count() <= legacy_end {
-                self.discard_contradicted_rows(context, candidates, legacy_end);
+            if self.is_loss_acknowledged {
+                self.adopt_last_import(context, catalog, candidates, legacy_end);
             }
             let is_confirmer = context.storage.is_confirmer(&context.env.key());
             if self
@@ -284,50 +300,12 @@ impl Migration {
         let storage = &mut context.storage;
         let rows_key = RecordKind::LegacyRows.build_key(&[]);
         storage.put_record(&rows_key, codec::encode(&self.record))?;
-        let imports_key = RecordKind::LegacyImports.build_key(&[]);
-        if !self.imports.is_empty() {
-            storage.put_record(&imports_key, codec::encode(&self.imports))?;
-        } else if storage.get_record(&imports_key).is_some() {
-            storage.delete_record(&imports_key)?;
-        }
+        self.imports.store_records(storage)?;
         storage.sync_now()?;
         Ok(())
     }
 
-    /// The imported rows that confirmers of this chain have signed. It is empty until all keys are known.
-    fn list_confirmer_rows(&self, context: &Context, legacy_end: u64) -> Vec<LegacyRows> {
-        let keys = match &self.record {
-            _ if self.scanned_count == legacy_end => &self.keys,
-            Record::Known(known) => &Vec::from_iter(known.rows.keys().cloned()),
-            _ => return Vec::new(),
-        };
-        self.imports.list_rows(keys, |import| {
-            import.legacy_end == legacy_end && context.storage.is_confirmer(&import.signer)
-        })
-    }
-
-    /// Stops the view again if a confirmer's bundle has other rows than the provisional ones.
-    fn discard_contradicted_rows(
-        &mut self,
-        context: &Context,
-        candidates: &mut Candidates,
-        legacy_end: u64,
-    ) {
-        if let Record::Known(known) = &self.record
-            && known.is_provisional
-            && (self.list_confirmer_rows(context, legacy_end).iter())
-                .any(|rows| *rows != known.rows)
-        {
-            tracing::warn!("an imported bundle contradicts the provisional legacy rows");
-            (self.record, self.is_loss_acknowledged) = (Record::Unknown, false);
-            (self.is_record_stored, self.retry) = (false, Default::default());
-            candidates.discard_captures();
-            self.view.set_legacy_input(LegacyInput::Unknown);
-            self.view.replay_history();
-        }
-    }
-
-    /// Adopts the rows that the history, a bundle or the operator determines.
+    /// Adopts the rows that the history or a bundle with certified rows determines.
     fn select_known_rows(&mut self, context: &Context, legacy_end: u64) {
         let is_trusted = |(end, signed): &mut (u64, SignedRows)| {
             *end == legacy_end && context.storage.is_confirmer(&signed.signer)
@@ -335,24 +313,34 @@ impl Migration {
         if let Some((_, signed)) = self.certified_import.take_if(is_trusted) {
             return self.adopt_rows(signed.rows, false, signed.pages);
         }
-        let has_all_keys = self.scanned_count == legacy_end;
-        if has_all_keys && self.keys.is_empty() {
+        if self.scanned_count == legacy_end && self.keys.is_empty() {
             self.adopt_rows(LegacyRows::new(), false, Vec::new());
-        } else if self.view.get_status().needs_legacy_rows
-            && !matches!(self.record, Record::Known(_))
-        {
-            let has_gap = self.scanned_count < context.storage.history().get_first_index();
-            if self.is_loss_acknowledged && (has_all_keys || has_gap || self.imports.is_empty()) {
-                // The acknowledgment covers only the imports so far.
-                self.is_loss_acknowledged = false;
-                let mut tables = std::mem::take(&mut self.imports).list_rows(&self.keys, |_| true);
-                self.adopt_rows(tables.pop().unwrap_or_default(), true, Vec::new());
-            } else if let Some(rows) =
-                find_unambiguous_rows(&self.list_confirmer_rows(context, legacy_end))
-            {
-                self.adopt_rows(rows.clone(), true, Vec::new());
-            }
         }
+    }
+
+    /// Carries out the operator's acknowledgment, once the keys are known. It covers only the imports so far.
+    fn adopt_last_import(
+        &mut self,
+        context: &Context,
+        catalog: &Catalog,
+        candidates: &mut Candidates,
+        legacy_end: u64,
+    ) {
+        let first_index = context.storage.history().get_first_index();
+        if (first_index..legacy_end).contains(&self.scanned_count) && !self.imports.is_empty() {
+            return;
+        }
+        self.is_loss_acknowledged = false;
+        if let Record::Known(known) = &self.record {
+            if !known.is_provisional || catalog.get_newest_count() > legacy_end {
+                return;
+            }
+            candidates.discard_captures();
+            self.view.set_legacy_input(LegacyInput::Unknown);
+            self.view.replay_history();
+        }
+        let mut tables = std::mem::take(&mut self.imports).list_rows(&self.keys);
+        self.adopt_rows(tables.pop().unwrap_or_default(), true, Vec::new());
     }
 
     fn adopt_rows(&mut self, rows: LegacyRows, is_provisional: bool, pages: Vec<SignedPage>) {
@@ -558,11 +546,7 @@ impl Migration {
         let (legacy_end, page) = decode_batch(bytes)?;
         if let Some(signed) = self.assembly.add_page(&env.database(), page)? {
             if self.get_certified_rows().is_none() {
-                self.imports.add_import(Import {
-                    legacy_end,
-                    signer: signed.signer,
-                    rows: signed.rows.clone(),
-                });
+                self.imports.add_import(signed.rows.clone());
                 (self.is_record_stored, self.retry) = (false, Default::default());
             }
             if signed.provenance == Provenance::CERTIFIED {
