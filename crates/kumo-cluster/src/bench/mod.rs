@@ -5,6 +5,7 @@ mod follow;
 mod merge;
 mod outage;
 pub mod probe;
+mod slow_hub;
 pub mod statistics;
 pub mod threads;
 mod throughput;
@@ -44,6 +45,8 @@ pub enum BenchCommand {
     Tail(outage::TailCommand),
     /// Times and verifies the end of a partition in which no side had a majority.
     Heal(Box<outage::HealArgs>),
+    /// Times and verifies the confirmation of a backlog at a hub with a slow uplink.
+    SlowHub(Box<slow_hub::SlowHubArgs>),
     /// Writes the standard workload into a directory, for `merge --workload`.
     Workload {
         /// The directory to create.
@@ -64,6 +67,7 @@ impl BenchCommand {
             Self::Follow(args) => args.run(is_json),
             Self::Tail(command) => command.run(is_json),
             Self::Heal(args) => args.run(is_json),
+            Self::SlowHub(args) => args.run(is_json),
             Self::Workload {
                 output_directory,
                 workload,

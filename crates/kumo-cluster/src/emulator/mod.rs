@@ -246,8 +246,8 @@ impl Network {
     fn new(nodes: Vec<Endpoint>, profile: LinkProfile) -> Network {
         let create_uplink = |(index, node): (usize, &Endpoint)| {
             let shape = match SiteKind::classify(&node.site) {
-                SiteKind::Hub => return None,
-                SiteKind::Camp => profile.camp_uplink,
+                SiteKind::Hub if profile.uplinked_hub != Some(index) => return None,
+                SiteKind::Hub | SiteKind::Camp => profile.camp_uplink,
                 SiteKind::Truck => profile.truck_uplink,
             };
             let up = Bottleneck::new(shape, shape.up_rate, 2 * index);

@@ -87,6 +87,8 @@ pub struct LinkProfile {
     pub uses_tunnel: bool,
     /// Whether the trucks are on the LAN of the first camp, and behind its uplink.
     pub is_truck_in_camp: bool,
+    /// The index of a hub that has an uplink like a camp's.
+    pub uplinked_hub: Option<usize>,
 }
 
 impl LinkProfile {
@@ -187,6 +189,7 @@ impl LinkArgs {
             site_link: apply(self.site_link, site_link),
             uses_tunnel: self.packets,
             is_truck_in_camp: self.truck_in_camp,
+            uplinked_hub: None,
         }
     }
 }

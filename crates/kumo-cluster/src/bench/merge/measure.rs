@@ -66,7 +66,7 @@ impl Benchmark {
         let cluster = &self.cluster;
         let mut observer = Observer::start(cluster, setup).await?;
         let progress = observer.subscribe();
-        cluster.get_emulator().set_shaping(true);
+        self.shape_links(setup).await?;
         let min_length = setup.confirmed_length + setup.backlog_count;
         let wait_for_peers = cluster.map_clients(cluster.list_nodes(), |client| {
             wait_for_peer(client, min_length, progress.clone())

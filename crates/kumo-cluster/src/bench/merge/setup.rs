@@ -39,6 +39,8 @@ pub(super) struct Setup {
     pub(super) departure_checkpoint_count: u64,
     /// The length of each log that the truck wrote.
     pub(super) backlog_lengths: HashMap<LogId, u64>,
+    /// The nodes of each sync group of the truck.
+    pub(super) sync_groups: Vec<Vec<usize>>,
 }
 
 impl Benchmark {
@@ -68,10 +70,12 @@ impl Benchmark {
         );
         let departure = self.record_departure().await?;
         let departure_checkpoint_count = departure.checkpoint_count;
-        let groups = self.partition_truck()?;
+        let sync_groups = self.partition_truck()?;
         let missed_work = self.write_fleet_work(|workload, name| workload.open_device(name));
-        let ((backlog_lengths, end_seconds), missed_operation_count) =
-            tokio::try_join!(self.write_backlog(groups, departure), missed_work)?;
+        let ((backlog_lengths, end_seconds), missed_operation_count) = tokio::try_join!(
+            self.write_backlog(sync_groups.clone(), departure),
+            missed_work
+        )?;
         print_step(format_args!(
             "waiting for the fleet's {} devices to catch up",
             self.fleet.len()
@@ -92,7 +96,34 @@ impl Benchmark {
             backlog_count: backlog_lengths.values().sum(),
             departure_checkpoint_count,
             backlog_lengths,
+            sync_groups,
         })
+    }
+
+    /// Shapes the links, and has the local camps dial their hubs again. A link that was dialed without delay runs on
+    /// TCP, which a camp behind a satellite would not have chosen.
+    pub(super) async fn shape_links(&self, setup: &Setup) -> anyhow::Result<()> {
+        let emulator = self.cluster.get_emulator();
+        emulator.set_shaping(true);
+        if self.profile.camp_uplink.round_trip.is_zero()
+            || self.profile.uses_tunnel
+            || !self.cluster.get_nodes()[0].is_local()
+        {
+            return Ok(());
+        }
+        emulator
+            .set_partition(&[&setup.sync_groups[..], std::slice::from_ref(&self.fleet)].concat());
+        emulator.disconnect_partitioned();
+        self.cluster.wait_until_disconnected().await?;
+        emulator.set_partition(&setup.sync_groups);
+        let wait_for_quorum = |client: NodeClient| async move {
+            Ok(client.wait_for_status(|status| status.quorum).await?)
+        };
+        self.cluster
+            .map_clients(self.fleet.iter().copied(), wait_for_quorum)
+            .await?;
+        tokio::time::sleep(4 * self.profile.camp_uplink.round_trip).await;
+        Ok(())
     }
 
     /// Fails if the truck has reached a hub around the link emulator.
