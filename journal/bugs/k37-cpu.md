@@ -1,11 +1,8 @@
-# K37: one link's messages delay those of every other link
+# K37: one writer's entries take the time of all others
 
-- **Found in** the project's records, as "a stolen key's CPU use has no quota". The cause is from reading.
-- **Cause:** all links shared one first-in, first-out queue. A member's link may have about 7,000 small messages in it, and
-  each of 24 unknown keys about 500. A hub's heartbeat waited for all of them, and an election starts after 750 ms.
-- **Fix:** each link has at most 8 events in that queue. Its later ones wait, in order, and enter at the back.
-- **Test:** kumo-node: `the_backlog_of_one_link_stays_in_order_and_does_not_delay_another_link`. No flood was measured on
-  real processes.
-- **Cost:** two hash table lookups per event.
-- **Open:** turns count messages, not time, so a stolen key can still use CPU time until it is removed. Its valid entries cannot
-  have a time quota: every node must execute them with the same outcome. That remainder has no test, since it needs a timed one.
+- **Found in** the project's records, as "a stolen key's CPU use has no quota". The causes are from reading.
+- **Causes.** All links shared one first-in, first-out queue on the core thread. A first fix gave them turns, which counted messages and not time. A hub also
+  admitted one writer's valid entries without a limit, ahead of other backlogs.
+- **Fix.** Links share the core thread by measured time, and writers share a hub's admission window by recent usage. See [fair admission](../fair-admission.md).
+- **Tests.** `a_flood_in_batches_of_any_size_does_not_delay_another_writers_backlog`, which failed before the fix, and
+  `a_link_with_expensive_events_keeps_its_order_and_gets_only_an_equal_share_of_the_time`. No flood was measured on real processes.

@@ -73,6 +73,23 @@ pub enum Event {
     },
 }
 
+impl Event {
+    /// The link that the event is about.
+    pub fn link(&self) -> Option<LinkId> {
+        match self {
+            Self::LinkUp { link, .. }
+            | Self::LinkKindChanged { link, .. }
+            | Self::LinkDown { link }
+            | Self::Message { link, .. }
+            | Self::LinkMeasured { link, .. }
+            | Self::LinkSilenceChanged { link, .. }
+            | Self::BulkProgress { link }
+            | Self::BulkDrained { link, .. } => Some(*link),
+            Self::KeysObserved(_) => None,
+        }
+    }
+}
+
 /// A share of a link's receive budget. The link stops reading while its budget is used up.
 #[derive(Debug)]
 pub struct Permit {

@@ -72,9 +72,11 @@ impl Core {
         let mut yields_to_local_work = false;
         let mut has_handled_event = false;
         while let Some(event) = self.shared.inbox.pop_peer_event(yields_to_local_work) {
+            let (link, event_start) = (event.link(), Instant::now());
             self.handle_peer_event(event);
             has_handled_event = true;
             let now = Instant::now();
+            self.shared.inbox.charge_link(link, now - event_start);
             yields_to_local_work = now - start >= reserved_duration;
             if now - last_advance >= PEER_BURST_DURATION {
                 if yields_to_local_work {
@@ -126,7 +128,9 @@ impl Core {
                 result,
             } => {
                 self.bulk_inbox.record_result(link, sequence, result);
-                return self.handle_queued_events(link);
+                let start = Instant::now();
+                self.handle_queued_events(link);
+                return self.shared.inbox.charge_link(Some(link), start.elapsed());
             }
             LocalWork::Request(request, reply_sender) => {
                 self.request_count += 1;

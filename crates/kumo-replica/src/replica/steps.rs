@@ -55,6 +55,7 @@ impl Replica {
                 self.confirmation.get_role(&context.env),
                 context,
                 &self.writer,
+                &self.view,
             ),
             Step::DisplaceLeader => {
                 self.confirmation.displace_leader(context);

@@ -1,27 +1,63 @@
-//! Admits a backlog at a confirmer no faster than its camps download the resulting checkpoints.
+//! Admits backlogs at a confirmer no faster than the fleet consumes them, and shares that rate among their writers.
 //!
-//! A camp learns that its own write is confirmed only after every earlier checkpoint. A backlog that is
-//! confirmed at once would delay that by its whole download. `journal/coded-fanout.md` has the figures.
+//! A camp learns that its own write is confirmed only after it has downloaded and applied every earlier checkpoint. A
+//! backlog therefore waits here, where writers with less recent usage overtake it. See `journal/fair-admission.md`.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use bytes::Bytes;
-use kumo_log::{LogId, batch::RunInfo};
+use kumo_log::{LogId, PublicKey, Run, batch::RunInfo};
 use kumo_sync::{replication::LogRange, topology::LinkId};
 
 /// The entries between admission and a camp's link from which batches wait. Fewer would leave a satellite
 /// downlink idle while the next batch is confirmed.
-const MAX_UNSENT_ENTRIES: u64 = 32_768;
-/// Batches with fewer entries have fresh writes.
-const MIN_BACKLOG_ENTRIES: u64 = 1024;
-/// One batch is admitted in this time, however slow the camps are.
-const MAX_ADMISSION_INTERVAL: Duration = Duration::from_millis(750);
-/// The most bytes that wait. Beyond them, the oldest batches are admitted at once.
+const WINDOW_ENTRIES: u64 = 32_768;
+/// Processors and fast links handle at least this many times the entries of a satellite downlink.
+const FAST_STAGE_RATIO: u64 = 8;
+/// One batch is admitted in this time, however slow this confirmer's camps and view are.
+const LOCAL_STALL_INTERVAL: Duration = Duration::from_millis(750);
+/// Half a window of entries, or one smaller batch, is admitted in this time in any case.
+const MAX_ADMISSION_INTERVAL: Duration = Duration::from_secs(4);
+/// The most bytes that wait. Beyond them, batches are admitted at once. Heavy writers get half of them.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 const ITEM_OVERHEAD_BYTES: usize = 128;
+
+/// A writer's usage is its stored entries, minus one per this time.
+const USAGE_DECAY_INTERVAL: Duration = Duration::from_millis(8);
+/// An entry counts once more for each multiple of this size.
+const BYTES_PER_USAGE_UNIT: usize = 256;
+/// Runs that keep their writer's usage below this never wait.
+const MAX_FRESH_USAGE: u64 = 256;
+/// A writer with this usage, which is two weeks of a device's work, is heavy. It gets only half the window.
+const MIN_HEAVY_USAGE: u64 = 32_768;
+const MAX_USAGE: u32 = 4 * MIN_HEAVY_USAGE as u32;
+
+/// The admitted entries that the fleet has yet to consume.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Load {
+    /// The unconfirmed entries. All confirmers have about the same count.
+    pub held_count: u64,
+    /// The confirmed entries that the median subscriber has not been sent, if most have slow links.
+    pub unsent_count: Option<u64>,
+    /// The confirmed entries that this node's view lacks.
+    pub unapplied_count: u64,
+}
+
+impl Load {
+    /// The share of the window that the held entries use, and the share that all entries use.
+    fn compute_window_usage(self) -> (u64, u64) {
+        let held_count = match self.unsent_count {
+            Some(_) => self.held_count,
+            None => self.held_count / FAST_STAGE_RATIO,
+        };
+        let local_count =
+            (self.unapplied_count / FAST_STAGE_RATIO).max(self.unsent_count.unwrap_or(0));
+        (held_count, held_count + local_count)
+    }
+}
 
 /// A bulk message that waits.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,136 +73,176 @@ pub(crate) enum Deferred {
     },
 }
 
-impl Deferred {
+#[derive(Debug)]
+struct Item {
+    message: Deferred,
+    writers: BTreeSet<PublicKey>,
+    entry_count: u64,
+}
+
+impl Item {
     fn estimate_bytes(&self) -> usize {
-        ITEM_OVERHEAD_BYTES
-            + match self {
-                Self::Batch { bytes, .. } => bytes.len(),
-                Self::WantCompleted { ranges, .. } => size_of_val(&ranges[..]),
-            }
+        let message_bytes = match &self.message {
+            Deferred::Batch { bytes, .. } => bytes.len(),
+            Deferred::WantCompleted { ranges, .. } => size_of_val(&ranges[..]),
+        };
+        ITEM_OVERHEAD_BYTES * (1 + self.writers.len()) + message_bytes
     }
+}
+
+/// The waiting messages of one link. There is at least one.
+#[derive(Debug, Default)]
+struct LinkQueue {
+    items: VecDeque<Item>,
+    /// The logs whose later runs must wait too.
+    logs: BTreeSet<LogId>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct AdmissionQueue {
-    items: VecDeque<(LinkId, Deferred)>,
+    links: BTreeMap<LinkId, LinkQueue>,
     byte_count: usize,
-    /// The logs of the batches that were queued since the queue was last empty.
-    logs: BTreeSet<LogId>,
     admitted_at: Duration,
+    /// When each member's usage has decayed to zero.
+    usage_ends: BTreeMap<PublicKey, Duration>,
 }
 
 impl AdmissionQueue {
-    /// Whether a batch with `directory` must wait. `count_unsent` returns the entries that are admitted and
-    /// not yet sent to the camps, or 0 if their links are fast.
-    pub fn must_defer(
+    /// Adds verified `runs`, from any source, to the usage of their writers.
+    pub fn record_stored(&mut self, now: Duration, runs: &[Run]) {
+        for Run { header, slice, .. } in runs {
+            let usage = slice.entries.len() + slice.entries.byte_count() / BYTES_PER_USAGE_UNIT;
+            let end = self.usage_ends.entry(header.writer).or_default();
+            *end = (now.max(*end) + USAGE_DECAY_INTERVAL * usage as u32)
+                .min(now + USAGE_DECAY_INTERVAL * MAX_USAGE);
+        }
+    }
+
+    /// The greatest usage of `writers`.
+    fn get_usage<'a>(
+        &self,
+        now: Duration,
+        writers: impl IntoIterator<Item = &'a PublicKey>,
+    ) -> u64 {
+        let ends = (writers.into_iter()).filter_map(|writer| self.usage_ends.get(writer));
+        let remaining = ends
+            .max()
+            .map_or(Duration::ZERO, |end| end.saturating_sub(now));
+        (remaining.as_millis() / USAGE_DECAY_INTERVAL.as_millis()) as u64
+    }
+
+    /// Returns whether each run of a batch from `link` may be stored now.
+    pub fn select_admitted_runs(
         &mut self,
         now: Duration,
+        link: LinkId,
         directory: &[RunInfo],
-        count_unsent: impl FnOnce() -> u64,
-    ) -> bool {
-        let entry_count: u64 = directory.iter().map(|run| run.end - run.start).sum();
-        if entry_count < MIN_BACKLOG_ENTRIES {
-            return directory.iter().any(|run| self.logs.contains(&run.log));
+        measure_load: impl FnOnce() -> Load,
+    ) -> Vec<bool> {
+        let mut entry_counts = BTreeMap::<PublicKey, u64>::new();
+        for run in directory {
+            *entry_counts.entry(run.header.writer).or_default() += run.end - run.start;
         }
-        if self.items.is_empty() {
+        let is_fresh = |run: &RunInfo| {
+            let writer = &run.header.writer;
+            self.get_usage(now, [writer]) + entry_counts[writer] <= MAX_FRESH_USAGE
+                && (self.links.get(&link)).is_none_or(|queue| !queue.logs.contains(&run.log))
+        };
+        let flags = Vec::from_iter(directory.iter().map(is_fresh));
+        if flags.contains(&false) && self.links.is_empty() {
             self.admitted_at = now;
+            if self.has_capacity(
+                now,
+                self.get_usage(now, entry_counts.keys()),
+                measure_load(),
+            ) {
+                return vec![true; directory.len()];
+            }
         }
-        !self.items.is_empty() || count_unsent() >= MAX_UNSENT_ENTRIES
+        flags
+    }
+
+    /// Whether the window has room for a batch whose writers have `usage`.
+    fn has_capacity(&self, now: Duration, usage: u64, load: Load) -> bool {
+        let (held_count, total_count) = load.compute_window_usage();
+        match usage >= MIN_HEAVY_USAGE {
+            true => total_count < WINDOW_ENTRIES / 2,
+            false if now >= self.admitted_at + LOCAL_STALL_INTERVAL => held_count < WINDOW_ENTRIES,
+            false => total_count < WINDOW_ENTRIES,
+        }
     }
 
     pub fn has_link(&self, link: LinkId) -> bool {
-        self.items.iter().any(|(other, _)| *other == link)
+        self.links.contains_key(&link)
     }
 
-    pub fn push_item(&mut self, link: LinkId, item: Deferred, directory: &[RunInfo]) {
-        self.logs.extend(directory.iter().map(|run| run.log));
-        self.byte_count += item.estimate_bytes();
-        self.items.push_back((link, item));
-    }
-
-    /// Takes the oldest item if it may be handled.
-    pub fn pop_item(
+    /// Queues `message`, whose `runs` wait. Returns `false` if it is refused, and must be requested again.
+    pub fn push_message(
         &mut self,
         now: Duration,
-        count_unsent: impl FnOnce() -> u64,
+        link: LinkId,
+        message: Deferred,
+        runs: &[&RunInfo],
+    ) -> bool {
+        let writers = runs.iter().map(|run| run.header.writer).collect();
+        if self.byte_count > MAX_QUEUED_BYTES / 2
+            && self.get_usage(now, &writers) >= MIN_HEAVY_USAGE
+        {
+            return false;
+        }
+        let entry_count = runs.iter().map(|run| run.end - run.start).sum();
+        let (queue, item) = (
+            self.links.entry(link).or_default(),
+            Item {
+                message,
+                writers,
+                entry_count,
+            },
+        );
+        queue.logs.extend(runs.iter().map(|run| run.log));
+        self.byte_count += item.estimate_bytes();
+        queue.items.push_back(item);
+        true
+    }
+
+    /// Takes the first message of the link where that has the least usage, if it may be handled.
+    pub fn pop_message(
+        &mut self,
+        now: Duration,
+        measure_load: impl FnOnce() -> Load,
     ) -> Option<(LinkId, Deferred)> {
-        let is_forced = now >= self.get_deadline() || self.byte_count > MAX_QUEUED_BYTES;
-        let (link, item) = self.items.pop_front_if(|(_, item)| {
-            is_forced || !is_backlog(item) || count_unsent() < MAX_UNSENT_ENTRIES
-        })?;
-        self.byte_count -= item.estimate_bytes();
-        if is_backlog(&item) {
+        let rank_link = |(link, queue): (&LinkId, &LinkQueue)| {
+            let Item {
+                writers,
+                entry_count,
+                ..
+            } = &queue.items[0];
+            (self.get_usage(now, writers), *entry_count, *link)
+        };
+        let (usage, entry_count, link) = self.links.iter().map(rank_link).min()?;
+        let interval = MAX_ADMISSION_INTERVAL * entry_count.div_ceil(WINDOW_ENTRIES / 2) as u32;
+        let is_forced = now >= self.admitted_at + interval || self.byte_count > MAX_QUEUED_BYTES;
+        if entry_count > 0 {
+            if !is_forced && !self.has_capacity(now, usage, measure_load()) {
+                return None;
+            }
             self.admitted_at = now;
         }
-        if self.items.is_empty() {
-            assert_eq!(self.byte_count, 0, "the empty queue counts bytes");
-            self.logs.clear();
-        }
-        Some((link, item))
+        let item = self.links.get_mut(&link)?.items.pop_front()?;
+        self.links.retain(|_, queue| !queue.items.is_empty());
+        self.byte_count -= item.estimate_bytes();
+        Some((link, item.message))
     }
 
-    /// When the oldest item is admitted at the latest.
-    pub fn get_deadline(&self) -> Duration {
-        match self.items.is_empty() {
-            true => Duration::MAX,
-            false => self.admitted_at + MAX_ADMISSION_INTERVAL,
+    /// When to call [`Self::pop_message`] again, unless the load changes earlier.
+    pub fn get_deadline(&self, now: Duration) -> Duration {
+        match self.admitted_at + LOCAL_STALL_INTERVAL {
+            _ if self.links.is_empty() => Duration::MAX,
+            time if now < time => time,
+            _ => now + LOCAL_STALL_INTERVAL,
         }
     }
-}
-
-fn is_backlog(item: &Deferred) -> bool {
-    let Deferred::Batch { bytes, .. } = item else {
-        return false;
-    };
-    let directory = kumo_log::batch::read_directory(bytes).unwrap_or_default();
-    directory.iter().map(|run| run.end - run.start).sum::<u64>() >= MIN_BACKLOG_ENTRIES
 }
 
 #[cfg(test)]
-mod tests {
-    use kumo_log::{Run, batch::Batch};
-
-    use super::*;
-    use crate::test_support::{STOLEN, append_run, create_graph, open_log};
-
-    fn create_batch(nonce: u8, entry_count: u64) -> (Deferred, [RunInfo; 1]) {
-        let mut log = open_log(&create_graph(), STOLEN, nonce.into());
-        let runs = Vec::from_iter((0..entry_count).map(|_| append_run(&mut log, &[], &[])));
-        let batch = Batch::encode(vec![Run::concatenate(&runs)]);
-        let (bytes, is_verified) = (batch.bytes().clone(), true);
-        (
-            Deferred::Batch { bytes, is_verified },
-            [RunInfo::from(&batch.runs()[0])],
-        )
-    }
-
-    #[test]
-    fn a_backlog_waits_for_the_camps_or_the_interval_and_other_logs_overtake_it() {
-        let (mut queue, link, now) = (AdmissionQueue::default(), LinkId(1), Duration::ZERO);
-        assert!(
-            !queue.must_defer(
-                now,
-                &create_batch(0, MIN_BACKLOG_ENTRIES).1,
-                || MAX_UNSENT_ENTRIES - 1
-            )
-        );
-        for nonce in 0..2 {
-            let (batch, directory) = create_batch(nonce, MIN_BACKLOG_ENTRIES);
-            assert!(queue.must_defer(now, &directory, || MAX_UNSENT_ENTRIES));
-            queue.push_item(link, batch, &directory);
-        }
-        assert!(queue.must_defer(now, &create_batch(1, 1).1, || 0));
-        assert!(!queue.must_defer(now, &create_batch(2, 1).1, || u64::MAX));
-
-        assert_eq!(queue.pop_item(now, || MAX_UNSENT_ENTRIES), None);
-        assert!(
-            queue
-                .pop_item(MAX_ADMISSION_INTERVAL, || u64::MAX)
-                .is_some()
-        );
-        assert_eq!(queue.pop_item(MAX_ADMISSION_INTERVAL, || u64::MAX), None);
-        assert!(queue.pop_item(MAX_ADMISSION_INTERVAL, || 0).is_some());
-        assert_eq!(queue.get_deadline(), Duration::MAX);
-    }
-}
+mod tests;

@@ -338,25 +338,6 @@ impl CheckpointSupply {
         let links = self.fanout.finish_task(env.now(), result);
         send_stream_ends(peers, links);
     }
-
-    /// The held entries and those that wait for the median subscriber, if that has a slow link.
-    pub fn count_unsent_entries(
-        &self,
-        role: ConfirmerRole,
-        storage: &ChainStorage,
-        peers: &Peers,
-        subscriptions: &Subscriptions,
-    ) -> u64 {
-        let lag = role.is_confirming.then(|| {
-            self.compute_slow_subscriber_lag(
-                storage.chain().confirmed_length(),
-                peers,
-                subscriptions,
-            )
-        });
-        lag.flatten()
-            .map_or(0, |lag| storage.graph().counts().held + lag)
-    }
 }
 
 /// A closed link loses its incomplete message, so a message is no larger than all earlier ones together.

@@ -21,7 +21,7 @@ use crate::{
     },
     local_log::{writer::LocalWriter, written_chain::build_position_record},
     replication::{
-        admission::{AdmissionQueue, Deferred},
+        admission::{AdmissionQueue, Deferred, Load},
         coded_intake::{CodedIntake, StreamDecoder},
         local_logs::StoredLogs,
         message_jobs::ReplicationJobOutput,
@@ -96,50 +96,69 @@ impl EntryReceiver {
     ) {
         if self.admission.has_link(link) {
             let item = Deferred::WantCompleted { sequence, ranges };
-            self.admission.push_item(link, item, &[]);
+            self.admission.push_message(now, link, item, &[]);
         } else {
             exchange.handle_want_completed(now, link, sequence, ranges, logs);
         }
     }
 
-    /// Queues `batch` if the camps must first download earlier entries, and returns it otherwise.
-    pub fn defer_batch(
+    /// Stores the runs of `batch` that are admitted now, and queues it if it has others.
+    pub fn receive_batch(
         &mut self,
         role: ConfirmerRole,
-        peers: &Peers,
-        env: &Environment,
-        link: LinkId,
-        batch: ReceivedBatch,
-        count_unsent: impl FnOnce() -> u64,
-    ) -> Option<ReceivedBatch> {
-        let is_from_device = (peers.get(link))
+        context: &mut Context,
+        exchange: &mut EntryExchange,
+        (link, batch): (LinkId, ReceivedBatch),
+        measure_load: impl FnOnce(&Context) -> Load,
+    ) {
+        let is_from_device = (context.peers.get(link))
             .is_some_and(|peer| peer.access == Access::Member && peer.kind != LinkKind::Mesh);
-        if is_from_device
-            && role.is_confirming
-            && let Ok(directory) = read_directory(&batch.bytes)
-            && self
-                .admission
-                .must_defer(env.now(), &directory, count_unsent)
-        {
-            let item = Deferred::Batch {
-                bytes: batch.bytes,
-                is_verified: batch.verified.is_some(),
-            };
-            self.admission.push_item(link, item, &directory);
-            return None;
+        let directory =
+            (is_from_device && role.is_confirming).then(|| read_directory(&batch.bytes));
+        let (now, directory) = (
+            context.env.now(),
+            directory.and_then(Result::ok).unwrap_or_default(),
+        );
+        let flags =
+            (self.admission).select_admitted_runs(now, link, &directory, || measure_load(context));
+        if !flags.contains(&false) {
+            return self.admit_batch(context, exchange, link, batch);
         }
-        Some(batch)
+        let ReceivedBatch { bytes, verified } = batch;
+        let runs = directory
+            .iter()
+            .zip(&flags)
+            .filter_map(|(run, is_admitted)| (!is_admitted).then_some(run));
+        let is_verified = verified.is_some();
+        let message = Deferred::Batch {
+            bytes: bytes.clone(),
+            is_verified,
+        };
+        if !self
+            .admission
+            .push_message(now, link, message, &Vec::from_iter(runs))
+        {
+            refuse_batch(exchange, &mut context.env, link, &bytes);
+        }
+        if flags.contains(&true)
+            && let Some(batch) = verified.or_else(|| Batch::decode(bytes).ok())
+        {
+            let part = retain_runs(batch, &flags);
+            let (bytes, verified) = (part.bytes().clone(), is_verified.then_some(part));
+            self.admit_batch(context, exchange, link, ReceivedBatch { bytes, verified });
+        }
     }
 
-    /// Takes the oldest deferred message if it is due.
+    /// Takes the next deferred message if it is due.
     pub fn poll_deferred(
         &mut self,
-        env: &mut Environment,
-        count_unsent: impl FnOnce() -> u64,
+        context: &mut Context,
+        measure_load: impl FnOnce(&Context) -> Load,
     ) -> Option<(LinkId, Deferred)> {
-        let item = self.admission.pop_item(env.now(), count_unsent);
+        let now = context.env.now();
+        let item = self.admission.pop_message(now, || measure_load(context));
         if item.is_none() {
-            env.wake_at(self.admission.get_deadline());
+            context.env.wake_at(self.admission.get_deadline(now));
         }
         item
     }
@@ -161,7 +180,7 @@ impl EntryReceiver {
         }
     }
 
-    pub fn admit_batch(
+    fn admit_batch(
         &mut self,
         context: &mut Context,
         exchange: &mut EntryExchange,
@@ -292,6 +311,8 @@ impl EntryReceiver {
             return Ok(());
         }
         let batch = retain_runs(batch, &selection);
+        self.admission
+            .record_stored(context.env.now(), batch.runs());
         let new_logs = batch
             .runs()
             .iter()

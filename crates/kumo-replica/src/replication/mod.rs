@@ -36,6 +36,7 @@ use kumo_sync::{
     replication::{Access, CheckpointItem, EntryExchange, Message, Peers, Subscriptions},
     topology::LinkId,
 };
+use kumo_view::{ViewHandle, ViewKind};
 
 use crate::{
     MessageJob, RequestError,
@@ -44,7 +45,7 @@ use crate::{
     },
     local_log::writer::LocalWriter,
     replication::{
-        admission::Deferred,
+        admission::{Deferred, Load},
         bundle::{convert_store_error, to_invalid_record},
         checkpoint_intake::{CheckpointIntake, IntakeError},
         checkpoint_limits::check_message_limits,
@@ -69,6 +70,27 @@ pub(crate) struct Replicator {
     checkpoint_intake: CheckpointIntake,
     checkpoint_supply: CheckpointSupply,
     fork_search: ForkSearch,
+    /// On a confirmer, the confirmed length of its view.
+    applied_length: Option<u64>,
+}
+
+/// Without a majority nothing is confirmed, so no batch waits.
+fn measure_load(
+    role: ConfirmerRole,
+    context: &Context,
+    supply: &CheckpointSupply,
+    subscriptions: &Subscriptions,
+    applied_length: Option<u64>,
+) -> Load {
+    if !role.is_confirming {
+        return Load::default();
+    }
+    let length = context.storage.chain().confirmed_length();
+    Load {
+        held_count: context.storage.graph().counts().held,
+        unsent_count: supply.compute_slow_subscriber_lag(length, &context.peers, subscriptions),
+        unapplied_count: length.saturating_sub(applied_length.unwrap_or(length)),
+    }
 }
 
 impl Replicator {
@@ -168,13 +190,20 @@ impl Replicator {
         role: ConfirmerRole,
         context: &mut Context,
         writer: &LocalWriter,
+        view: &ViewHandle,
     ) {
-        while let Some((link, item)) = self.entry_receiver.poll_deferred(&mut context.env, || {
-            self.checkpoint_supply.count_unsent_entries(
+        if role.is_confirming {
+            self.applied_length = view
+                .read(ViewKind::Confirmed)
+                .map(|reader| reader.confirmed_length());
+        }
+        while let Some((link, item)) = self.entry_receiver.poll_deferred(context, |context| {
+            measure_load(
                 role,
-                &context.storage,
-                &context.peers,
+                context,
+                &self.checkpoint_supply,
                 &self.subscriptions,
+                self.applied_length,
             )
         }) {
             match item {
@@ -472,25 +501,22 @@ impl Replicator {
         link: LinkId,
         batch: ReceivedBatch,
     ) {
-        let count_unsent = || {
-            self.checkpoint_supply.count_unsent_entries(
+        let measure_load = |context: &Context| {
+            measure_load(
                 role,
-                &context.storage,
-                &context.peers,
+                context,
+                &self.checkpoint_supply,
                 &self.subscriptions,
+                self.applied_length,
             )
         };
-        if let Some(batch) = self.entry_receiver.defer_batch(
+        (self.entry_receiver).receive_batch(
             role,
-            &context.peers,
-            &context.env,
-            link,
-            batch,
-            count_unsent,
-        ) {
-            self.entry_receiver
-                .admit_batch(context, &mut self.exchange, link, batch);
-        }
+            context,
+            &mut self.exchange,
+            (link, batch),
+            measure_load,
+        );
     }
 
     /// See [`Replica::prepare_message`](crate::Replica::prepare_message).

@@ -9,6 +9,7 @@ mod confirmation;
 mod diagnosis;
 mod fast_forward;
 mod fleet_status;
+mod floods;
 mod full_disk;
 mod history_repair;
 mod hub_changes;

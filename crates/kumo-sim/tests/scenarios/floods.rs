@@ -1,0 +1,74 @@
+//! A writer that sends valid entries faster than the fleet can download or apply them.
+
+use std::time::Duration;
+
+use kumo_log::{EntriesBuilder, EntryFields, LogWriter, Payload, batch::Batch};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_sync::replication::Message;
+
+use crate::support::*;
+
+const HUB: NodeId = 0;
+const FLOODER: NodeId = 1;
+const HONEST: NodeId = 2;
+const FLOOD_ENTRY_COUNT: u64 = 200_000;
+
+/// Starts one hub and two devices, whose downlinks carry about 8,000 of the flood's entries per second each.
+fn start_slow_cluster() -> Result<Cluster, Violation> {
+    let mut config = ClusterConfig::new(1, 2);
+    (config.network.min_delay, config.network.max_delay) =
+        (Duration::from_millis(300), Duration::from_millis(301));
+    config.snapshots.interval = 1 << 30;
+    let mut cluster = start_cluster_with(config)?;
+    cluster.block_direction(FLOODER, HONEST);
+    run_seconds(&mut cluster, 10)?;
+    confirm_write(&mut cluster, HONEST)?;
+    cluster.set_uplink_rate(HUB, 128_000);
+    Ok(cluster)
+}
+
+/// Pushes [`FLOOD_ENTRY_COUNT`] entries with 8 random bytes each, in batches of `batch_size`.
+fn send_flood(cluster: &mut Cluster, batch_size: u64) {
+    let keypair = cluster.get_keypair(FLOODER).clone();
+    let mut writer = LogWriter::new(keypair, *cluster.chain().database(), [7; 16]);
+    for first_index in (0..FLOOD_ENTRY_COUNT).step_by(batch_size as usize) {
+        let mut builder = EntriesBuilder::default();
+        for index in first_index..first_index + batch_size {
+            builder.push(&EntryFields {
+                timestamp_ms: 0,
+                checkpoint_count: 0,
+                heads: &[],
+                payload: Payload::Operation {
+                    bytes: &kumo_log::Hash::compute("flood", &[&index.to_le_bytes()]).0[..8],
+                    writer_applied: false,
+                    request: None,
+                },
+            });
+        }
+        let batch = Batch::encode(writer.append(&builder.finish()));
+        cluster.inject_message(FLOODER, &Message::Batch(batch.bytes().clone()));
+    }
+}
+
+#[test]
+fn a_flood_in_batches_of_any_size_does_not_delay_another_writers_backlog() -> TestResult {
+    for batch_size in [1_000, 10_000] {
+        let mut cluster = start_slow_cluster()?;
+        send_flood(&mut cluster, batch_size);
+        run_seconds(&mut cluster, 1)?;
+        let started_at = cluster.now();
+        let backlog = save_operations(&mut cluster, HONEST, &[PUT; 5_000])?;
+        wait_until_confirmed(&mut cluster, backlog)?;
+        let length = cluster.chain().confirmed_length();
+        cluster.run_until(TIMEOUT, |cluster| {
+            read_view(cluster, HONEST).confirmed_length() >= length
+        })?;
+        // The whole flood takes 25 s to download, and one admission window 4 s.
+        let delay = cluster.now() - started_at;
+        assert!(
+            delay < Duration::from_secs(10),
+            "batch_size {batch_size}: the backlog was confirmed after {delay:?}"
+        );
+    }
+    Ok(())
+}
