@@ -102,3 +102,16 @@ I ran the reproduction scripts of the earlier ledger bugs against these rules. F
 Equal shares among 1,200 writers are 0, so the holders are the members that are limited to the site. The owner never takes
 back the share of a member that may still draw on it offline. I considered letting a holder return an oversized share, so
 that the owner could divide it again. That leaves the holder with nothing if the link fails in between.
+
+An audit against the first design found two gaps.
+
+- **Protection alone did nothing.** It also needed an `escrow_owner` for each site, so two camps could still take the last pallet of a
+  protected item. The admin that protects an item is now its owner wherever a site has none. Such an owner keeps no part of a site that has its
+  own members, and a single pallet goes to one of them.
+- **An override could take only the owner's part,** a ninth of a shelf with eight tablets. It may now take all that is on hand. The other
+  holders' draws still apply, and a shortfall flags the row.
+
+## Acceptances by name alone
+
+An acceptance that was saved with `precheck=false` before its offer was visible stayed rejected, so that its bytes would determine its
+postings. It flagged both rows, but 0.2.0 applied it, and backlogs need that code anyway. It now applies, and still flags.

@@ -7,7 +7,7 @@ use kumo_chain::{ChainState, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, PublicKey};
 use kumo_node::{ConfirmerState, Node};
-use kumo_view::{Application, ViewKind};
+use kumo_view::{Application, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
@@ -176,10 +176,16 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         None => None,
     };
     let plan_notice = chain.and_then(|chain| describe_exceeded_plan(node, chain));
+    let backlog_notice =
+        (reader.as_ref()).and_then(|reader| describe_outdated_backlogs(node, reader));
     let status = Status {
         rules_version,
         newest_rules_version: Ledger.rules_version(),
-        notices: rules_notice.into_iter().chain(plan_notice).collect(),
+        notices: rules_notice
+            .into_iter()
+            .chain(plan_notice)
+            .chain(backlog_notice)
+            .collect(),
         warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
         name: replica.name,
@@ -234,6 +240,21 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         status,
         reader.as_ref().map(Lengths::from).unwrap_or_default(),
     ))
+}
+
+/// Names the members with an outdated backlog: all on a hub or an admin, and otherwise only the node's own.
+fn describe_outdated_backlogs(node: &Node, reader: &ViewReader) -> Option<String> {
+    const MAX_NAME_COUNT: usize = 5;
+    let member = reader.chain().membership().get_member(&node.public_key())?;
+    let is_operator = member.roles.contains(Role::Admin) || member.roles.contains(Role::Confirmer);
+    // The status must be available with unreadable rows, which `problems` reports.
+    let mut names = kumo_ledger::list_outdated_writers(reader).ok()?;
+    names.retain(|name| is_operator || *name == member.name);
+    let other_count = names.drain(MAX_NAME_COUNT.min(names.len())..).count();
+    names.extend((other_count > 0).then(|| format!("and {other_count} more")));
+    (!names.is_empty()).then(|| {
+        format!("an outdated backlog of {} has merged, and its counts and receipts could not be compared with later entries; count the rows that need a recount", names.join(", "))
+    })
 }
 
 /// On a hub or an admin, asks for a second admin.

@@ -223,6 +223,7 @@ impl Application for Ledger {
         match rules_version {
             ..RULES_VERSION => &[],
             _ => &[
+                Table::OutdatedWriter as u8,
                 Table::Receipts as u8,
                 Table::EndedWaybill as u8,
                 Table::Decision as u8,
@@ -244,6 +245,9 @@ impl Application for Ledger {
             }
             table if table == Table::Decision as u8 => {
                 decode_record(value).is_ok_and(|row: DecisionRow| row.period < period - 1)
+            }
+            table if table == Table::OutdatedWriter as u8 => {
+                decode_record(value).is_ok_and(|row_period: i64| row_period < period - 1)
             }
             table if table == Table::EndedWaybill as u8 => period > LAST_PERIOD_WITH_EARLIER_ROWS,
             table => EARLIER_TABLES.contains(&table) && period > LAST_PERIOD_WITH_EARLIER_ROWS,

@@ -38,19 +38,61 @@ pub(crate) fn plan_shares(
         day,
     };
     let mut operations = planner.plan_releases()?;
+    let is_default_owner = policies
+        .protected_items
+        .values()
+        .any(|owner| *owner == writer.name);
+    let mut sites = if is_default_owner {
+        list_stock_sites(rows)?
+    } else {
+        BTreeSet::new()
+    };
     for (site, owner) in &policies.owners {
-        if *owner == writer.name && policies.is_site_allowed(owner, site) {
-            operations.extend(planner.plan_refills(site)?);
+        match *owner == writer.name {
+            true => sites.insert(site.clone()),
+            false => sites.remove(site),
+        };
+    }
+    for site in sites
+        .iter()
+        .filter(|site| policies.is_site_allowed(&writer.name, site))
+    {
+        let holders = planner.list_holders(site);
+        for item in policies
+            .protected_items
+            .keys()
+            .filter(|item| policies.find_owner(site, item) == Some(&writer.name))
+        {
+            operations.extend(planner.plan_refills(site, item, &holders)?);
         }
     }
     operations.truncate(MAX_OPERATION_COUNT);
     Ok(operations)
 }
 
+/// Returns the sites that have stock rows. It reads one row of each.
+fn list_stock_sites(rows: &dyn Rows) -> Result<BTreeSet<Vec<u8>>, ViewError> {
+    let (mut sites, mut start) = (BTreeSet::new(), vec![Table::Stock as u8]);
+    loop {
+        let mut names = None;
+        rows.scan(&start, Some(&[Table::Stock as u8 + 1]), &mut |key, _| {
+            names = Some(decode_key(key));
+            ControlFlow::Break(())
+        })?;
+        let Some([site, _, _]) = names.transpose()? else {
+            return Ok(sites);
+        };
+        start = Table::Stock.encode_key(&[site.as_bytes(), b""]);
+        start.push(0xff);
+        sites.insert(site.into());
+    }
+}
+
 /// Empty unless an item is protected.
 #[derive(Default)]
 struct Policies {
-    protected_items: BTreeSet<Vec<u8>>,
+    /// Each with its [default owner](ItemRow::default_owner).
+    protected_items: BTreeMap<Vec<u8>, String>,
     /// The escrow owner of each site that has one.
     owners: BTreeMap<Vec<u8>, String>,
     /// The [`SiteList`] of each member that has one.
@@ -74,8 +116,8 @@ impl Policies {
                 match table {
                     Table::Item => policies.protected_items.extend(
                         decode_record::<ItemRow<'_>>(value)?
-                            .is_protected
-                            .then(|| name.into()),
+                            .default_owner
+                            .map(|owner| (name.into(), String::from_utf8_lossy(owner).into())),
                     ),
                     Table::Site => {
                         let owner = decode_record::<SiteRow<'_>>(value)?.escrow_owner;
@@ -89,6 +131,12 @@ impl Policies {
             })?;
         }
         Ok(policies)
+    }
+
+    /// Returns `None` unless `item` is protected.
+    fn find_owner(&self, site: &[u8], item: &[u8]) -> Option<&String> {
+        let default_owner = self.protected_items.get(item)?;
+        Some(self.owners.get(site).unwrap_or(default_owner))
     }
 
     fn is_site_allowed(&self, member: &str, site: &[u8]) -> bool {
@@ -114,12 +162,7 @@ impl Planner<'_> {
             &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
             |key, value| {
                 let Reservation { holder, stock, .. } = Reservation::decode(value)?;
-                let is_protected = self.policies.protected_items.contains(stock.item);
-                let owner = self
-                    .policies
-                    .owners
-                    .get(stock.site)
-                    .filter(|_| is_protected);
+                let owner = self.policies.find_owner(stock.site, stock.item);
                 let is_owner = owner.is_some_and(|owner| owner == self.writer);
                 let is_obsolete = match holder == self.writer.as_bytes() {
                     true => owner.is_none() || is_owner || !self.is_usable(stock)?,
@@ -139,37 +182,47 @@ impl Planner<'_> {
         Ok(operations)
     }
 
-    /// Refills each share at `site` that has less than half of an equal part of its row.
-    fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
-        let (holders, mut operations) = (self.list_holders(site), Vec::new());
+    /// Refills each share of `item` at `site` that has less than half of an equal part of its row.
+    fn plan_refills(
+        &self,
+        site: &[u8],
+        item: &[u8],
+        holders: &[&str],
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        // A default owner does not work at a site that has its own members.
+        let owner_part_count = u64::from(
+            self.policies.owners.contains_key(site)
+                || !holders
+                    .iter()
+                    .any(|holder| self.policies.member_sites.contains_key(*holder)),
+        );
+        let mut operations = Vec::new();
         scan_prefix(
             self.rows,
-            &Table::Stock.encode_key(&[site, b""]),
+            &Table::Stock.encode_key(&[site, item, b""]),
             |key, value| {
-                let [_, item, lot] = decode_key(key)?;
+                let [_, _, lot] = decode_key(key)?;
                 let stock = StockKey {
                     site,
-                    item: item.as_bytes(),
+                    item,
                     lot: lot.as_bytes(),
                 };
                 let mut unreserved = StockRow::decode(value)?.unreserved_quantity();
-                if unreserved == 0
-                    || !self.policies.protected_items.contains(stock.item)
-                    || !self.is_usable(stock)?
-                {
+                if unreserved == 0 || !self.is_usable(stock)? {
                     return Ok(());
                 }
                 let shares = holders
                     .iter()
                     .map(|holder| self.read_share(holder, stock))
                     .collect::<Result<Vec<_>, _>>()?;
+                let total = unreserved + shares.iter().sum::<u64>();
                 let equal_part =
-                    (unreserved + shares.iter().sum::<u64>()) / (holders.len() as u64 + 1);
+                    (total / (holders.len() as u64 + owner_part_count)).max(1 - owner_part_count);
                 for (holder, share) in holders.iter().zip(shares) {
-                    // The owner keeps its own part.
+                    let owner_part = owner_part_count * equal_part.min(unreserved.div_ceil(2));
                     let quantity = equal_part
                         .saturating_sub(share)
-                        .min(unreserved.saturating_sub(equal_part.min(unreserved.div_ceil(2))));
+                        .min(unreserved.saturating_sub(owner_part));
                     if 2 * share < equal_part && quantity > share {
                         unreserved -= quantity;
                         operations.push(encode_refill(holder, stock, quantity));

@@ -20,6 +20,7 @@ mod json;
 mod migration;
 pub mod names;
 pub mod operation;
+mod outdated;
 mod prepare;
 pub mod query;
 pub mod reason;
@@ -39,6 +40,7 @@ pub use json::{
 pub use kumo_ledger_frozen::IMPORT_MARKER_PREFIX;
 pub use kumo_schema::ParseError;
 pub use kumo_schema::limits::*;
+pub use outdated::list_outdated_writers;
 pub use rules::{Executor, StockEffect};
 pub use shipment_code::ShipmentCodeGenerator;
 

@@ -19,6 +19,9 @@ fn demo_has_one_winner_and_a_guaranteed_reservation() {
     assert_eq!(report["loser"]["offline"]["outcome"], "applied");
     assert_eq!(report["conflict"]["reason"], "insufficient_stock");
     assert_eq!(report["reserved"]["offline"]["guaranteed"], true);
+    for index in 0..2 {
+        assert_eq!(report["protected"][index]["offline"]["guaranteed"], true);
+    }
     sandbox.assert_clean();
 }
 

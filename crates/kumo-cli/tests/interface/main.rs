@@ -24,6 +24,7 @@ mod members;
 mod mock_peer;
 mod names;
 mod operations;
+mod outdated_backlog;
 mod policies;
 mod preview_tombstones;
 mod reads;

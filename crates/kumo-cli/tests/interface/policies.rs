@@ -75,3 +75,30 @@ fn escrow_owner_reserves_and_refills_shares_and_holders_return_them() {
     wait_for_shares(&hub, json!({}));
     assert_eq!(hub.get_quantities(""), json!({"depot/insulin/": 60}));
 }
+
+#[test]
+fn protection_alone_gives_the_last_pallet_to_one_member_of_its_site() {
+    let hub = start_hub();
+    let mut devices = ["ana", "bo"].map(|name| {
+        hub.write(json!({"type": "member.set_sites", "member": name, "sites": ["depot"]}));
+        hub.start_member(name, &["writer"])
+    });
+    hub.write_confirmed(&[
+        build_receive("camp", "insulin", 50),
+        build_receive("depot", "insulin", 1),
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
+    ]);
+    for device in &mut devices {
+        wait_until("the share", || {
+            device.get_items("/v1/reservations?view=confirmed") != json!([])
+        });
+        device.disconnect();
+    }
+    let mut statuses = devices.map(|device| {
+        device
+            .post("/v1/operations", &build_issue("depot", "insulin", 1))
+            .status
+    });
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 409]);
+}

@@ -1,4 +1,6 @@
-//! `kumo demo`: a small truck merge with a contested last pallet and a reserved one.
+//! `kumo demo`: a small truck merge with a contested last pallet, a reserved one and protected insulin.
+
+mod escrow;
 
 use std::fmt;
 use std::sync::Arc;
@@ -9,6 +11,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use self::escrow::ShareIssues;
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Receipt};
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
@@ -48,6 +51,7 @@ struct DemoReport {
     /// The loser's conflict, as every peer lists it.
     conflict: Value,
     reserved: Issue,
+    protected: ShareIssues,
     view_hash: String,
 }
 
@@ -92,8 +96,14 @@ impl Demo {
         let (cluster, [north, south, _]) = (&self.cluster, SITES);
         print_step("the depot has one last pallet of tents, and one of vaccines that is reserved");
         self.stock_depot(south[1]).await?;
+        print_step(
+            "an admin marks insulin as protected, and its hub divides the stock into shares",
+        );
+        self.protect_insulin().await?;
 
-        print_step("both camps and the truck go offline; each camp issues the pallet of tents");
+        print_step(
+            "both camps and the truck go offline; each camp issues the tents, and tries to take all insulin",
+        );
         cluster.get_emulator().set_partition(&SITES.map(Vec::from));
         let issue = json!({"type": "stock.issue", "site": "depot", "item": "tents", "quantity": 1});
         let reserved_issue = json!({"type": "stock.issue", "site": "depot", "item": "vaccines", "quantity": 1, "reservation": "clinic"});
@@ -104,6 +114,9 @@ impl Demo {
             (south[1], &reserved_issue),
         ] {
             receipts.push((node, self.write(node, operation).await?));
+        }
+        for node in [north[0], south[0]] {
+            receipts.push((node, self.issue_share(node).await?));
         }
         let last_truck_ids = self.write_truck_backlog().await?;
 
@@ -195,6 +208,7 @@ impl Demo {
         merge_seconds: f64,
     ) -> anyhow::Result<DemoReport> {
         let verification = verify_cluster(&self.cluster, &self.saved).await?;
+        let protected = issues.split_off(3).try_into()?;
         issues[..2].sort_by_key(|issue| issue.confirmed.position);
         let [winner, loser, reserved] = <[Issue; 3]>::try_from(issues)
             .ok()
@@ -236,6 +250,7 @@ impl Demo {
             winner,
             loser,
             reserved,
+            protected,
             view_hash: verification.digest.view_hash,
         })
     }
@@ -275,6 +290,7 @@ impl fmt::Display for DemoReport {
             winner,
             loser,
             reserved,
+            protected,
             view_hash,
             ..
         } = self;
@@ -284,7 +300,7 @@ impl fmt::Display for DemoReport {
             "\nThe truck's {merged_operations} offline operations were confirmed on all {peer_count} peers in {merge_seconds:.2} s.\n\n\
              The last pallet of tents has one winner:\n{winner}\n{loser}\n  \
              All {peer_count} peers list the same conflict, {conflict_id}.\n\n\
-             The reserved pallet of vaccines could not conflict:\n{reserved}\n\n\
+             The reserved pallet of vaccines could not conflict:\n{reserved}\n\n{protected}\n\n\
              Every saved operation is in the order once, and every peer's view equals a plain replay\n\
              (view hash {view_hash}): verified."
         )

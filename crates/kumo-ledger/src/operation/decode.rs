@@ -480,6 +480,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                         name,
                         unit,
                         barcode,
+                        default_owner: None,
                     },
                 )
             }

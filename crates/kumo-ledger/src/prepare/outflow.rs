@@ -157,9 +157,11 @@ impl Preparer<'_> {
 
     /// Returns the greatest claim on `stock` that the writer can make without naming a reservation.
     fn find_usable_quantity(&mut self, stock: StockKey<'_>, overrides_escrow: bool) -> u64 {
-        let unreserved = self.executor.find_stock(stock).unreserved_quantity();
-        if !self.executor.is_in_other_escrow(stock) {
-            return unreserved;
+        let row = self.executor.find_stock(stock);
+        match self.executor.is_escrow_owner(stock) {
+            Some(_) if overrides_escrow => return row.quantity(),
+            Some(true) | None => return row.unreserved_quantity(),
+            Some(false) => {}
         }
         let key = self.encode_reservation_key(None, stock);
         let slot = self.executor.transaction.resolve_key(&key);
@@ -168,7 +170,7 @@ impl Preparer<'_> {
             .transaction
             .get(slot)
             .and_then(|value| Reservation::decode(value).ok());
-        share.map_or(0, |share| share.quantity) + unreserved * u64::from(overrides_escrow)
+        share.map_or(0, |share| share.quantity.min(row.quantity()))
     }
 
     /// Returns the day of `movement` in UTC, counted from 1970.

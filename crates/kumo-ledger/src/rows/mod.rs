@@ -39,6 +39,8 @@ pub enum Table {
     Lot = b'L',
     /// By member: the [`SiteList`](crate::operation::SiteList) to which it is limited.
     MemberSites = b'M',
+    /// By member: the last period that applied an outdated entry of it, as a [record](decode_record) of type `i64`.
+    OutdatedWriter = b'O',
     /// With no name: the [`PolicyCounts`].
     PolicyCounts = b'P',
     /// By [a hash](ReceiptRow::encode_key) of a shipment's name and destination: a [`ReceiptRow`].

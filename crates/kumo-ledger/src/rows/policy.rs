@@ -31,6 +31,8 @@ pub struct ItemRow<'a> {
     pub name: Option<&'a [u8]>,
     pub unit: Option<&'a [u8]>,
     pub barcode: Option<&'a [u8]>,
+    /// The admin that protected the item. It owns the escrow at each site without an owner.
+    pub default_owner: Option<&'a [u8]>,
 }
 
 /// The last `site.set` of a site.

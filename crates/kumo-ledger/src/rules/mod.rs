@@ -136,6 +136,9 @@ impl<'a> Executor<'a> {
         if Prefix::is_next(self.bytes) {
             self.record_earlier_request()?;
         }
+        if self.writer_period.period < self.period - 1 {
+            self.record_outdated_writer();
+        }
         let mut is_escrowed = true;
         visit_entry::<true>(
             self.bytes,

@@ -107,7 +107,11 @@ impl Executor<'_> {
         if is_in_other_escrow && quantity > 0 && !movement.options.overrides_escrow {
             self.reject_escrow(key, quantity);
         }
-        self.check_unreserved(key, quantity, row);
+        // The other shares are on the same shelf. Their holders' draws still apply, and may leave a shortfall.
+        let is_override = movement.options.overrides_escrow && self.is_escrow_owner(key).is_some();
+        if !is_override || posting.delta.unsigned_abs() > row.quantity() {
+            self.check_unreserved(key, quantity, row);
+        }
     }
 
     #[inline(always)]

@@ -20,6 +20,10 @@ impl Executor<'_> {
         let mut counts = *self.load_policy_counts();
         match *policy {
             Policy::SetItem(item, row) => {
+                let row = ItemRow {
+                    default_owner: row.is_protected.then(|| self.writer()),
+                    ..row
+                };
                 let slot = self.resolve_row(Table::Item, &[item]);
                 let old_row: ItemRow<'_> = self.read_record(slot).unwrap_or_default();
                 update_count(
@@ -170,20 +174,26 @@ impl Executor<'_> {
     /// Whether only another member may claim the unreserved stock of `key`.
     #[inline(always)]
     pub(crate) fn is_in_other_escrow(&mut self, key: StockKey<'_>) -> bool {
-        self.load_policy_counts().protected_item_count > 0
-            && self
-                .find_record(Table::Item, &[key.item])
-                .is_some_and(|item: ItemRow<'_>| item.is_protected)
-            && self.is_escrow_owner(key.site) == Some(false)
+        self.is_escrow_owner(key) == Some(false)
     }
 
-    /// Whether the writer is the escrow owner of `site`, if that has one.
-    pub(super) fn is_escrow_owner(&mut self, site: &[u8]) -> Option<bool> {
+    /// Whether the writer is the escrow owner of `key`, if its item is protected.
+    #[inline(always)]
+    pub(crate) fn is_escrow_owner(&mut self, key: StockKey<'_>) -> Option<bool> {
+        if self.load_policy_counts().protected_item_count == 0 {
+            return None;
+        }
         let writer = self.writer();
+        let is_default_owner = self
+            .find_record::<ItemRow<'_>>(Table::Item, &[key.item])?
+            .default_owner?
+            == writer;
+        let site: SiteRow<'_> = self
+            .find_record(Table::Site, &[key.site])
+            .unwrap_or_default();
         Some(
-            self.find_record::<SiteRow<'_>>(Table::Site, &[site])?
-                .escrow_owner?
-                == writer,
+            site.escrow_owner
+                .map_or(is_default_owner, |owner| owner == writer),
         )
     }
 

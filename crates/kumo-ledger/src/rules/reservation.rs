@@ -66,7 +66,7 @@ impl Executor<'_> {
         let is_permitted = reservation.holder == self.writer()
             || self.context.writer.is_admin
             || (self.is_share(name, Some(reservation.holder), reservation.stock)
-                && self.is_escrow_owner(reservation.stock.site) == Some(true));
+                && self.is_escrow_owner(reservation.stock) == Some(true));
         if !is_permitted {
             self.reject_holder(name, &reservation);
         }

@@ -274,17 +274,19 @@ impl Executor<'_> {
 
     #[inline(never)]
     pub(super) fn end_handoff(&mut self, end: &HandoffEnd<'_>, operation: &Operation<'_>) {
-        let next_slot = self.next_slot.take();
+        let (next_slot, mut operation) = (self.next_slot.take(), operation.clone());
+        // It records no counter, and names no row for a reconcile.
+        operation.observed.recount_causes |= RecountCauses::REPEATED_RECEIPT;
         let value = self
             .copy_transit(end.name)
             .map(|(_, value)| value)
             .unwrap_or_default();
         let is_open = end
             .find_receipt(&value)
-            .inspect(|receipt| self.execute_movement(receipt, operation))
+            .inspect(|receipt| self.execute_movement(receipt, &operation))
             .is_some();
         self.next_slot = next_slot;
-        if !is_open || self.writer_period.period != EARLIER_RULES_PERIOD {
+        if !is_open {
             self.reject(NOT_FOUND, || format!("no single handoff named {} is open; give its `from`, `to`, `item` and `quantity`, or use `shipment.receive`", quote_name(end.name)));
         }
         if let Some(key) = end.destination.filter(|_| !is_open) {

@@ -3,6 +3,7 @@
 mod counts;
 mod decisions;
 mod encoding;
+mod escrow;
 mod fixture;
 mod migration;
 mod periods;

@@ -320,7 +320,7 @@ fn earlier_retry_is_a_duplicate_and_later_flags() {
         }
         assert_eq!(
             (later.merge(&retry), later.list_tables()),
-            (APPLIED, "s".into())
+            (APPLIED, "Os".into())
         );
         assert_eq!(later.get_state("north"), (8, RecountCauses::POSSIBLE_RETRY));
     }

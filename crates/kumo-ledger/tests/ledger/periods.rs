@@ -95,3 +95,20 @@ fn outdated_movement_that_relies_on_a_count_flags_its_row() {
         (100, RecountCauses::UNCERTAIN_TIME)
     );
 }
+
+#[test]
+fn writer_of_an_outdated_backlog_is_listed_for_two_periods() {
+    let mut view = View::new().with_stock(100);
+    let entries = ["ana", "bo"].map(|writer| view.write_offline(writer, build_issue(1)));
+    for entry in &entries {
+        view.start_periods(1);
+        view.merge(entry);
+    }
+    for expected in [&["bo"][..], &["bo"], &[]] {
+        assert_eq!(
+            kumo_ledger::list_outdated_writers(&view.replay).unwrap(),
+            expected
+        );
+        view.start_periods(1);
+    }
+}

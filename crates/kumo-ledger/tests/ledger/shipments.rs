@@ -222,3 +222,17 @@ fn receipt_with_a_mistyped_lot_flags_its_row_in_either_order() {
         );
     }
 }
+
+#[test]
+fn acceptance_that_is_saved_before_its_offer_is_visible_counts_and_flags() {
+    let mut view = View::new().with_stock(100);
+    let acceptance = build_handoff_end("accept", "S-1");
+    view.assert_refused("bo", acceptance.clone(), "not_found");
+    let (acceptance, _) = view.clone().force("bo", acceptance);
+    view.write("ana", build_handoff("offer", "S-1", 40));
+    assert_eq!(view.merge(&acceptance), APPLIED);
+    assert_eq!(
+        view.get_state("south"),
+        (40, RecountCauses::REPEATED_RECEIPT)
+    );
+}
