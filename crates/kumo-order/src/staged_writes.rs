@@ -4,11 +4,15 @@
 //! Only the node's own view has them, after the entries that it showed before a fork withdrew them.
 //! See `journal/causal-order.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_log::{EntryId, Hash, Head, LogId};
 
-use crate::{LogSlot, TailSnapshot};
+use crate::{
+    LoadError, LogSlot, TailSnapshot,
+    merge::{LogRange, Merger},
+    window::WindowLoader,
+};
 
 /// The rank of the logs of this process, which follow those of earlier ones.
 pub(crate) const CURRENT_LOG_RANK: u32 = u32::MAX;
@@ -85,6 +89,10 @@ pub struct StagedWrites {
     /// Further ends, each with the checkpoint count at which a fork withdrew it.
     withdrawn_heads: BTreeMap<Head, u64>,
     logs: BTreeMap<LogId, WrittenPart>,
+    /// The length of each log of this node's key whose operations it shows without a record of having written them.
+    adopted_lengths: BTreeMap<LogId, u64>,
+    /// The logs whose missing entries an adopted or withdrawn entry depends on.
+    awaited_logs: BTreeSet<LogId>,
     /// The end of each log's entries that wait only for the losing branch of a fork.
     withdrawn_ends: Vec<Head>,
 }
@@ -98,17 +106,19 @@ impl StagedWrites {
 
     /// Adds the operations up to `end`. An unknown log gets the lowest rank, so that its heads decide its position.
     pub fn extend_log(&mut self, end: Head) {
-        let (rank, length) = (WITHDRAWN_RANK, end.length);
-        let part = self
-            .logs
-            .entry(end.log)
-            .or_insert(WrittenPart { rank, length });
-        part.length = part.length.max(length);
+        let length = self.adopted_lengths.entry(end.log).or_default();
+        *length = end.length.max(*length);
+    }
+
+    /// Whether a shown entry may depend on a clone's continuation of `log`. A new entry of `log` would form a cycle with it.
+    pub fn is_log_awaited(&self, log: &LogId) -> bool {
+        self.awaited_logs.contains(log)
     }
 
     /// Forgets the operations of `log`, whose indexes now name the entries of another branch.
     pub fn remove_log(&mut self, log: &LogId) {
         self.logs.remove(log);
+        self.adopted_lengths.remove(log);
     }
 
     /// Keeps the entries up to `ends`, which wait only for the losing branch of a fork, in the node's view.
@@ -157,40 +167,84 @@ impl StagedWrites {
     }
 
     /// Returns `snapshot` with the node's staged operations and the withdrawn entries as loose entries.
-    pub fn extend_snapshot(&self, mut snapshot: TailSnapshot) -> TailSnapshot {
+    pub fn extend_snapshot(&mut self, mut snapshot: TailSnapshot) -> TailSnapshot {
+        self.awaited_logs.clear();
         if !self.is_waiting(&snapshot) {
             return snapshot;
         }
         snapshot.staged_hash = 1;
-        let withdrawn_lengths =
-            BTreeMap::from_iter(self.withdrawn_ends.iter().map(|end| (end.log, end.length)));
-        // An own log is longer than its written part if the node has fetched entries that its disk had lost.
-        let written = self.logs.iter().map(|(log, part)| {
-            let withdrawn_length = withdrawn_lengths.get(log).copied().unwrap_or(0);
-            (log, part.rank, part.length.max(withdrawn_length))
-        });
-        let withdrawn =
-            (self.withdrawn_ends.iter()).filter(|end| !self.logs.contains_key(&end.log));
-        for (log, rank, length) in
-            written.chain(withdrawn.map(|end| (&end.log, WITHDRAWN_RANK, end.length)))
+        let mut lengths =
+            BTreeMap::from_iter(self.logs.iter().map(|(log, part)| (*log, part.length)));
+        // The view meets the same error when it reads the entry, and reports it.
+        let _ = self.add_other_entries(&snapshot, &mut lengths);
+        for LogRange {
+            log,
+            key,
+            start,
+            end,
+            ..
+        } in list_staged_ranges(&snapshot, &lengths)
         {
-            let Some(tail) = snapshot.find_tail(log) else {
-                continue;
-            };
-            let (slot, start, end) = (
-                tail.slot,
-                tail.lengths.held,
-                tail.lengths.stored.min(length),
-            );
-            if start < end {
-                snapshot.get_tail_mut(slot).raise_held_length(end);
-                snapshot.set_staged_part(slot, StagedPart { start, rank });
-                // An order is updated on the assumption that no entry depends on one that arrives later.
-                if rank != CURRENT_LOG_RANK {
-                    snapshot.extend_staged_hash(*log, end);
-                }
+            let rank = self.logs.get(&log).map_or(WITHDRAWN_RANK, |part| part.rank);
+            snapshot.get_tail_mut(LogSlot(key)).raise_held_length(end);
+            snapshot.set_staged_part(LogSlot(key), StagedPart { start, rank });
+            // An order is updated on the assumption that no entry depends on one that arrives later.
+            if rank != CURRENT_LOG_RANK {
+                snapshot.extend_staged_hash(log, end);
             }
         }
         snapshot
     }
+
+    /// Extends the written `lengths` by the adopted and the withdrawn entries, except those that follow a cycle.
+    ///
+    /// A head names no branch, so an entry that depends on a clone's branch may seem to follow a write that follows it.
+    fn add_other_entries(
+        &mut self,
+        snapshot: &TailSnapshot,
+        lengths: &mut BTreeMap<LogId, u64>,
+    ) -> Result<(), LoadError> {
+        let written_lengths = lengths.clone();
+        let withdrawn = self
+            .withdrawn_ends
+            .iter()
+            .map(|end| (&end.log, &end.length));
+        for (log, end) in withdrawn.chain(&self.adopted_lengths) {
+            let length = lengths.entry(*log).or_default();
+            *length = *end.max(length);
+        }
+        if *lengths == written_lengths {
+            return Ok(());
+        }
+        let (ranges, mut loader) = (
+            list_staged_ranges(snapshot, lengths),
+            WindowLoader::new(snapshot),
+        );
+        for range in &ranges {
+            let slice = snapshot
+                .get_tail(LogSlot(range.key))
+                .load_slice(range.start..range.end)?;
+            let heads = slice.entries.iter().flat_map(|entry| entry.heads);
+            let missing = heads.filter(|head| head.length > snapshot.get_lengths(&head.log).stored);
+            self.awaited_logs.extend(missing.map(|head| head.log));
+        }
+        let mut merger = Merger::new(ranges, &mut loader)?;
+        while merger.emit_next(&mut loader)?.is_some() {}
+        *lengths = written_lengths;
+        for end in merger.iter_grown_logs() {
+            let length = lengths.entry(end.log).or_default();
+            *length = end.length.max(*length);
+        }
+        Ok(())
+    }
+}
+
+/// The staged entries of `snapshot` below `lengths`.
+fn list_staged_ranges(snapshot: &TailSnapshot, lengths: &BTreeMap<LogId, u64>) -> Vec<LogRange> {
+    let find_range = |(log, length): (&LogId, &u64)| {
+        let tail = snapshot.find_tail(log)?;
+        let (start, end) = (tail.lengths.held, tail.lengths.stored.min(*length));
+        (start < end).then(|| LogRange::new(*log, tail.slot.0, start, end))
+    };
+    lengths.iter().filter_map(find_range).collect()
 }

@@ -64,6 +64,11 @@ impl LocalHeads {
         self.staged_writes.extend_snapshot(snapshot)
     }
 
+    /// See [`StagedWrites::is_log_awaited`].
+    pub fn is_log_awaited(&self, log: &LogId) -> bool {
+        self.staged_writes.is_log_awaited(log)
+    }
+
     /// Whether this node's new writes wait for data that its disk lost, or for a forked log to be closed.
     pub fn has_staged_writes(&self, storage: &ChainStorage) -> bool {
         self.staged_writes.is_waiting(storage.graph().tail())

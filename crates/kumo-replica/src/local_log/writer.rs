@@ -323,7 +323,11 @@ impl LocalWriter {
         let is_in_view = own_log == OwnLog::Control
             || (self.view.get_published_log_length(&log))
                 .is_none_or(|published| published == length);
-        !is_closed && usable_length == length && is_in_view && !self.forked_logs.contains(&log)
+        !is_closed
+            && usable_length == length
+            && is_in_view
+            && !self.forked_logs.contains(&log)
+            && !self.local_heads.is_log_awaited(&log)
     }
 
     pub fn idempotency_records_mut(&mut self) -> &mut IdempotencyRecords {

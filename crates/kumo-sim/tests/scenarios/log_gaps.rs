@@ -10,7 +10,7 @@ const DEVICE: NodeId = 3;
 const OPERATIONS: [&str; 5] = ["first", "second", "third", "fourth", "fifth"];
 
 /// Has `node` save [`OPERATIONS`] offline, damages those at `damaged_indexes`, and connects it again.
-fn damage_log(
+pub fn damage_log(
     node: NodeId,
     damaged_indexes: &[usize],
 ) -> Result<(Cluster, LogId, Vec<Batch>), Violation> {

@@ -4,6 +4,7 @@
 
 mod camps;
 mod causal_order;
+mod clone_cycles;
 mod coded_streams;
 mod confirmation;
 mod diagnosis;
