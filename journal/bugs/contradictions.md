@@ -16,13 +16,16 @@
 A role change that omitted `confirmer` could cost the quorum. The request now needs `demote=true`, as the command line needs `--demote`.
 `commands_demote_a_confirmer_only_with_the_demote_option` covers both.
 
-## A refused new hub can stay a reader
+## A refused new hub stayed a reader
 
-The node enrols the reader only after every check has passed, and answers later transient failures with a 202. A refusal after
+The node enrols the reader only after every check has passed, and answers later transient failures with a 202. A failure after
 that needs a new fact: another request has changed one of the members, the admin has lost its role, or another hub has a smaller plan.
-The only way to undo the enrolment is a removal. That would override the other request, or need the lost role. It would also make
-the documented repetition of the command a 400 `removed_key`. A 202 would promise a change that never completes.
+The reader then kept its access, silently if the request had been answered with a 202.
 
-Promoting only existing members was rejected: it breaks the documented `member add KEY --role confirmer`, and the two commands that replace it
-leave the same reader. The answer is now the 409 `promotion_abandoned`, which names the reader and has `possibly_saved`. So every refusal has
-changed nothing. The test is `a_request_that_has_added_a_reader_is_not_reported_as_refused`.
+- **Fix.** The request stays stored until the node has removed each of its readers that no other request has named. That entry lists no
+  removed key, so a concurrent change of the reader prevails. The answer is the 409 `promotion_abandoned`, with `possibly_saved`.
+- **Rejected.** Promoting only existing members breaks `member add KEY --role confirmer`, which every release documents. The two
+  commands that would replace it leave the same reader, and nothing would remove it.
+- **Cost.** Repeating the request needs `readmit=true`.
+- **Limit.** A node that has lost the `admin` role or its disk cannot remove its reader, any more than the other members that it added.
+- **Test.** `an_abandoned_promotion_removes_its_reader_and_is_not_reported_as_refused`.

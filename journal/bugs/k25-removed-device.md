@@ -18,5 +18,8 @@
 - **New hubs:** a device that knew no present hub got no answer, since epoch proofs name other members. The hash of a checkpoint that ends
   an epoch now has the next hubs' keys as a separate part, so its certificate proves those alone. The test is
   `a_removed_device_shows_its_rejected_write_even_if_it_knows_no_present_hub`. An epoch that ended under protocol version 1 has no such proof.
-- **Not built:** signed positions. The receipts have the right outcome, but stay `tentative`: a confirmed position beyond the node's confirmed length
-  would contradict its history and every length that it reports. `known_issue_the_last_receipts_of_a_removed_device_stay_tentative` shows it.
+- **Final receipts:** the receipts had the right outcome, but stayed `tentative`, so `wait=confirmed` never returned. The device now repeats
+  its query while an own entry lacks a position. The hub signs pages of positions and outcomes, each with the chain hash of its branch, and
+  answers only once it has a new one. The device stores them apart from the revocation, so a readmission does not make a receipt tentative again.
+  Only receipts use them: such a position is past the node's confirmed length, and its history keeps the tentative order. The test is
+  `the_last_receipts_of_a_removed_device_are_confirmed_with_their_final_positions`, and the simulator checks every reported position.

@@ -56,9 +56,9 @@ impl Node {
     }
 }
 
-/// Whether entry `id` is in the confirmed prefix of `reader`'s view.
+/// Whether entry `id` is in the confirmed prefix of `reader`'s view, or a hub has told this removed node its position.
 pub fn is_confirmed(reader: &ViewReader, id: EntryId) -> bool {
-    reader.chain().get_log_length(&id.log) > id.index
+    reader.chain().get_log_length(&id.log) > id.index || reader.find_reported_outcome(id).is_some()
 }
 
 /// The receipt of any member's entry, on the node with `own_key`.
@@ -70,6 +70,7 @@ pub fn read_receipt(
     check_attachment(reader, id)?;
     match reader.chain().logs().get(&id.log) {
         Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
+        _ if reader.find_reported_outcome(id).is_some() => read_own_receipt(reader, id),
         _ => reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id)),
     }
 }
@@ -80,7 +81,7 @@ pub fn read_own_receipt(reader: &ViewReader, id: EntryId) -> Result<Receipt, Nod
     let receipt = reader
         .get_receipt(id)
         .map_err(|error| convert_own_error(error, id))?;
-    receipt.ok_or(NodeError::UnknownEntry(id))
+    Ok(reader.apply_reported_outcome(receipt.ok_or(NodeError::UnknownEntry(id))?))
 }
 
 /// The receipts of those entries of `saved` that the view has.
@@ -91,7 +92,12 @@ pub fn read_own_receipts(
     let (first, last) = (saved.first, saved.last());
     check_own_branch(reader, last)?;
     let receipts = reader.get_receipts(first.log, first.index..last.index + 1);
-    receipts.map_err(|error| convert_own_error(error, first))
+    let receipts = receipts
+        .map_err(|error| convert_own_error(error, first))?
+        .into_iter();
+    Ok(receipts
+        .map(|receipt| reader.apply_reported_outcome(receipt))
+        .collect())
 }
 
 /// Fails with [`ReceiptError::Detached`] if that applies to the entry `id`.

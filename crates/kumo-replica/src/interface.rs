@@ -408,7 +408,7 @@ pub enum RequestError {
     },
     /// The change has added its new confirmers as readers, and cannot complete.
     #[error(
-        "{name:?} was added as a reader, but is not promoted: {cause}; repeat the request, or remove that member"
+        "{name:?} was added as a reader, but is not promoted: {cause}; this node removes that reader again while it is an admin"
     )]
     PromotionAbandoned {
         /// A new reader.

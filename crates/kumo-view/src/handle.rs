@@ -113,6 +113,7 @@ pub(crate) struct Shared {
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
     pub detached_slices: RwLock<Vec<kumo_log::Slice>>,
     pub displaced_ranges: RwLock<Vec<DisplacedRange>>,
+    pub reported_outcomes: RwLock<crate::ReportedOutcomes>,
 }
 
 impl Shared {
@@ -123,6 +124,7 @@ impl Shared {
             observer: OnceLock::new(),
             detached_slices: RwLock::default(),
             displaced_ranges: RwLock::default(),
+            reported_outcomes: RwLock::default(),
             are_guarantees_suspended: AtomicBool::new(false),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
@@ -252,6 +254,12 @@ impl ViewHandle {
     /// Replaces the ranges that [`ViewReader::find_displacement`] searches.
     pub fn set_displaced_ranges(&self, ranges: Vec<DisplacedRange>) {
         *self.shared.displaced_ranges.write() = ranges;
+    }
+
+    /// Replaces the outcomes that [`ViewReader::find_reported_outcome`] searches.
+    pub fn set_reported_outcomes(&self, outcomes: crate::ReportedOutcomes) {
+        *self.shared.reported_outcomes.write() = outcomes;
+        self.shared.notify_listener();
     }
 
     /// Replaces the entries that [`ViewReader::find_detached_operation`] searches.

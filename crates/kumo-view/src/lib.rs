@@ -63,7 +63,7 @@ pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
 pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, is_counted_request};
-pub use revocation::Revocation;
+pub use revocation::{ReportedOutcomes, Revocation};
 pub use search::{HistorySearch, HistoryService, SearchContext};
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,

@@ -253,6 +253,26 @@ impl ViewReader {
         }
     }
 
+    /// The final position and outcome of an entry of this view that only a checkpoint after this node's removal has.
+    pub fn find_reported_outcome(&self, id: EntryId) -> Option<ConfirmedOutcome> {
+        let item = self.shared.reported_outcomes.read().get_outcome(id)?;
+        (self.chain().get_log_length(&id.log)..self.get_log_length(&id.log))
+            .contains(&id.index)
+            .then_some(item)
+    }
+
+    /// Confirms `receipt` by [`Self::find_reported_outcome`]. Its position is then none of this view.
+    pub fn apply_reported_outcome(&self, receipt: Receipt) -> Receipt {
+        self.find_reported_outcome(receipt.id)
+            .map_or(receipt, |item| Receipt {
+                id: receipt.id,
+                position: item.position,
+                is_confirmed: true,
+                outcome: item.outcome.decode(self.application()),
+                is_guaranteed: item.outcome == OutcomeCode::APPLIED_FROM_ESCROW,
+            })
+    }
+
     /// The receipt of `id`, or `None` if the view does not have that entry.
     pub fn get_receipt(&self, id: EntryId) -> Result<Option<Receipt>, ViewError> {
         let indexes = id.index..id.index.saturating_add(1);

@@ -6,6 +6,8 @@ use std::sync::{Arc, atomic::AtomicBool};
 use kumo_log::{EntryId, LogId, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::ConfirmedOutcome;
+
 /// Which entries of a removed member are rejected. It affects unconfirmed entries only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
@@ -31,6 +33,39 @@ impl Revocation {
     pub fn has_outcome(&self, id: EntryId) -> bool {
         self.is_earlier_entry(id)
             && (self.first_known_indexes.get(&id.log)).is_some_and(|index| *index <= id.index)
+    }
+}
+
+/// The positions and outcomes that confirmers have reported for the entries of a removed node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportedOutcomes {
+    /// The outcomes of consecutive entries, by the first one's id.
+    pub pages: BTreeMap<EntryId, Arc<Vec<ConfirmedOutcome>>>,
+}
+
+impl ReportedOutcomes {
+    /// The outcome of the entry `id`.
+    pub fn get_outcome(&self, id: EntryId) -> Option<ConfirmedOutcome> {
+        let (first, items) = self
+            .pages
+            .range(EntryId { index: 0, ..id }..=id)
+            .next_back()?;
+        items
+            .get(usize::try_from(id.index - first.index).ok()?)
+            .copied()
+    }
+
+    /// The index after the last entry of `log` that has an outcome.
+    pub fn get_end(&self, log: LogId) -> u64 {
+        let mut pages = self.pages.range(
+            EntryId { log, index: 0 }..=EntryId {
+                log,
+                index: u64::MAX,
+            },
+        );
+        pages
+            .next_back()
+            .map_or(0, |(first, items)| first.index + items.len() as u64)
     }
 }
 

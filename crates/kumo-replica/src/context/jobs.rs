@@ -36,7 +36,7 @@ pub(crate) enum JobOutput {
     Pack(PackSlot, Pack),
     Replication(ComponentOutput),
     /// The answer for this requester, if the history has it.
-    Revocation(Option<(kumo_view::Revocation, Vec<(kumo_log::Head, kumo_log::Hash)>)>),
+    Revocation(Option<Statement>),
     Snapshot(ComponentOutput),
 }
 
@@ -72,3 +72,17 @@ pub(crate) enum PackSlot {
     /// To the proposed checkpoint with this index and hash.
     Proposed((u64, Hash)),
 }
+
+/// The id of an entry, the outcomes from it on, and the chain hash after those entries.
+pub(crate) type OutcomePage = (
+    kumo_log::EntryId,
+    Vec<kumo_view::ConfirmedOutcome>,
+    kumo_log::Hash,
+);
+
+/// A revocation, chain hashes of the branches that it counts as confirmed, and final outcomes of its writer.
+pub(crate) type Statement = (
+    kumo_view::Revocation,
+    Vec<(kumo_log::Head, kumo_log::Hash)>,
+    Vec<OutcomePage>,
+);

@@ -2,13 +2,15 @@
 //!
 //! A refused request has changed no member. A new confirmer that is no member must be one to catch up, so
 //! it is added as a reader once it is known to be connected. From then on the request is not refused: it
-//! is answered as pending and continues, also after a restart, or as abandoned.
+//! is answered as pending and continues, also after a restart, or is abandoned and removes that reader again.
 
+mod abandoned_promotions;
 pub(crate) mod change_guards;
 mod confirmer_proofs;
 pub(crate) mod hub_changes;
 pub(crate) mod own_changes;
 pub(crate) mod proofs;
+mod removed_receipts;
 pub(crate) mod revocations;
 pub(crate) mod rules_support;
 pub(crate) mod signed_revocation;
@@ -143,6 +145,8 @@ struct Enrolment {
     name: String,
     /// The members that the request names, before and after the entry.
     members: [NamedMembers; 2],
+    /// Whether the request has failed, and only has to remove its readers.
+    is_abandoned: bool,
 }
 
 /// For each change of a request, its member and the number of changes that have named it.
@@ -268,8 +272,11 @@ impl MembershipChanges {
         // The retry of a pending request replaces it, and is pending too.
         let requests = &mut self.requests;
         let mut earlier = requests.values().filter(|other| other.changes == changes);
-        let enrolment = earlier.find_map(|other| other.enrolment.clone());
-        requests.retain(|_, other| !other.is_answered || other.changes != changes);
+        let enrolment =
+            earlier.find_map(|other| other.enrolment.clone().filter(|_| !other.is_abandoned()));
+        requests.retain(|_, other| {
+            !other.is_answered || other.is_abandoned() || other.changes != changes
+        });
         let removed_keys = storage.chain().membership().collect_removed_keys(&changes);
         let request = PendingChange {
             earlier_key_count,
@@ -290,6 +297,12 @@ impl MembershipChanges {
             let Some(mut request) = self.requests.remove(&id) else {
                 continue;
             };
+            if request.is_abandoned() {
+                if !request.remove_readers(context, writer, &mut self.own_changes) {
+                    self.requests.insert(id, request);
+                }
+                continue;
+            }
             let probed_count = request.probes.len();
             let result = check_rules_version(view, &request.changes).and_then(|()| {
                 advance_request(
@@ -418,21 +431,28 @@ impl MembershipChanges {
                     enrolment: entry,
                 }
             }
-            None if was_answered => {
-                return tracing::warn!("a pending membership change is dropped: {error}");
-            }
-            None => match request.enrolment {
-                Some(Enrolment { name, .. }) => RequestError::PromotionAbandoned {
-                    name,
-                    cause: error.into(),
-                },
+            None => match &mut request.enrolment {
+                Some(enrolment) => {
+                    enrolment.is_abandoned = true;
+                    let name = enrolment.name.clone();
+                    tracing::warn!("the promotion of {name:?} is abandoned: {error}");
+                    self.requests.insert(id, request);
+                    env.wake_now();
+                    RequestError::PromotionAbandoned {
+                        name,
+                        cause: error.into(),
+                    }
+                }
                 None => error,
             },
         };
         let (RequestKey::Client(id), false) = (id, was_answered) else {
             return;
         };
-        if matches!(answer, RequestError::PromotionPending { .. }) {
+        if matches!(
+            answer,
+            RequestError::PromotionPending { .. } | RequestError::PromotionAbandoned { .. }
+        ) {
             self.store_promotions(storage);
             env.defer_until_durable(storage, Waiter::Reply(id, Err(answer)));
         } else {
@@ -769,6 +789,7 @@ fn enrol_candidates(
     Ok(Enrolment {
         entry: write_membership_entry(storage, writer, env, &changes)?,
         name: candidates[0].name.clone(),
+        is_abandoned: false,
         members: [membership, next].map(|members| list_named_members(&members, requested_changes)),
     })
 }

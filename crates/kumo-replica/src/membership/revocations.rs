@@ -9,7 +9,7 @@ use kumo_chain::{Membership, Role};
 use kumo_log::{Head, Payload, PublicKey, codec};
 use kumo_store::Storage;
 use kumo_sync::{
-    replication::{Access, Peer, Peers, Topic, TopicMessage},
+    replication::{Access, LogRange, Peer, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
 use kumo_view::{ViewHandle, ViewKind};
@@ -17,17 +17,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     context::{
-        Context, environment::Environment, event::Event, jobs::JobOutput, records::RecordKind,
+        Context,
+        environment::Environment,
+        event::Event,
+        jobs::{JobOutput, Statement},
+        records::RecordKind,
         storage::ChainStorage,
     },
     local_log::writer::LocalWriter,
+    membership::removed_receipts::RemovedReceipts,
     membership::signed_revocation::{
-        MAX_COMPARED_LOGS, SignedRevocation, Statement, build_statement, read_stored_revocation,
+        MAX_COMPARED_LOGS, SignedRevocation, build_statement, read_stored_revocation,
     },
     rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
 };
 
-/// The time between two queries on one link, until it delivers an answer.
+/// The time between two queries on one link, until it delivers an answer and every own entry has its outcome.
 const QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// A node ignores a query that follows the same sender's previous one within this time.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,10 +62,18 @@ pub(crate) struct WriterPosition {
     epoch: u64,
     /// The ends of its logs with unconfirmed entries.
     heads: Vec<Head>,
+    /// The entries whose final outcomes it lacks.
+    missing_ranges: Vec<LogRange>,
+    /// Whether it needs an answer only if one of those is confirmed.
+    is_answered: bool,
 }
 
 impl WriterPosition {
-    fn read(Context { storage, env, .. }: &Context) -> Self {
+    fn read(
+        Context { storage, env, .. }: &Context,
+        missing_ranges: Vec<LogRange>,
+        is_answered: bool,
+    ) -> Self {
         let logs =
             (storage.graph().iter_logs()).filter(|(_, header, _)| header.writer == env.key());
         let heads = logs.map(|(log, _, lengths)| Head {
@@ -70,6 +83,8 @@ impl WriterPosition {
         Self {
             epoch: storage.chain().confirmers().epoch,
             heads: heads.take(MAX_COMPARED_LOGS).collect(),
+            missing_ranges,
+            is_answered,
         }
     }
 }
@@ -90,8 +105,9 @@ pub(crate) struct Revocations {
     store_at: Duration,
     /// The storage sequence number of the record of `own`, until that is durable and the view applies it.
     pending_sequence: Option<u64>,
-    /// When to send the next query on each link, or `Duration::MAX` once it has delivered an answer.
-    query_times: BTreeMap<LinkId, Duration>,
+    /// When to send the next query on each link, and whether that link has delivered an answer.
+    query_times: BTreeMap<LinkId, (Duration, bool)>,
+    receipts: RemovedReceipts,
     /// When each sender's next query is admitted.
     admission_times: BTreeMap<PublicKey, Duration>,
     /// The revocations that this confirmer has signed, by writer.
@@ -108,8 +124,11 @@ impl Revocations {
         if let Some(signed) = &own {
             view.set_revocation(Some(signed.revocation.clone()));
         }
+        let mut receipts = RemovedReceipts::open(storage);
+        receipts.publish_outcomes(storage, view);
         Self {
             own,
+            receipts,
             count_at_receipt: storage.history().checkpoint_count(),
             ..Self::default()
         }
@@ -165,10 +184,12 @@ impl Revocations {
         if self.pending_sequence.take_if(is_durable).is_some() {
             view.set_revocation(self.own.as_ref().map(|signed| signed.revocation.clone()));
         }
+        self.receipts.publish_outcomes(&context.storage, view);
         let reporters = (context.peers.iter()).filter(|(_, peer)| reports_removal(peer));
         for (link, key) in Vec::from_iter(reporters.map(|(link, peer)| (link, peer.key))) {
-            let query_at = self.query_times.entry(link).or_default();
-            if context.env.is_due(*query_at) {
+            let (query_at, is_answered) = self.query_times.entry(link).or_default();
+            let missing_ranges = self.receipts.list_missing_ranges(context);
+            if (!*is_answered || !missing_ranges.is_empty()) && context.env.is_due(*query_at) {
                 let is_first_query = query_at.is_zero();
                 *query_at = context.env.now() + QUERY_INTERVAL;
                 context.env.wake_at(*query_at);
@@ -181,7 +202,7 @@ impl Revocations {
                 } else {
                     keys[index]
                 };
-                let position = WriterPosition::read(context);
+                let position = WriterPosition::read(context, missing_ranges, *is_answered);
                 context.peers.send(
                     link,
                     &RevocationMessage::Query {
@@ -206,7 +227,9 @@ impl Revocations {
             return;
         };
         let (key, is_removed) = (peer.key, peer.access == Access::Removed);
-        let is_queried = (self.query_times.get(&link)).is_some_and(|time| *time < Duration::MAX);
+        let is_queried = (self.query_times.get(&link)).is_some_and(|(_, is_answered)| {
+            !is_answered || !self.receipts.list_missing_ranges(context).is_empty()
+        });
         match message {
             RevocationMessage::Query {
                 confirmer,
@@ -231,7 +254,9 @@ impl Revocations {
                     && signed.is_applicable(&context.storage, &context.env)
                     && signed.verify(context) =>
             {
-                self.query_times.insert(link, Duration::MAX);
+                self.query_times.entry(link).or_default().1 = true;
+                self.receipts
+                    .store_pages(context, std::mem::take(&mut signed.pages));
                 // A clone has extended such a log, so a new entry in it would count as confirmed earlier.
                 for (&log, &length) in &signed.revocation.confirmed_lengths {
                     if length > context.storage.graph().get_stored_length(&log) {
@@ -265,8 +290,16 @@ impl Revocations {
         else {
             return;
         };
+        let chain = context.storage.chain();
+        let has_outcomes = (position.missing_ranges.iter())
+            .any(|range| range.indexes.start < chain.get_log_length(&range.log));
+        if position.is_answered && !has_outcomes {
+            return;
+        }
         let cached = (self.signed.get(&writer)).filter(|(earlier, signed)| {
-            *earlier == position && signed.revocation.checkpoint_count == checkpoint_count
+            *earlier == position
+                && has_outcomes != signed.pages.is_empty()
+                && signed.revocation.checkpoint_count == checkpoint_count
         });
         if let Some((_, signed)) = cached {
             call.responder.send_response(&mut context.env, signed);
@@ -274,14 +307,14 @@ impl Revocations {
             && reader.chain().checkpoint_count() >= checkpoint_count
             && self.job_requester.is_none()
         {
-            let (history, heads) = (context.storage.history().clone(), position.heads.clone());
-            self.job_requester = Some((call.responder, position));
+            let history = context.storage.history().clone();
+            self.job_requester = Some((call.responder, position.clone()));
             context.env.start_job(move || {
                 JobOutput::Revocation(build_statement(
                     &history,
                     &reader,
                     (writer, checkpoint_count),
-                    &heads,
+                    (&position.heads, &position.missing_ranges),
                 ))
             });
         }

@@ -2,18 +2,29 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kumo_chain::ConfirmerProof;
+use kumo_chain::{ChainState, ConfirmerProof};
 use kumo_log::{Domain, EntryId, Hash, Head, LogId, PublicKey, Signature, codec};
 use kumo_store::{HistoryReader, Storage};
+use kumo_sync::replication::LogRange;
 use kumo_view::{
     CheckpointSource, DisplacedRange, Displacement, Revocation, ViewError, ViewReader,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    context::{Context, environment::Environment, event::Event, records::RecordKind},
+    context::{
+        Context,
+        environment::Environment,
+        event::Event,
+        jobs::{OutcomePage, Statement},
+        records::RecordKind,
+        storage::ChainStorage,
+    },
     local_log::recovered_runs::compute_confirmed_hash,
-    membership::confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
+    membership::{
+        confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
+        removed_receipts::read_pages,
+    },
 };
 
 /// The most logs whose branch one statement identifies.
@@ -23,10 +34,6 @@ const MAX_REJECTION_COUNT: usize = 4096;
 /// The outcomes that are read together in search of them.
 const OUTCOME_PAGE_LENGTH: u64 = 65_536;
 
-/// A message between a removed member and its peer.
-/// A revocation, and chain hashes of the branches that it counts as confirmed.
-pub(crate) type Statement = (Revocation, Vec<(Head, Hash)>);
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SignedRevocation {
     pub revocation: Arc<Revocation>,
@@ -35,6 +42,8 @@ pub(crate) struct SignedRevocation {
     branch_hashes: Vec<(Head, Hash)>,
     /// From the epoch of the writer's chain to that of the signer.
     proofs: Vec<ConfirmerProof>,
+    /// The receiver stores these in a record of their own.
+    pub pages: Vec<OutcomePage>,
 }
 
 impl SignedRevocation {
@@ -49,6 +58,7 @@ impl SignedRevocation {
             signer: env.key(),
             signature: (env.keypair()).sign(Domain::Revocation, &env.database(), &content),
             branch_hashes: statement.1,
+            pages: statement.2,
             proofs: collect_confirmer_proofs(storage, writer_epoch),
         }
     }
@@ -77,7 +87,7 @@ impl SignedRevocation {
 
     /// Whether the signature is that of a known or a proven confirmer.
     pub(super) fn verify(&self, context: &Context) -> bool {
-        let content = codec::encode(&(&*self.revocation, &self.branch_hashes));
+        let content = codec::encode(&(&*self.revocation, &self.branch_hashes, &self.pages));
         (context.storage.is_confirmer(&self.signer)
             || verify_confirmer(context, &self.proofs, &self.signer).is_some())
             && (self.signer).verify(
@@ -91,14 +101,7 @@ impl SignedRevocation {
     /// Reports the stored entries whose ids a clone's entries have in the confirmed order, and has the view reject them.
     pub(super) fn discard_losing_branches(&mut self, Context { storage, env, .. }: &mut Context) {
         for &(Head { log, length }, confirmed_hash) in &self.branch_hashes {
-            let run = storage.graph().load_run(EntryId {
-                log,
-                index: length.saturating_sub(1),
-            });
-            let own_hash = run
-                .ok()
-                .flatten()
-                .and_then(|run| run.compute_hash_at(length));
+            let own_hash = find_stored_hash(storage, Head { log, length });
             if own_hash.is_some_and(|hash| hash != confirmed_hash) {
                 let lengths = storage.graph().get_lengths(&log);
                 let revocation = Arc::make_mut(&mut self.revocation);
@@ -117,13 +120,13 @@ impl SignedRevocation {
 
 /// Also reads the records of earlier releases, which end after the signature, or have no outcomes either.
 pub(crate) fn read_stored_revocation(storage: &Storage) -> Option<SignedRevocation> {
-    const EMPTY_LISTS: &[u8] = &[0, 0];
+    // Each zero byte is an empty list.
     let bytes = &storage.get_record(&RecordKind::Revocation.build_key(&[]))?[..];
     let (content, signature) = bytes.split_last_chunk::<96>()?;
     let formats = [
         bytes.to_vec(),
-        [bytes, EMPTY_LISTS].concat(),
-        [content, EMPTY_LISTS, signature, EMPTY_LISTS].concat(),
+        [bytes, &[0; 3]].concat(),
+        [content, &[0; 2], signature, &[0; 3]].concat(),
     ];
     formats
         .iter()
@@ -135,7 +138,7 @@ pub(super) fn build_statement(
     history: &HistoryReader,
     reader: &ViewReader,
     (writer, checkpoint_count): (PublicKey, u64),
-    heads: &[Head],
+    (heads, ranges): (&[Head], &[LogRange]),
 ) -> Option<Statement> {
     let chain = history.load_chain(checkpoint_count).ok()?;
     let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
@@ -148,27 +151,46 @@ pub(super) fn build_statement(
     };
     add_outcomes(&mut revocation, reader).ok()?;
     let mut branch_hashes = Vec::new();
-    for &Head { log, length } in heads.iter().take(MAX_COMPARED_LOGS) {
-        if let Some(state) = chain
-            .logs()
-            .get(&log)
-            .filter(|state| state.header.writer == writer)
-        {
-            let head = Head {
-                log,
-                length: length.min(state.length),
-            };
-            let hash = match length < state.length {
-                true => {
-                    compute_confirmed_hash(chain.database(), history, head, state.checkpoint_index)
-                        .ok()?
-                }
-                false => state.hash,
-            };
-            branch_hashes.push((head, hash));
-        }
+    for head in heads.iter().take(MAX_COMPARED_LOGS) {
+        branch_hashes.extend(find_confirmed_hash(history, &chain, writer, *head).ok()?);
     }
-    Some((revocation, branch_hashes))
+    Some((
+        revocation,
+        branch_hashes,
+        read_pages(history, reader, writer, ranges),
+    ))
+}
+
+/// The longest prefix of `head` that `chain` confirms, with its chain hash, if that is a log of `writer`.
+pub(super) fn find_confirmed_hash(
+    history: &HistoryReader,
+    chain: &ChainState,
+    writer: PublicKey,
+    mut head: Head,
+) -> Result<Option<(Head, Hash)>, Box<dyn std::error::Error>> {
+    let Some(state) = chain
+        .logs()
+        .get(&head.log)
+        .filter(|state| state.header.writer == writer)
+    else {
+        return Ok(None);
+    };
+    head.length = head.length.min(state.length);
+    let hash = match head.length < state.length {
+        true => compute_confirmed_hash(chain.database(), history, head, state.checkpoint_index)?,
+        false => state.hash,
+    };
+    Ok(Some((head, hash)))
+}
+
+/// The chain hash of this node's unconfirmed branch at `head`.
+pub(super) fn find_stored_hash(storage: &ChainStorage, Head { log, length }: Head) -> Option<Hash> {
+    let index = length.checked_sub(1)?;
+    storage
+        .graph()
+        .load_run(EntryId { log, index })
+        .ok()??
+        .compute_hash_at(length)
 }
 
 /// Adds the newest rejected entries below `confirmed_lengths`, and the indexes from which that list is complete.

@@ -120,8 +120,11 @@ fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
             rejections: Default::default(),
             first_known_indexes: Default::default(),
         };
-        let signed =
-            SignedRevocation::sign(&Fixture::new(signer).context, (revocation, Vec::new()), 0);
+        let signed = SignedRevocation::sign(
+            &Fixture::new(signer).context,
+            (revocation, Vec::new(), Vec::new()),
+            0,
+        );
         revocations.handle_message(context, view, link, RevocationMessage::Answer(signed));
         assert_eq!(
             RecordKind::Revocation.is_present(&context.storage),

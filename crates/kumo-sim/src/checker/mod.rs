@@ -177,6 +177,14 @@ impl Checker {
                 (entry.id, model.apply_entry(&entry, None)?),
             );
             check_item(item.position, actual, expected)?;
+            if let Some(reported) = latest.find_reported_outcome(item.id) {
+                let outcome = reported.outcome.decode(latest.application());
+                check_item(
+                    reported.position,
+                    (item.id, outcome),
+                    self.confirmed[reported.position as usize],
+                )?;
+            }
             lengths.insert(entry.id.log, entry.id.index + 1);
         }
         check_rows(latest, &model)?;

@@ -129,23 +129,27 @@ fn check_rejection_on_removed_device(is_known_hub_removed: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the removed device's receipt stays tentative")]
-fn known_issue_the_last_receipts_of_a_removed_device_stay_tentative() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        cluster.isolate_nodes(&[1]);
-        confirm_roles(cluster, 0, &[(1, &[])])?;
-        let write = save_operations(cluster, 1, &[PUT])?;
+fn the_last_receipts_of_a_removed_device_are_confirmed_with_their_final_positions() -> TestResult {
+    let [hub, device] = [0, 1];
+    let cluster = &mut start_cluster(1, 1)?;
+    cluster.isolate_nodes(&[device]);
+    confirm_roles(cluster, hub, &[(device, &[])])?;
+    // The second write follows the answer for the first, and the restart of an offline device follows both.
+    for needs_restart in [false, true] {
+        let write = save_operations(cluster, device, &[PUT])?;
         cluster.heal_network();
         wait_until_confirmed(cluster, write)?;
         run_seconds(cluster, 60)?;
-        let receipt = find_receipt(cluster, 1, write).unwrap();
-        assert!(!receipt.outcome.is_applied());
-        assert!(
-            receipt.is_confirmed,
-            "the removed device's receipt stays tentative"
-        );
-        Ok(())
-    });
+        if needs_restart {
+            cluster.isolate_nodes(&[device]);
+            restart_node(cluster, device, true)?;
+        }
+        let receipt = read_view(cluster, device)
+            .apply_reported_outcome(find_receipt(cluster, device, write).unwrap());
+        assert!(receipt.is_confirmed && !receipt.outcome.is_applied());
+        assert_eq!(Some(receipt), find_receipt(cluster, hub, write));
+    }
+    Ok(())
 }
 
 #[test]

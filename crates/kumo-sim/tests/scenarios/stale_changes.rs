@@ -382,7 +382,7 @@ fn check_revoked_enrolment(rules_version: Option<u32>) {
 }
 
 #[test]
-fn a_request_that_has_added_a_reader_is_not_reported_as_refused() {
+fn an_abandoned_promotion_removes_its_reader_and_is_not_reported_as_refused() {
     let mut cluster = start_with_laptop().unwrap();
     let changes = build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES), (TABLET, ADMIN_ROLES)]);
     let request = cluster.change_membership(LAPTOP, changes).unwrap();
@@ -397,7 +397,8 @@ fn a_request_that_has_added_a_reader_is_not_reported_as_refused() {
     };
     assert_eq!(cluster.last_promotion_error(), Some(&expected));
     assert_eq!(*cluster.get_write_state(request), WriteState::Unknown);
-    assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
+    assert_eq!(get_roles(&cluster, SPARE), Roles::default());
+    assert_eq!(get_roles(&cluster, TABLET), [Role::Reader].into());
 }
 
 /// Returns the confirmer count after an admin of an earlier release has added two hubs to a full plan of three.

@@ -248,7 +248,13 @@ impl Checker<'_, '_> {
     /// Whether exactly the entries below the confirmed length are confirmed, and those are final.
     fn has_final_entries(&mut self, event: &Event, lengths: Lengths) -> bool {
         event.get_entries().iter().all(|seen| {
-            let is_confirmed = seen.position < lengths.confirmed_length;
+            // A removed node learns the positions of its own entries without their checkpoints.
+            let is_reported = seen.status == Some(ReceiptStatus::Confirmed)
+                && (self.removals[event.node].iter())
+                    .any(|removal| removal.interval.start <= event.interval.end)
+                && (self.index.find_entry(seen.id))
+                    .is_some_and(|entry| entry.writer == self.index.record.nodes[event.node]);
+            let is_confirmed = is_reported || seen.position < lengths.confirmed_length;
             self.report
                 .add_count("confirmed_entries_compared", is_confirmed.into());
             let is_final = |entry: &Entry| match is_confirmed {
