@@ -36,5 +36,9 @@ checkpoints and differ later.
 
 ## Limits
 
-A run states no term if its writer had not seen the raise to protocol version 2, and a term is not checked after 4,096 later ones. Only the
-comparison of hashes on a new link covers those. A leader that is [reverted with its memory](bugs/k10.md) continues its term on both chains.
+A term is not checked after 4,096 later ones. A leader that is [reverted with its memory](bugs/k10.md) continues its term on both chains.
+
+A run states no term if its writer had not seen the raise to protocol version 2. Deleting all five mechanisms was therefore wrong: the backlogs
+that cross an upgrade had less protection than under 0.2.0. Three are back, for positions without a term only: log ends in a link's position
+and in the choice record, and the refusal of a run that follows uncompared checkpoints. That refusal now also covers a run that overtakes its
+checkpoint on an open link. The probing requests and the timeout only saved bytes, and stay deleted. The tests are `tests::first_protocol` in the replica.

@@ -7,8 +7,8 @@ use kumo_log::{DatabaseId, Hash, LogHeader, LogId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChangeError, Checkpoint, ConfirmerSet, FIRST_PROTOCOL_VERSION, Genesis, Membership, Parameters,
-    Role,
+    ChangeError, Checkpoint, ConfirmerSet, FIRST_PROTOCOL_VERSION, Genesis, LogUpdate, Membership,
+    Parameters, Role,
 };
 
 /// The fewest and the most logs in a piece of an encoded state.
@@ -183,6 +183,17 @@ impl ChainState {
                             && next.length >= state.length)
                 })
             })
+    }
+
+    /// Whether the logs can result from a history whose checkpoint at `index` has `update`.
+    pub fn can_follow_update(&self, index: u64, update: &LogUpdate) -> bool {
+        self.logs.get(&update.log).is_some_and(|state| {
+            let is_equal = (state.length, state.hash) == (update.length, update.hash);
+            match state.checkpoint_index > index {
+                true => state.length > update.length || (is_equal && state.is_closed),
+                false => is_equal && state.checkpoint_index == index,
+            }
+        })
     }
 
     /// Encodes the state as pieces that decode as their concatenation.

@@ -196,6 +196,18 @@ impl AddressBook {
     }
 }
 
+/// The address of the member `key` in the address file of the node with `keypair`.
+pub fn read_stored_address(
+    path: &Path,
+    database: DatabaseId,
+    keypair: &Keypair,
+    key: &PublicKey,
+) -> Option<Address> {
+    let mut book = AddressBook::new(database, keypair.clone());
+    book.load_file(&std::fs::read(path).ok()?).ok()?;
+    Some(book.records.remove(key)?.record.address)
+}
+
 /// Replaces the file at `path` atomically and durably. It may have the only address of any current hub.
 pub(crate) fn write_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");

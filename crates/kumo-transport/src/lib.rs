@@ -25,6 +25,7 @@ mod statistics;
 mod task;
 mod tls;
 
+pub use address_book::read_stored_address;
 pub use config::{
     MAX_SITE_BYTES, ParsePeerError, PeerHint, TransportConfig, is_hub_site, parse_address,
     parse_peers_file,

@@ -22,6 +22,8 @@ use crate::output::print_json;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a starting node holds requests back before it answers `catching_up`.
 const STARTUP_TIMEOUT: Duration = Duration::from_millis(250);
+/// The time after which a hub tries again to replace an abandoned chain.
+const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// A hub serves many links, so it uses up to this many network threads. A device uses one.
 const MAX_HUB_NETWORK_THREADS: usize = 4;
 
@@ -179,7 +181,15 @@ pub fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime>
         .context("cannot start the network threads")
 }
 
-/// Runs the node, and starts it again on the same addresses whenever damage has stopped its storage.
+/// Why a node has stopped.
+enum StopCause {
+    Shutdown,
+    Damage,
+    /// It has copied an abandoned chain, and the hub at this address has the chosen one.
+    AbandonedChain(String),
+}
+
+/// Runs the node, and starts it again on the same addresses after damage, or after replacing an abandoned chain.
 async fn run_node(
     directory: &DataDirectory,
     mut options: NodeOptions,
@@ -188,15 +198,35 @@ async fn run_node(
     /// Lets the transport close its sockets, and limits the rate of restarts.
     const RESTART_DELAY: Duration = Duration::from_secs(2);
     let mut shutdown_request = std::pin::pin!(kumo_platform::listen_for_shutdown()?);
-    while run_until_stopped(
-        directory,
-        &mut options,
-        std::mem::take(&mut is_json),
-        &mut shutdown_request,
-    )
-    .await?
-    {
-        tracing::warn!("stored data is damaged; starting the node again to recover");
+    let mut follow_delay = Duration::ZERO;
+    loop {
+        let is_json = std::mem::take(&mut is_json);
+        match run_until_stopped(
+            directory,
+            &mut options,
+            is_json,
+            follow_delay,
+            &mut shutdown_request,
+        )
+        .await?
+        {
+            StopCause::Shutdown => break,
+            StopCause::Damage => {
+                tracing::warn!("stored data is damaged; starting the node again to recover")
+            }
+            StopCause::AbandonedChain(peer) => {
+                tracing::warn!(
+                    "this hub has copied an abandoned chain; downloading the chosen one from {peer}"
+                );
+                follow_delay = FOLLOW_RETRY_DELAY;
+                tokio::select! {
+                    _ = &mut shutdown_request => break,
+                    result = kumo_node::follow_chain(directory, Ledger, &peer, false) => if let Err(error) = result {
+                        tracing::error!("cannot follow the chosen chain: {error}");
+                    },
+                }
+            }
+        }
         if tokio::time::timeout(RESTART_DELAY, &mut shutdown_request)
             .await
             .is_ok()
@@ -207,13 +237,14 @@ async fn run_node(
     Ok(())
 }
 
-/// Stores the bound addresses in `options`. Returns whether the node needs a restart.
+/// Stores the bound addresses in `options`. The node looks for a chain to follow after `follow_delay`.
 async fn run_until_stopped(
     directory: &DataDirectory,
     options: &mut NodeOptions,
     is_json: bool,
+    follow_delay: Duration,
     shutdown_request: impl Future,
-) -> Result<bool> {
+) -> Result<StopCause> {
     let node = Node::start(directory, Ledger, options.clone())?;
     let (address, server) = serve_api(&node, directory)?;
     // A node with data is readable within milliseconds, so its first requests wait instead of failing.
@@ -227,14 +258,19 @@ async fn run_until_stopped(
     }
     let server = tokio::spawn(server);
     (options.settings.api, options.settings.listen) = (Some(address), Some(node.listen_address()));
-    let needs_restart = tokio::select! {
-        _ = shutdown_request => false,
-        _ = node.wait_until_stopped() => false,
-        _ = node.wait_until_restart_needed() => true,
+    let chosen_peer = async {
+        tokio::time::sleep(follow_delay).await;
+        node.wait_for_chosen_peer(directory).await
+    };
+    let cause = tokio::select! {
+        _ = shutdown_request => StopCause::Shutdown,
+        _ = node.wait_until_stopped() => StopCause::Shutdown,
+        _ = node.wait_until_restart_needed() => StopCause::Damage,
+        peer = chosen_peer => StopCause::AbandonedChain(peer),
     };
     let result = node.shutdown().await;
     let _ = tokio::time::timeout(DRAIN_TIMEOUT, server).await;
     tracing::info!("node stopped");
     result?;
-    Ok(needs_restart)
+    Ok(cause)
 }

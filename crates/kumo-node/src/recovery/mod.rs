@@ -1,5 +1,6 @@
 //! An operator's remedies beyond the fault model. `journal/disaster-recovery.md` has the design.
 
+mod abandoned_chain;
 mod follow;
 mod merge;
 mod merged_prefixes;

@@ -205,7 +205,7 @@ impl MarkerState {
 
     pub fn write_chosen_checkpoint(&mut self, checkpoint: &Option<ChosenCheckpoint>) {
         if let Err(error) = self.marker.write_choice_record(&codec::encode(
-            &checkpoint.unwrap_or(ChosenCheckpoint::Absent),
+            checkpoint.as_ref().unwrap_or(&ChosenCheckpoint::Absent),
         )) {
             tracing::warn!("cannot write the choice record under XDG_STATE_HOME: {error}");
         }

@@ -54,6 +54,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// Why this node cannot follow the chain of a peer. `problems` describes it.
     pub chain_fault: Option<ChainFault>,
+    /// A confirmer of the chosen chain, if this confirmer has copied an abandoned one since it lost its data.
+    pub peer_to_follow: Option<PublicKey>,
     /// Why the disk cannot store what the node downloads. `problems` includes it.
     pub download_failure: Option<String>,
     /// The number of durable checkpoints.
@@ -203,6 +205,7 @@ impl StatusSources<'_> {
         }
         let (chain_fault, problem) = self.divergence.describe_fault(storage).unzip();
         status.chain_fault = chain_fault;
+        status.peer_to_follow = self.divergence.find_peer_to_follow(self.context);
         status
             .problems
             .extend(storage.describe_late_copies(&self.context.env));

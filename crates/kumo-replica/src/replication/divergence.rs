@@ -6,7 +6,7 @@ mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kumo_chain::{CertificateError, SnapshotError};
+use kumo_chain::{CertificateError, LogUpdate, SnapshotError};
 use kumo_log::{Hash, PublicKey, TermId};
 use kumo_sync::{
     replication::{Access, ChainRelation, Peer, Peers, Topic, TopicMessage},
@@ -17,14 +17,19 @@ use serde::{Deserialize, Serialize};
 
 use self::view_comparison::ViewComparison;
 use crate::{
-    context::{Context, environment::Environment, event::Event, storage::ChainStorage},
+    context::{
+        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
+    },
     local_log::written_chain::find_lost_position,
+    replication::bundle::history::list_log_ends,
 };
 
 /// How long a fault stays in the status after the link that showed it has closed.
 const FAULT_LIFETIME: Duration = Duration::from_secs(600);
 /// The most peers whose fault is remembered.
 const MAX_FAULT_COUNT: usize = 16;
+/// The most items of [`Position::log_ends`].
+const MAX_LOG_END_COUNT: usize = 4;
 
 /// Why a node cannot follow a peer's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +51,8 @@ pub(crate) enum Comparison {
     Report(Option<ChainFault>),
     /// The confirmed view of the sending confirmer.
     View(Digest),
+    /// An operator has chosen the chain of the sending confirmer, and a majority confirms it.
+    Chosen,
 }
 
 impl TopicMessage for Comparison {
@@ -53,33 +60,43 @@ impl TopicMessage for Comparison {
 }
 
 /// Identifies a checkpoint.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Position {
     pub index: u64,
     pub hash: Hash,
     /// For a receiver that has pruned `index`.
     pub term: Option<TermId>,
+    /// Replaces `term` under protocol version 1: the newest log ends, each with the index of its checkpoint.
+    pub log_ends: Vec<(u64, LogUpdate)>,
 }
 
 impl Position {
     /// Whether the stored chain has this checkpoint, if that is known.
     fn is_shared(&self, storage: &ChainStorage) -> Option<bool> {
         let own_hash = storage.find_checkpoint_hash(self.index);
-        (own_hash.map(|hash| hash == self.hash)).or_else(|| {
-            storage
-                .chain()
-                .compare_term(self.index.saturating_add(1), self.term)
-        })
+        let (chain, mut ends) = (
+            storage.chain(),
+            self.log_ends.iter().take(MAX_LOG_END_COUNT),
+        );
+        (own_hash.map(|hash| hash == self.hash))
+            .or_else(|| chain.compare_term(self.index.saturating_add(1), self.term))
+            .or_else(|| {
+                ends.any(|(index, update)| !chain.can_follow_update(*index, update))
+                    .then_some(false)
+            })
     }
 }
 
 #[derive(Default)]
 struct LinkState {
     is_position_sent: bool,
+    /// The length of the chain that the peer was asked to compare.
+    sent_checkpoint_count: u64,
     is_position_received: bool,
     /// That position, while it is ahead of this node's chain.
     pending_position: Option<Position>,
     is_divergence_sent: bool,
+    is_choice_sent: bool,
     sent_report: Option<ChainFault>,
     received_report: Option<(ChainFault, PublicKey)>,
 }
@@ -93,6 +110,8 @@ pub(crate) struct DivergenceMonitor {
     is_bootstrapping: bool,
     /// Whether it has lost the chosen checkpoint, and so refuses the chain that would make a peer a member.
     lacks_chosen_checkpoint: bool,
+    /// The confirmer that last sent [`Comparison::Chosen`], while its link is open.
+    chosen_peer: Option<(LinkId, PublicKey)>,
     pub views: ViewComparison,
 }
 
@@ -107,6 +126,8 @@ pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: Sn
 impl DivergenceMonitor {
     pub fn remove_link(&mut self, link: LinkId) {
         self.links.remove(&link);
+        self.chosen_peer
+            .take_if(|(chosen_link, _)| *chosen_link == link);
         self.views.remove_link(link);
     }
 
@@ -117,6 +138,12 @@ impl DivergenceMonitor {
         link: LinkId,
         message: Comparison,
     ) {
+        if let (Comparison::Chosen, Some(peer)) = (&message, peers.get(link))
+            && peer.is_diverged()
+            && storage.is_confirmer(&peer.key)
+        {
+            self.chosen_peer = Some((link, peer.key));
+        }
         let Some(peer) = peers.get(link).filter(|peer| !peer.is_diverged()) else {
             return;
         };
@@ -128,6 +155,7 @@ impl DivergenceMonitor {
                 state.is_position_received = true;
                 if position.index >= storage.checkpoint_count() {
                     state.pending_position = Some(position);
+                    peers.set_compared_count(link, Some(state.sent_checkpoint_count));
                     return peers.set_chain_relation(link, ChainRelation::Pending);
                 }
                 let Some(is_shared) = position.is_shared(storage) else {
@@ -162,11 +190,17 @@ impl DivergenceMonitor {
             if let Some(position) = state
                 .pending_position
                 .take_if(|position| position.index < count)
-                && position.is_shared(&context.storage) == Some(false)
             {
+                context.peers.set_compared_count(link, None);
+                if position.is_shared(&context.storage) == Some(false) {
+                    context
+                        .peers
+                        .set_chain_relation(link, ChainRelation::Diverged);
+                }
+            } else if state.pending_position.is_some() {
                 context
                     .peers
-                    .set_chain_relation(link, ChainRelation::Diverged);
+                    .set_compared_count(link, Some(state.sent_checkpoint_count));
             }
         }
     }
@@ -212,12 +246,31 @@ impl DivergenceMonitor {
                 if !std::mem::replace(&mut state.is_divergence_sent, true) {
                     messages.push((link, Comparison::Result { is_diverged: true }));
                 }
+                if context.peers.local_status().quorum_distance == Some(0)
+                    && context.storage.is_confirmer(&peer.key)
+                    && RecordKind::ChosenChain.is_present(&context.storage)
+                    && !std::mem::replace(&mut state.is_choice_sent, true)
+                {
+                    messages.push((link, Comparison::Chosen));
+                }
             } else if peer.access == Access::Member {
                 if let Some(index) = count.checked_sub(1)
                     && !std::mem::replace(&mut state.is_position_sent, true)
                 {
                     let term = context.storage.chain().find_term(count);
-                    messages.push((link, Comparison::Position(Position { index, hash, term })));
+                    let mut log_ends =
+                        term.map_or_else(|| list_log_ends(context.storage.chain()), |_| Vec::new());
+                    log_ends.truncate(MAX_LOG_END_COUNT);
+                    state.sent_checkpoint_count = context.storage.checkpoint_count();
+                    messages.push((
+                        link,
+                        Comparison::Position(Position {
+                            index,
+                            hash,
+                            term,
+                            log_ends,
+                        }),
+                    ));
                 }
                 if std::mem::replace(&mut state.sent_report, report) != report {
                     messages.push((link, Comparison::Report(report)));
@@ -229,6 +282,13 @@ impl DivergenceMonitor {
         for (link, message) in messages {
             context.peers.send(link, &message.to_message());
         }
+    }
+
+    /// A confirmer of the chosen chain, if this confirmer has copied another one since it lost its data.
+    pub fn find_peer_to_follow(&self, Context { storage, env, .. }: &Context) -> Option<PublicKey> {
+        let (_, key) = self.chosen_peer?;
+        (storage.is_confirmer(&env.key()) && RecordKind::DataLoss.is_present(storage))
+            .then_some(key)
     }
 
     /// The first fault, with its cause and its remedy.

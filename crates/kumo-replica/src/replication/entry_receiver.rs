@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, Head, LogId, RunError,
+    DatabaseId, DecodeError, Head, LogId, Run, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::{Graph, RunStatus};
@@ -269,6 +269,11 @@ impl EntryReceiver {
                 let linked_logs = find_linked_logs(graph, batch.runs());
                 selection = quotas.select_runs(now, graph, directory, &linked_logs);
             }
+            if let Some(link) = source {
+                for (is_selected, run) in selection.flags.iter_mut().zip(batch.runs()) {
+                    *is_selected &= !may_follow_other_chain(context, link, run);
+                }
+            }
             if selection.flags.contains(&true) {
                 let batch = retain_runs(batch, &selection.flags);
                 if !is_verified {
@@ -393,6 +398,27 @@ impl EntryReceiver {
             });
         }
     }
+}
+
+/// Whether `run` states no term, and follows checkpoints that this node and the device on `link` are not known to share.
+/// Any chain of that length would release it.
+fn may_follow_other_chain(context: &Context, link: LinkId, run: &Run) -> bool {
+    run.signature.term.is_none()
+        && context.peers.get(link).is_some_and(|peer| {
+            let own_count = context.storage.checkpoint_count();
+            // A damaged device states a position past its chain, and sends no entry that follows the lost checkpoints.
+            let compared_count = (peer.compared_count).filter(|_| {
+                peer.status
+                    .is_none_or(|status| status.checkpoint_count > own_count)
+            });
+            let limit = compared_count.unwrap_or(own_count);
+            !context.storage.is_confirmer(&peer.key)
+                && run
+                    .slice
+                    .entries
+                    .iter()
+                    .any(|entry| entry.checkpoint_count > limit)
+        })
 }
 
 /// An encoded batch from a peer or a bundle.

@@ -1,6 +1,7 @@
 //! Tests of single components, each without a replica and through its own methods and events.
 
 mod confirmation;
+mod first_protocol;
 mod forks;
 mod group_commit;
 mod local_writer;
@@ -68,11 +69,15 @@ struct Fixture {
 
 impl Fixture {
     fn new(seed: u8) -> Self {
+        Self::with_parameters(seed, Default::default())
+    }
+
+    fn with_parameters(seed: u8, parameters: kumo_chain::Parameters) -> Self {
         let genesis = Genesis {
             nonce: [0; 16],
             application: EmptyApplication.name().to_owned(),
             rules_version: 1,
-            parameters: Default::default(),
+            parameters,
             members: vec![
                 create_member(HUB, &Role::ALL),
                 create_member(DEVICE, &[Role::Writer]),

@@ -18,7 +18,7 @@ fn create_batch(node: &mut Fixture) -> Batch {
 }
 
 /// Handles `messages` from `link`, and returns the answers.
-fn exchange_messages(
+pub(super) fn exchange_messages(
     node: &mut Fixture,
     replicator: &mut Replicator,
     link: LinkId,
@@ -172,6 +172,7 @@ fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
             index,
             hash,
             term: None,
+            log_ends: Vec::new(),
         }),
     );
     for is_confirmed in [false, true] {

@@ -80,6 +80,8 @@ pub struct Peer {
     pub(super) is_subscribed: bool,
     /// The last checkpoint count that it reported for a node nearer to the confirmers.
     upstream_count: u64,
+    /// While this node has yet to reach the checkpoint that the peer had when they linked, the number that were compared.
+    pub compared_count: Option<u64>,
     chain_relation: ChainRelation,
     sent_status: Option<Status>,
     next_status_at: Duration,
@@ -249,6 +251,7 @@ impl Peers {
             reported_count: 0,
             is_subscribed: false,
             upstream_count: 0,
+            compared_count: None,
             chain_relation: ChainRelation::Unknown,
             sent_status: None,
             next_status_at: now,
@@ -357,6 +360,13 @@ impl Peers {
             if peer.chain_relation == ChainRelation::Refused {
                 (status.checkpoint_count, status.first_checkpoint_index) = (0, u64::MAX);
             }
+        }
+    }
+
+    /// Sets [`Peer::compared_count`].
+    pub fn set_compared_count(&mut self, link: LinkId, checkpoint_count: Option<u64>) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.compared_count = checkpoint_count;
         }
     }
 

@@ -323,6 +323,10 @@ fn check_hub_refuses_device(hubs: &mut [TestNode; 3], device: &TestNode) {
             .to_string()
             .contains("another confirmed chain")
     });
+    check_hub_joins_majority(hubs);
+}
+
+fn check_hub_joins_majority(hubs: &mut [TestNode; 3]) {
     let addresses = hubs.each_ref().map(|hub| hub.listen_address.clone());
     for (hub, site) in hubs.iter_mut().zip(["hub-0", "hub-1"]) {
         start_node(hub, site, &addresses.each_ref().map(String::as_str));
@@ -455,6 +459,18 @@ fn known_issue_a_hub_without_its_choice_record_takes_the_chain_of_a_device_that_
     wipe_data(&hubs[2]);
     fs::remove_dir_all(hubs[2].get_path("state")).unwrap();
     check_hub_refuses_device(&mut hubs, &devices[0]);
+}
+
+#[test]
+fn a_new_machine_that_has_copied_the_abandoned_chain_follows_the_majority_by_itself() {
+    let (mut hubs, devices) = choose_chain_before_devices_follow(false);
+    wipe_data(&hubs[2]);
+    fs::remove_dir_all(hubs[2].get_path("state")).unwrap();
+    start_node(&mut hubs[2], "hub-2", &[&devices[0].listen_address]);
+    wait_until("the hub has the abandoned chain", || {
+        get_checkpoint_count(&hubs[2]) == get_checkpoint_count(&devices[0])
+    });
+    check_hub_joins_majority(&mut hubs);
 }
 
 #[test]

@@ -100,9 +100,8 @@ pub(crate) fn compare_position(
                  import it on a hub that has that checkpoint"
             )));
         }
-        None => (log_ends.iter()).all(|(index, update)| {
-            can_precede(*index, std::slice::from_ref(update), storage.chain())
-        }),
+        None => (log_ends.iter())
+            .all(|(index, update)| storage.chain().can_follow_update(*index, update)),
     };
     match is_compatible {
         true => Ok(()),
@@ -125,22 +124,10 @@ fn contradicts_chain(storage: &ChainStorage, checkpoint: &Checkpoint) -> bool {
             let parent = (checkpoint.index.checked_sub(1))
                 .and_then(|index| storage.find_checkpoint_hash(index));
             parent.is_some_and(|parent| parent != checkpoint.parent)
-                || !can_precede(checkpoint.index, &checkpoint.logs, storage.chain())
+                || (checkpoint.logs.iter())
+                    .any(|update| !storage.chain().can_follow_update(checkpoint.index, update))
         }
     }
-}
-
-/// Whether the logs of `chain` can result from a history whose checkpoint at `index` has `updates`.
-pub(crate) fn can_precede(index: u64, updates: &[LogUpdate], chain: &ChainState) -> bool {
-    updates.iter().all(|update| {
-        chain.logs().get(&update.log).is_some_and(|state| {
-            let is_equal = (state.length, state.hash) == (update.length, update.hash);
-            match state.checkpoint_index > index {
-                true => state.length > update.length || (is_equal && state.is_closed),
-                false => is_equal && state.checkpoint_index == index,
-            }
-        })
-    })
 }
 
 /// Whether this node cannot read `checkpoint`, and would not prune it.
