@@ -11,6 +11,7 @@ mod custom_application;
 mod divergent_ledger;
 mod faults;
 mod run;
+mod upgrade;
 mod view_disk;
 mod violation;
 mod workload;

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::config::choose;
 use crate::faults::FaultInjector;
+use crate::upgrade::UpgradePlan;
 use crate::violation::violation;
 use crate::workload::{draw_operation, write_randomly};
 use crate::{Cluster, ClusterConfig, Defect, NodeId, Statistics, Violation, WriteId, WriteState};
@@ -151,6 +152,7 @@ fn simulate(
     let (mut config, is_aimed_at_hubs, mut random) = draw_config(seed, has_plan);
     let random = &mut random;
     configure(&mut config);
+    let mut upgrade = UpgradePlan::draw(&mut config);
     let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;
     let is_aimed_at_forks = is_fork_seed(seed);
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
@@ -169,6 +171,7 @@ fn simulate(
         injector.aim_at_damage();
     }
     for _ in 0..random.random_range(STEP_COUNTS) {
+        upgrade.request_raise(&mut cluster)?;
         match random.random_range(0..100) {
             percent if percent < fault_percent => injector.inject_faults(&mut cluster, random)?,
             percent if percent < fault_percent + 20 => {
@@ -332,6 +335,17 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         ("checkpoint", chain.checkpoint_count()),
         ("confirmed entry", chain.confirmed_length()),
         ("epoch change", chain.confirmers().epoch),
+        (
+            "confirmed rules raise",
+            u64::from(chain.rules_version() > chain.genesis().rules_version),
+        ),
+        (
+            "period start",
+            chain
+                .membership()
+                .get_periods_at(chain.checkpoint_count())
+                .index(),
+        ),
         (
             "closed log",
             chain.logs().values().filter(|log| log.is_closed).count() as u64,
