@@ -163,7 +163,7 @@ fn check_writes_during_merge(timestamp_ms: i64, backlog: Backlog) {
         if backlog.has_staged_writes {
             append_staged_write(world, &mut staged_writes, timestamp_ms);
         }
-        let set_target = |world: &World| {
+        let mut set_target = |world: &World| {
             let target = staged_writes.extend_snapshot(world.graphs[NEAR].snapshot());
             world.handle.set_target(target);
         };

@@ -138,6 +138,7 @@ fn connect_as_device(
         checkpoint_count - 1,
         last_hash,
         None::<kumo_log::TermId>,
+        Vec::<()>::new(),
     ));
     let compatible_result = codec::encode(&(1_u8, false));
     let identity = DataDirectory::new(device.data_directory()).read_identity();
@@ -331,6 +332,15 @@ fn check_hub_joins_majority(hubs: &mut [TestNode; 3]) {
     for (hub, site) in hubs.iter_mut().zip(["hub-0", "hub-1"]) {
         start_node(hub, site, &addresses.each_ref().map(String::as_str));
     }
+    // The API is closed while the hub replaces its chain.
+    wait_until("the hub has a quorum", || {
+        let response = hubs[2]
+            .build_request(reqwest::Method::GET, "/v1/status")
+            .send();
+        response
+            .and_then(|response| response.json::<serde_json::Value>())
+            .is_ok_and(|status| status["quorum"] == true)
+    });
     wait_until_current(&hubs[2]);
     hubs[2].wait_for_same_view(&hubs[0]);
     assert_eq!(
