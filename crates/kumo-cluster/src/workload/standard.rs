@@ -101,6 +101,27 @@ impl Default for WorkloadArgs {
     }
 }
 
+impl WorkloadArgs {
+    /// `operation_count` operations from `writer_count` devices, and no backlog.
+    pub fn without_truck(
+        seed: u64,
+        writer_count: usize,
+        operation_count: usize,
+        item_count: usize,
+    ) -> Self {
+        // A workload always has a truck; it gets one device with no operations, outside the cluster.
+        Self {
+            seed,
+            devices: Some(writer_count + 1),
+            truck_devices: Some(1),
+            backlog: Some(0),
+            missed_operations: Some(operation_count),
+            items: Some(item_count),
+            ..Self::default()
+        }
+    }
+}
+
 /// A relief ledger with Zipf keys: 70% stock operations, 30% tasks and handoffs with random UUID
 /// names, 10% with a note, and about 3% of the truck's operations rejected after the merge.
 ///

@@ -1,6 +1,9 @@
 //! `kumo bench bootstrap`: how long an empty or restarted device takes to serve the whole view.
 
-use std::fmt;
+mod process_starts;
+mod report;
+
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,25 +11,26 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use rustix::thread::CpuSet;
-use serde::Serialize;
+
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
+
+use report::{BootstrapReport, JoinReport, RunReport};
 
 use super::probe::{ProbeConfig, ProbeKind, Probes};
 use super::statistics::Samples;
 use super::{run_on_new_cluster, wait_until_quiet};
 use crate::client::Status;
 use crate::emulator::LinkArgs;
-use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, compare_digests, verify_cluster};
-use crate::workload::{OperationLines, StandardWorkload, Workload};
+use crate::workload::{DataKind, OperationLines, StandardWorkload, Workload, WorkloadArgs};
 
 const WRITE_RATE: u32 = 28;
-/// What is written between two runs: more than the snapshot interval, so that no run finds the
-/// snapshot that an earlier one made the residents build.
-const OPERATIONS_BETWEEN_RUNS: usize = 100_000;
+/// The history alternates between process starts and this many operations.
+const OPERATIONS_PER_STEP: usize = 1_000_000;
 /// How long confirmation latency is measured before the devices join, for comparison.
 const WARMUP_DURATION: Duration = Duration::from_secs(3);
 
@@ -36,6 +40,15 @@ pub struct BootstrapArgs {
     /// Operations of history, after the initial stock.
     #[arg(long, default_value_t = 5_000_000)]
     operations: usize,
+    /// Operations between two runs. The default exceeds the snapshot interval, so each run needs a new snapshot.
+    #[arg(long, default_value_t = 100_000)]
+    operations_per_run: usize,
+    /// Adds the log of one process start for this many operations. The default is four starts per tablet and day.
+    #[arg(long, default_value = "500")]
+    operations_per_start: NonZeroUsize,
+    /// The content of the generated operations.
+    #[arg(long, value_enum, default_value = "standard")]
+    data: DataKind,
     /// Number of hubs, each a confirmer.
     #[arg(long, default_value_t = 3)]
     confirmers: usize,
@@ -70,55 +83,14 @@ pub struct BootstrapArgs {
     digests_only: bool,
     #[command(flatten)]
     links: LinkArgs,
+    #[command(flatten)]
+    program: ProgramArgs,
     /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
     #[arg(long)]
     directory: Option<PathBuf>,
     /// The limit for the whole run.
     #[arg(long, default_value_t = 3_600)]
     timeout_seconds: u32,
-}
-
-#[derive(Serialize)]
-struct BootstrapReport {
-    verified: bool,
-    runs: Vec<RunReport>,
-}
-
-#[derive(Serialize)]
-struct RunReport {
-    history_length: u64,
-    /// Whether the links were those of `--links`.
-    is_shaped: bool,
-    /// Empty devices in camps that have a resident device.
-    camp_join: JoinReport,
-    /// Empty devices in a camp that has no other, so that everything crosses its uplink.
-    uplink_join: JoinReport,
-    confirm_latency_ms_p50: f64,
-    confirm_latency_ms_p99: f64,
-    /// The part of that latency until the write is durable at the resident.
-    write_latency_ms_p99: f64,
-    warmup_confirm_latency_ms_p99: f64,
-    /// From the start of a killed process until it serves the view that it had.
-    device_restart_seconds: f64,
-    hub_restart_seconds: f64,
-    resident_disk_bytes: u64,
-    hub_disk_bytes: u64,
-}
-
-/// Times are from the start of a device's process until it serves the whole confirmed view. The other
-/// values are those of the worst device.
-#[derive(Serialize)]
-struct JoinReport {
-    device_count: usize,
-    seconds_p50: f64,
-    seconds_max: f64,
-    bytes_received: u64,
-    /// What the joining devices together exchanged with other sites.
-    uplink_bytes: u64,
-    cpu_seconds: f64,
-    entries_applied: u64,
-    peak_rss_bytes: u64,
-    disk_bytes: u64,
 }
 
 struct Benchmark<'a> {
@@ -146,15 +118,19 @@ impl BootstrapArgs {
             self.camps,
             self.camps.saturating_mul(camp_size),
         )?;
-        let later_count = (self.list_shapings().len() - 1) * OPERATIONS_BETWEEN_RUNS;
+        let later_count = (self.list_shapings().len() - 1).saturating_mul(self.operations_per_run);
         let operation_count = self.operations.saturating_add(later_count);
-        let workload =
-            super::create_fleet_workload(self.seed, self.camps, operation_count, self.items)?;
+        let workload = StandardWorkload::new(&WorkloadArgs {
+            data: self.data,
+            ..WorkloadArgs::without_truck(self.seed, self.camps, operation_count, self.items)
+        })?
+        .with_shards();
         let config = ClusterConfig {
             directory: self.directory.clone(),
             links: self.links.build_profile(),
             ..ClusterConfig::new(plan)?
         };
+        let config = self.program.configure(config);
         let joiner_directory = self.joiner_directory.as_ref().map(TempDir::new_in);
         let joiner_directory =
             (joiner_directory.transpose()).context("cannot use --joiner-directory")?;
@@ -196,11 +172,20 @@ impl Benchmark<'_> {
         let streams = (0..self.residents.len()).map(open_stream);
         let streams: Vec<_> = streams.map(|lines| Arc::new(Mutex::new(lines))).collect();
         let (mut runs, mut operation_count) = (Vec::new(), self.args.operations);
+        let mut start_count = 0;
         for is_shaped in self.args.list_shapings() {
             self.wipe_nodes(&self.joiners)?;
-            let history_length = self.write_history(&streams, operation_count).await?;
-            runs.push(self.measure_run(history_length, is_shaped).await?);
-            operation_count = OPERATIONS_BETWEEN_RUNS;
+            while operation_count > 0 {
+                let step_length = operation_count.min(OPERATIONS_PER_STEP);
+                let new_start_count = step_length / self.args.operations_per_start;
+                self.import_process_starts(new_start_count).await?;
+                self.write_history(&streams, step_length).await?;
+                (operation_count, start_count) =
+                    (operation_count - step_length, start_count + new_start_count);
+            }
+            wait_until_quiet(&self.cluster).await?;
+            runs.push(self.measure_run(start_count, is_shaped).await?);
+            operation_count = self.args.operations_per_run;
         }
         print_step("verifying");
         match self.args.digests_only {
@@ -213,8 +198,13 @@ impl Benchmark<'_> {
         })
     }
 
-    async fn measure_run(&self, history_length: u64, is_shaped: bool) -> anyhow::Result<RunReport> {
+    async fn measure_run(
+        &self,
+        process_start_count: usize,
+        is_shaped: bool,
+    ) -> anyhow::Result<RunReport> {
         let (cluster, resident) = (&self.cluster, self.residents[0]);
+        let history_length = cluster.get_client(0).get_digest().await?.length;
         cluster.get_emulator().set_shaping(is_shaped);
         let config = ProbeConfig {
             nodes: self.residents.clone(),
@@ -246,15 +236,23 @@ impl Benchmark<'_> {
 
         print_step("restarting a device and a hub");
         let device_restart_seconds = self.measure_restart(resident, length).await?;
-        let hub_restart_seconds = self
-            .measure_restart(cluster.list_hubs().end - 1, length)
-            .await?;
+        let hub = cluster.list_hubs().end - 1;
+        let hub_restart_seconds = self.measure_restart(hub, length).await?;
+        let restarted = cluster.fetch_statuses([resident, hub]).await?;
         let (resident_disk_bytes, hub_disk_bytes) =
             (self.measure_disk(resident), self.measure_disk(0));
         cluster.get_emulator().set_shaping(false);
+        let wiped_hub_seconds = match cluster.list_hubs().len() {
+            3.. => Some(self.measure_wiped_hub(hub, length).await?),
+            _ => None,
+        };
         compare_digests(cluster).await?;
         Ok(RunReport {
             history_length,
+            process_start_count,
+            restarted_device_rss_bytes: restarted[0].peak_rss_bytes,
+            restarted_hub_rss_bytes: restarted[1].peak_rss_bytes,
+            wiped_hub_seconds,
             is_shaped,
             camp_join,
             uplink_join,
@@ -277,7 +275,9 @@ impl Benchmark<'_> {
             if path.exists() {
                 std::fs::remove_dir_all(path.canonicalize()?)?;
             }
-            if let Some(directory) = self.joiner_directory {
+            if let Some(directory) = self.joiner_directory
+                && self.joiners.contains(&node)
+            {
                 let target = std::path::absolute(directory.join(node.to_string()))?;
                 std::fs::create_dir(&target)?;
                 if !path.is_symlink() {
@@ -300,12 +300,12 @@ impl Benchmark<'_> {
     }
 
     /// Writes the next `operation_count` operations of `streams`, one of which belongs to each
-    /// resident. Returns the confirmed length that the hubs and the residents then have.
+    /// resident, and waits until the hubs and the residents have confirmed them.
     async fn write_history(
         &self,
         streams: &[Arc<Mutex<OperationLines>>],
         operation_count: usize,
-    ) -> anyhow::Result<u64> {
+    ) -> anyhow::Result<()> {
         let cluster = &self.cluster;
         let running_nodes = || cluster.list_hubs().chain(self.residents.iter().copied());
         let length = cluster.get_client(0).get_digest().await?.length;
@@ -326,8 +326,7 @@ impl Benchmark<'_> {
         cluster
             .wait_for_confirmed_length(running_nodes(), length)
             .await?;
-        wait_until_quiet(cluster).await?;
-        Ok(length)
+        Ok(())
     }
 
     async fn measure_join(&self, nodes: &[usize], length: u64) -> anyhow::Result<JoinReport> {
@@ -367,6 +366,18 @@ impl Benchmark<'_> {
     async fn measure_restart(&self, node: usize, length: u64) -> anyhow::Result<f64> {
         self.cluster.stop_nodes([node]);
         start_until_readable(self.cluster.clone(), node, length).await
+    }
+
+    async fn measure_wiped_hub(&self, hub: usize, length: u64) -> anyhow::Result<[f64; 2]> {
+        self.wipe_nodes(&[hub])?;
+        let start = Instant::now();
+        let read_seconds = start_until_readable(self.cluster.clone(), hub, length).await?;
+        let is_current = |status: &Status| status.confirmer_state.as_deref() == Some("current");
+        self.cluster
+            .get_client(hub)
+            .wait_for_status(is_current)
+            .await?;
+        Ok([read_seconds, start.elapsed().as_secs_f64()])
     }
 
     fn measure_disk(&self, node: usize) -> u64 {
@@ -410,66 +421,4 @@ fn measure_directory(path: &Path) -> u64 {
         metadata => metadata.map_or(0, |metadata| metadata.len()),
     });
     lengths.sum()
-}
-
-fn to_megabytes(byte_count: u64) -> f64 {
-    byte_count as f64 / 1e6
-}
-
-impl fmt::Display for JoinReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "{} devices, p50 {:.2} s, max {:.2} s; {:.1} MB received, {:.1} MB over uplinks, {} entries replayed, {:.2} CPU s, {:.0} MB RSS, {:.0} MB disk",
-            self.device_count,
-            self.seconds_p50,
-            self.seconds_max,
-            to_megabytes(self.bytes_received),
-            to_megabytes(self.uplink_bytes),
-            self.entries_applied,
-            self.cpu_seconds,
-            to_megabytes(self.peak_rss_bytes),
-            to_megabytes(self.disk_bytes),
-        )
-    }
-}
-
-impl fmt::Display for BootstrapReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for run in &self.runs {
-            writeln!(formatter, "{run}\n")?;
-        }
-        write!(formatter, "Verified.")
-    }
-}
-
-impl fmt::Display for RunReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let links = if self.is_shaped { "" } else { ", unshaped" };
-        writeln!(
-            formatter,
-            "{} entries of history{links}",
-            self.history_length
-        )?;
-        writeln!(formatter, "Join from the camp  {}", self.camp_join)?;
-        writeln!(formatter, "Join from a hub     {}", self.uplink_join)?;
-        let (during, before) = (
-            self.confirm_latency_ms_p99,
-            self.warmup_confirm_latency_ms_p99,
-        );
-        writeln!(
-            formatter,
-            "Write to confirmed  p99 {during:.1} ms during the first join, {before:.1} ms before"
-        )?;
-        let (device, hub) = (self.device_restart_seconds, self.hub_restart_seconds);
-        write!(
-            formatter,
-            "Restart             {device:.2} s device, {hub:.2} s hub"
-        )?;
-        let [device, hub] = [self.resident_disk_bytes, self.hub_disk_bytes].map(to_megabytes);
-        write!(
-            formatter,
-            "\nDisk                {device:.0} MB resident device, {hub:.0} MB hub"
-        )
-    }
 }
