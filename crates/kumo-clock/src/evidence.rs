@@ -51,6 +51,11 @@ impl ClockSample {
         self.hub.time_ms.saturating_sub(self.local_ms)
     }
 
+    /// Whether both wall clocks show about the same time.
+    pub(crate) fn shows_agreement(&self) -> bool {
+        self.compute_offset_ms().unsigned_abs() <= MAX_STEP_MS
+    }
+
     /// The sample that a round trip at `local_ms` would have given.
     pub(crate) fn extrapolate_to(&self, local_ms: i64) -> Self {
         let drift_ms = u32::try_from(compute_drift_ms(self.local_ms, local_ms));
@@ -108,6 +113,8 @@ pub struct ClockState {
     pub reading: ClockReading,
     /// The sample that new entries carry.
     pub sample: Option<ClockSample>,
+    /// Whether a sample shows that a hub's wall clock agrees with this one.
+    pub is_confirmed: bool,
 }
 
 impl ClockState {

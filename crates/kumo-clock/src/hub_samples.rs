@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockId, ClockReading, ClockSample, MAX_STEP_MS};
+use crate::{ClockId, ClockReading, ClockSample};
 
 /// With 15 hubs and daily samples, this covers ten weeks.
 pub(crate) const MAX_SAMPLE_COUNT: usize = 1024;
@@ -19,9 +19,15 @@ pub struct HubSamples {
 impl HubSamples {
     /// Whether the wall clock of `clock` agrees with that of another hub. Returns `None` if it has sampled none.
     pub fn agrees_with_peer(&self, clock: ClockId) -> Option<bool> {
-        let samples = self.samples.iter().filter(|(local, _)| *local == clock);
-        let offsets_ms = samples.map(|(_, sample)| sample.compute_offset_ms().unsigned_abs());
-        offsets_ms.min().map(|offset_ms| offset_ms <= MAX_STEP_MS)
+        // Each reading of the clock calls this, and the newest sample usually decides it.
+        let mut samples = self
+            .samples
+            .iter()
+            .rev()
+            .take_while(|(local, _)| *local == clock)
+            .peekable();
+        samples.peek()?;
+        Some(samples.any(|(_, sample)| sample.shows_agreement()))
     }
 
     fn find_latest(&self, clock: ClockId, hub_clock: ClockId) -> Option<&ClockSample> {

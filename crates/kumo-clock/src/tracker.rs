@@ -71,6 +71,11 @@ impl ClockTracker {
                 time_ms: current.origin_ms.saturating_add(system.boot_clock_ms),
             },
             sample: current.sample,
+            is_confirmed: self
+                .hub_samples
+                .agrees_with_peer(current.id)
+                .or(current.sample.map(|sample| sample.shows_agreement()))
+                .unwrap_or(false),
         }
     }
 

@@ -74,6 +74,7 @@ impl OfflineWriter {
         };
         let bytes = kumo_ledger::parse_operation(line.as_bytes())?;
         let writer_view = WriterView {
+            has_unconfirmed_clock: false,
             latest: view,
             confirmed: view,
             read_operation: &|id| {

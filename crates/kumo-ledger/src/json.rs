@@ -118,6 +118,12 @@ const MEMBER: Field = Field::new_name("member", tag::MEMBER);
 const ESCROW_OWNER: Field = MEMBER.with_name("escrow_owner").into_optional();
 
 const COUNT_ID: Field = Field::from_observations(&[OBSERVED_COUNT_ID.into_optional()]);
+/// These rules identify a count by its number in the writer period, so `observed_count_id` needs no bytes.
+const COUNT_NUMBER: Field = Field::from_observations(&[define_optional(
+    OBSERVED_COUNT_ID.name,
+    tag::COUNTS,
+    Kind::Ordinal,
+)]);
 const RECORDED: Field = Field::from_observations(&[
     define_lines(&[LOT, QUANTITY])
         .with_name("observed_lots")
@@ -131,6 +137,11 @@ const RECORDED: Field = Field::from_observations(&[
     define_optional("observed_counter", tag::COUNTER, AMOUNT),
     define_optional("observed_recount_causes", tag::RECOUNT_CAUSES, AMOUNT),
     define_optional("observed_guaranteed", tag::GUARANTEED, Kind::Flag),
+    define_optional(
+        "observed_unconfirmed_clock",
+        tag::UNCONFIRMED_CLOCK,
+        Kind::Flag,
+    ),
 ]);
 const TARGET: Field = Field::from_observations(&[
     OPERATIONS.with_name("observed_operations").into_optional(),
@@ -165,7 +176,7 @@ const TYPES: &[OperationType] = &[
     define_movement!("stock.move", STOCK_MOVE:
         [FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION COMPLETED OVERRIDE] INSTANCE),
     define_movement!("stock.adjust", STOCK_ADJUST: [SITE ITEM LOT DELTA COMPLETED OVERRIDE]),
-    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY COUNT_ID INSTANCE)
+    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OCCURRED_AT OBSERVED_QUANTITY COUNT_ID INSTANCE; COUNT_NUMBER)
         .with_check(reset_recorded_count),
     define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
     define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE),
@@ -219,8 +230,11 @@ fn check_lot_selection(members: &mut Members<'_>, is_recorded: bool) -> Result<(
 
 /// Makes a count that a client sends back from history or a conflict stale, whichever version recorded it.
 fn reset_recorded_count(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
-    if !is_recorded && members.contains("observed_counter") {
-        members.push(OBSERVED_COUNT_ID.name, "null");
+    if members.contains("observed_counts") || members.contains("observed_counter") {
+        members.take(OBSERVED_COUNT_ID.name);
+        if !is_recorded {
+            members.push(OBSERVED_COUNT_ID.name, "null");
+        }
     }
     reset_resent_count(members, is_recorded)
 }

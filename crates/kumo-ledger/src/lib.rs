@@ -50,5 +50,7 @@ pub const MAX_TRANSIT_ROW_BYTES: usize = 512 << 10;
 pub const MAX_CLOCK_BYTES: usize = 64;
 /// Work is assumed to be recorded within this time, unless it has `occurred_at`.
 pub const MAX_RECORDING_DELAY_SECONDS: u64 = 600;
+/// The most that two wall clocks are assumed to differ, if another machine has confirmed each.
+pub const MAX_CLOCK_DIFFERENCE_SECONDS: u64 = 180;
 
 const SECONDS_PER_DAY: u64 = 86_400;

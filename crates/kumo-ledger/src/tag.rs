@@ -40,6 +40,7 @@ pub const COUNTED_POSTING: u8 = 0x28;
 pub const RECOUNT_CAUSES: u8 = 0x29;
 pub const GUARANTEED: u8 = 0x2a;
 pub const PERIOD: u8 = 0x2f;
+pub const UNCONFIRMED_CLOCK: u8 = 0x3f;
 
 // Byte strings.
 pub const HOLD: u8 = 0x4f;

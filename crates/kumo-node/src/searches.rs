@@ -148,9 +148,17 @@ impl Node {
         let Some(reader) = self.read_stored_view(ViewKind::Latest).filter(needs_check) else {
             return Ok(Ok(operations));
         };
+        let (now_ms, clock) = self.shared().clock.read_system_clocks();
+        let is_only_confirmer = reader.chain().confirmers().keys[..] == [self.public_key()];
+        let now_ms = (clock.is_confirmed || is_only_confirmer).then_some(now_ms);
         run_blocking(&self.search_permits().write_checks, move || {
             Ok(
-                match get_service(&reader)?.check_write(&mut operations, precheck, &reader)? {
+                match get_service(&reader)?.check_write(
+                    &mut operations,
+                    precheck,
+                    now_ms,
+                    &reader,
+                )? {
                     Some((index, reason)) => Err(RequestError::Rejected {
                         index,
                         reason,

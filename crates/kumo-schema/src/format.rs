@@ -134,6 +134,12 @@ impl<'a> Formatter<'a> {
                 is_embeddable(value).then_some(())
             }
             Kind::Observations(_) => None,
+            Kind::Ordinal => {
+                let input = self.input;
+                let number = self.read_integer()?;
+                self.input = input;
+                write_value!((number != 0).then(|| number.to_string()))
+            }
             Kind::Flag => write_value!(self.read_integer()? == 0),
             Kind::Boolean => write_value!(self.read_integer()? == 1),
             Kind::Time => write_value!(convert_time(self.read_integer()?)?.to_string()),

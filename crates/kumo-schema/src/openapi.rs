@@ -62,7 +62,7 @@ impl Schema {
             Kind::Value => {
                 json!({"type": ["object", "array", "string", "number", "boolean", "null"]})
             }
-            Kind::Observations(_) | Kind::Hex => false.into(),
+            Kind::Observations(_) | Kind::Hex | Kind::Ordinal => false.into(),
             Kind::Boolean => json!({"type": "boolean"}),
             Kind::Time => json!({"type": "string", "format": "date-time"}),
             Kind::Date => json!({"type": "string", "format": "date"}),

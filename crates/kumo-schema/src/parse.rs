@@ -270,7 +270,7 @@ impl Encoder<'_> {
                     value => write_bytes(self.output, tag, value.as_bytes()),
                 }
             }
-            Kind::Observations(_) => {}
+            Kind::Observations(_) | Kind::Ordinal => {}
             Kind::Boolean => match json.parse::<bool>() {
                 Ok(value) => write_integer(self.output, tag, value.into()),
                 Err(_) => return Err(ParseError::from_mismatch("true or false", json)),

@@ -79,6 +79,8 @@ pub enum Kind {
     Value,
     /// `true`, stored as 0.
     Flag,
+    /// Shows the integer of the next field as a string, or as `null` if it is 0. It has no bytes of its own.
+    Ordinal,
     /// `false` or `true`, stored as 0 or 1.
     Boolean,
     /// An RFC 3339 time, stored as Unix seconds.

@@ -11,6 +11,8 @@ pub struct WriterView<'a> {
     pub latest: &'a dyn Rows,
     /// The confirmed rows.
     pub confirmed: &'a dyn Rows,
+    /// Whether the wall clock that stamps the entry may be wrong, because no other machine is known to agree with it.
+    pub has_unconfirmed_clock: bool,
     /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.
     pub read_operation: &'a dyn Fn(EntryId) -> Result<Option<OrderedOperation>, ViewError>,
 }

@@ -269,6 +269,7 @@ impl<'a> Replay<'a> {
     /// Returns the bytes that a writer would sign for `operation`, if it has these rows as confirmed ones and no history.
     pub fn prepare_operation(&self, context: &Context<'_>, operation: &[u8]) -> Vec<u8> {
         let view = WriterView {
+            has_unconfirmed_clock: false,
             latest: self,
             confirmed: self,
             read_operation: &|_| Ok(None),

@@ -44,10 +44,12 @@ pub trait HistoryService: Send + Sync {
     }
 
     /// Completes `operations` from history. With `precheck`, returns the index and reason of one to refuse.
+    /// `now_ms` is the wall clock, unless that may be wrong.
     fn check_write(
         &self,
         _operations: &mut [Vec<u8>],
         _precheck: bool,
+        _now_ms: Option<i64>,
         _reader: &ViewReader,
     ) -> Result<Option<(usize, Reason)>, ViewError> {
         Ok(None)

@@ -40,6 +40,7 @@ pub struct WriteGuard<'a> {
     /// The latest and the confirmed view before the write.
     readers: [ViewReader; 2],
     timestamp_ms: i64,
+    has_unconfirmed_clock: bool,
     _lock: MutexGuard<'a, ()>,
     published: Arc<Published>,
     rows: RowStack,
@@ -74,6 +75,7 @@ impl<'a> WriteGuard<'a> {
             readers: [ViewKind::Latest, ViewKind::Confirmed]
                 .map(|kind| ViewReader::new(shared.clone(), published.clone(), kind)),
             timestamp_ms: 0,
+            has_unconfirmed_clock: false,
             _lock: lock,
             rows: published.build_latest_stack(),
             header,
@@ -202,6 +204,12 @@ impl<'a> WriteGuard<'a> {
         self.timestamp_ms = timestamp_ms;
     }
 
+    /// Sets the clock that stamps the next entries. That of an only confirmer needs no confirmation.
+    pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>) {
+        self.has_unconfirmed_clock = clock.is_some_and(|clock| !clock.is_confirmed)
+            && self.chain().confirmers().keys[..] != [self.header.writer];
+    }
+
     /// The `observed_count` of the next entry's tag.
     pub fn count_requests(&self) -> Result<u64, ViewError> {
         let result = self.read_row(&requests::encode_count_key(&self.header.writer));
@@ -323,6 +331,7 @@ impl<'a> WriteGuard<'a> {
         let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
         let [latest, confirmed] = &self.readers;
         let view = WriterView {
+            has_unconfirmed_clock: self.has_unconfirmed_clock,
             latest,
             confirmed,
             read_operation: &|id| latest.read_operation(id),

@@ -201,3 +201,43 @@ fn an_invalid_clock_change_has_no_effect() {
         0.0
     );
 }
+
+#[test]
+fn a_count_without_an_instance_is_stale_after_recent_movements_that_cancel_out() {
+    let node = TestNode::start_founder();
+    let count = json!({"type": "stock.count", "site": "camp", "item": "rice", "counted": 100, "observed_quantity": 100, "note": "shelf 3"});
+    let list_reasons = || node.get_items("/v1/stock")[0]["recount_reasons"].clone();
+    let movements = [
+        build_issue("camp", "rice", 30),
+        build_receive("camp", "rice", 30),
+    ];
+    node.write_confirmed(&[build_receive("camp", "rice", 100)]);
+    node.write_confirmed(&movements);
+    node.write_confirmed(&[json!({"type": "batch", "operations": [count]})]);
+    assert_eq!(list_reasons()[0]["code"], "stale_count");
+    node.write_confirmed(std::slice::from_ref(&count));
+    assert_eq!(list_reasons(), Value::Null);
+
+    node.write_confirmed(&movements);
+    put_clock(&node, json!({"advance_seconds": HOUR_SECONDS})).expect_ok();
+    node.write_confirmed(&[count]);
+    assert_eq!(list_reasons(), Value::Null);
+}
+
+#[test]
+fn a_count_records_the_last_count_that_it_saw_and_can_be_sent_again() {
+    let node = TestNode::start_founder();
+    let count = json!({"type": "stock.count", "site": "camp", "item": "rice", "counted": 5});
+    node.write_confirmed(&[count.clone(), count]);
+    let history = node.get_items("/v1/history");
+    let operations = history
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|item| item["operation"].clone());
+    let counts = Vec::from_iter(operations.filter(|operation| operation["type"] == "stock.count"));
+    assert_eq!(counts[0].get("observed_count_id"), Some(&Value::Null));
+    assert_eq!(counts[1]["observed_count_id"], "1");
+    node.write_confirmed(&counts);
+    assert_eq!(node.get_items("/v1/stock")[0]["needs_recount"], true);
+}

@@ -182,6 +182,19 @@ async fn run_embedded_node(directory: &DataDirectory) -> Value {
         })
         .await
         .unwrap();
+    let operations = [build_count("a", "rice", 500), build_receive("a", "rice", 7)];
+    let operations = operations
+        .map(|operation| kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap());
+    node.write_operations(operations.to_vec(), Default::default())
+        .await
+        .unwrap();
+    let length = reader.length() + 2;
+    let reader = node
+        .wait_for_view(ViewKind::Confirmed, TIMEOUT, |reader| {
+            reader.length() >= length
+        })
+        .await
+        .unwrap();
     let search = CardSearch {
         site: "a".into(),
         item: "nets".into(),
@@ -189,24 +202,59 @@ async fn run_embedded_node(directory: &DataDirectory) -> Value {
         limit: 1000,
     };
     let page = node.search_history(&reader, search.clone()).await.unwrap();
-    // An answer that lacks every entry must not give a card that contradicts the stock.
-    let continue_empty_answer = move |context: kumo_view::SearchContext<'_>| {
-        let query = search.clone().build_query(context)?.unwrap();
-        let answer = LedgerHistory.search_confirmed(&query, 0, context)?;
-        search.build_output(Some(&answer), context)
-    };
-    let lines = node
-        .scan_history(&reader, continue_empty_answer)
+    for (item, end) in [("nets", 0), ("rice", reader.length() - 1)] {
+        check_incomplete_answer(
+            &node,
+            &reader,
+            CardSearch {
+                item: item.into(),
+                ..search.clone()
+            },
+            end,
+        )
+        .await;
+    }
+    node.shutdown().await.unwrap();
+    json!(page.items)
+}
+
+/// A hub's answer that lacks the entries from `end` on must neither contradict the stock nor change a count's variance.
+async fn check_incomplete_answer(
+    node: &Node,
+    reader: &kumo_view::ViewReader,
+    search: CardSearch,
+    end: u64,
+) {
+    let expected = node
+        .search_history(reader, search.clone())
         .await
         .unwrap()
         .items;
-    assert_eq!(lines[0].operation_type, "stock.unexplained");
+    let continue_answer = move |context: kumo_view::SearchContext<'_>| {
+        let query = search.clone().build_query(context)?.unwrap();
+        let answer = LedgerHistory.search_confirmed(&query, end, context)?;
+        search.build_output(Some(&answer), context)
+    };
+    let lines = node
+        .scan_history(reader, continue_answer)
+        .await
+        .unwrap()
+        .items;
+    assert!(
+        lines
+            .iter()
+            .any(|line| line.operation_type == "stock.unexplained")
+    );
+    assert!(
+        lines
+            .iter()
+            .filter(|line| line.counted.is_some())
+            .all(|line| expected.contains(line))
+    );
     assert_eq!(
         lines.last().unwrap().balance,
-        page.items.last().unwrap().balance
+        expected.last().unwrap().balance
     );
-    node.shutdown().await.unwrap();
-    json!(page.items)
 }
 
 /// Also checks that an embedded node has the same stock card as the API.

@@ -173,9 +173,7 @@ impl CardSearch {
         Ok(())
     }
 
-    /// Makes the card end at the balances of `rows`. A replay cannot always tell whether a reconcile took effect, so
-    /// a difference is part of the last count's variance. Without a count, it gets a line of its own: whether an
-    /// outdated decision took effect depends on the checkpoint at which the view collected its row.
+    /// Makes the card end at the balances of `rows`. A difference is a defect of the hub or its data, and gets its own line.
     fn match_balances(&self, card: &mut PartialCard, rows: &ViewReader) -> Result<(), ViewError> {
         let mut differences = read_balances(rows, &self.encode_keys())?;
         for (lot, balance) in card.page.balances() {
@@ -194,12 +192,7 @@ impl CardSearch {
                 operation_type: "stock.unexplained".into(),
                 ..CardLine::default()
             };
-            match card.history.find_count(&key, i64::MAX) {
-                Some(count) => card
-                    .page
-                    .amend_line(&lot, count.line_index, difference, true),
-                None => _ = card.page.push_line(&lot, difference, build_line),
-            }
+            card.page.push_line(&lot, difference, build_line);
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ mod postings;
 mod report;
 mod scan;
 mod service;
+mod stale_counts;
 mod subjects;
 mod unmarked;
 mod writer;

@@ -40,6 +40,9 @@ pub struct PeriodItem {
     pub adjusted: i64,
     /// The balance at the end.
     pub closing: i64,
+    /// The part of `adjusted` that no entry explains. It shows a defect of the hub or its data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unexplained: Option<i64>,
 }
 
 /// Lists by site and item what changed between two times.
@@ -70,7 +73,6 @@ struct Totals {
     figures: PeriodItem,
     /// Includes the changes after the period.
     balance: i64,
-    latest_time_ms: i64,
 }
 
 impl PeriodSearch {
@@ -162,6 +164,7 @@ impl HistorySearch for PeriodSearch {
                 item.lost,
                 item.adjusted,
             ] != [0; 5]
+                || item.unexplained.is_some()
         };
         Ok(Page {
             items: report
@@ -191,7 +194,6 @@ impl PartialReport {
                 ..PeriodItem::default()
             },
             balance: 0,
-            latest_time_ms: i64::MIN,
         });
         if self.totals.len() > self.search.limit.clamp(1, MAX_PAGE_LIMIT) {
             self.search.keys.end = hex::decode(self.totals.pop_last()?.0).ok()?;
@@ -334,31 +336,24 @@ impl PartialReport {
 
     /// Makes the totals end at the balances of `rows`, as a stock card does.
     fn match_balances(&mut self, rows: &ViewReader) -> Result<(), ViewError> {
-        let mut expected = BTreeMap::<_, (i64, Option<i64>)>::new();
-        expected.extend(self.totals.values().map(|totals| {
-            (
-                (totals.figures.site.clone(), totals.figures.item.clone()),
-                (0, None),
-            )
-        }));
+        let names = self
+            .totals
+            .values()
+            .map(|totals| (totals.figures.site.clone(), totals.figures.item.clone()));
+        let mut expected = BTreeMap::from_iter(names.map(|names| (names, 0_i64)));
         for (key, balance) in read_balances(rows, &self.search.keys)? {
             let [site, item, _] = decode_key(&key)?;
-            let (sum, count_ms) = expected.entry((site, item)).or_default();
+            let sum = expected.entry((site, item)).or_default();
             *sum = sum.saturating_add(balance);
-            *count_ms = self
-                .history
-                .find_count(&key, i64::MAX)
-                .map(|count| count.time_ms)
-                .max(*count_ms);
         }
-        for ((site, item), (balance, count_ms)) in expected {
+        for ((site, item), balance) in expected {
             if let Some(totals) = self
                 .find_totals(&site, &item)
                 .filter(|totals| totals.balance != balance)
             {
                 let difference = balance.saturating_sub(totals.balance);
-                let time_ms = count_ms.unwrap_or(totals.latest_time_ms);
-                totals.add_change(time_ms, Column::Adjusted, difference);
+                totals.figures.unexplained = Some(difference);
+                totals.add_change(totals.times_ms.start, Column::Adjusted, difference);
             }
         }
         Ok(())
@@ -415,7 +410,7 @@ impl Totals {
         let add = |figure: &mut i64, delta: i64| *figure = figure.saturating_add(delta);
         let figures = &mut self.figures;
         add(&mut self.balance, change);
-        self.latest_time_ms = self.latest_time_ms.max(time_ms);
+
         if time_ms >= self.times_ms.end {
             return;
         }

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::card_index::{CardIndex, SEGMENT_LENGTH};
-use super::{CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes};
+use super::{CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes, stale_counts};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Query {
@@ -51,14 +51,19 @@ impl HistoryService for LedgerHistory {
 
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {
         earlier_writes::needs_check(operations, reader)
+            || stale_counts::needs_check(operations, reader)
     }
 
     fn check_write(
         &self,
         operations: &mut [Vec<u8>],
         precheck: bool,
+        now_ms: Option<i64>,
         reader: &ViewReader,
     ) -> Result<Option<(usize, Reason)>, ViewError> {
+        if stale_counts::needs_check(operations, reader) {
+            stale_counts::mark_stale_counts(operations, now_ms, reader)?;
+        }
         earlier_writes::check_write(operations, precheck, reader)
     }
 }

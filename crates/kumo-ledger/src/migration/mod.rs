@@ -220,7 +220,7 @@ fn convert_stock_row(
     (row.reserved, row.early_receipt_count) = (old.balance.reserved, early_receipt_count);
     if is_counted || old.balance.count_stamp != 0 || old.history.counts != Identity::ZERO {
         row.count_period = EARLIER_RULES_PERIOD;
-        row.set_counted_at(None);
+        row.last_count = crate::rows::LastCount::UNDATED;
     }
     // For the other conditions, version 4 would have set the flag later.
     if old.balance.needs_recount

@@ -212,6 +212,13 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
     }
 
     #[inline(always)]
+    fn read_occurred_at(&mut self) -> Result<Option<u64>, Malformed> {
+        self.has_next(tag::OCCURRED_AT)
+            .then(|| self.read_integer(tag::OCCURRED_AT, 0, MAX_TIME))
+            .transpose()
+    }
+
+    #[inline(always)]
     fn read_action(&mut self, type_tag: u8) -> Result<Action<'a>, Malformed> {
         Ok(match type_tag {
             tag::STOCK_RECEIVE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER => {
@@ -221,6 +228,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             tag::STOCK_COUNT => Action::Count(Count {
                 stock: self.read_stock_key()?,
                 counted: self.read_integer(tag::BALANCE, 0, MAX_QUANTITY)?,
+                occurred_at: self.read_occurred_at()?,
                 observed_balance: None,
                 observed_counts: 0,
             }),
@@ -435,9 +443,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             is_first_expiring: type_tag == tag::STOCK_ISSUE && self.read_boolean(tag::BOOLEAN)?,
             is_completed: is_outflow && self.read_boolean(tag::COMPLETED)?,
             overrides_escrow: is_outflow && self.read_boolean(tag::OVERRIDE_ESCROW)?,
-            occurred_at: (self.has_next(tag::OCCURRED_AT))
-                .then(|| self.read_integer(tag::OCCURRED_AT, 0, MAX_TIME))
-                .transpose()?,
+            occurred_at: self.read_occurred_at()?,
             reason: self.read_optional_name(tag::REASON)?,
             before_count: self.read_sites()?.unwrap_or_default(),
             requests_recount: self.read_boolean(tag::REQUESTS_RECOUNT)?,

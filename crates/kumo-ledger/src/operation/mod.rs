@@ -126,6 +126,8 @@ pub struct Count<'a> {
     pub stock: StockKey<'a>,
     /// The quantity on the shelf.
     pub counted: u64,
+    /// When it was counted, in Unix seconds.
+    pub occurred_at: Option<u64>,
     /// The balance that the writer saw. `None` until the client or its node has set it.
     pub observed_balance: Option<i64>,
     /// The row's counts in the writer period.

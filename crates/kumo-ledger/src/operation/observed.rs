@@ -24,6 +24,8 @@ pub struct Observed {
     pub recount_causes: RecountCauses,
     /// Whether a confirmed reservation covered the outflow, which makes it completed.
     pub is_guaranteed: bool,
+    /// Whether no other machine had confirmed the writer's wall clock. A movement records that only if a row was counted.
+    pub has_unconfirmed_clock: bool,
 }
 
 /// Identifies one of the tasks or reservations that have had a name.
@@ -99,6 +101,7 @@ impl<'a> Operation<'a> {
                 self.observed.recount_causes = causes.ok_or(Malformed)?;
             }
             self.observed.is_guaranteed = reader.read_flag(tag::GUARANTEED)?;
+            self.observed.has_unconfirmed_clock = reader.read_flag(tag::UNCONFIRMED_CLOCK)?;
         }
         Ok(())
     }
@@ -146,6 +149,10 @@ impl<'a> Operation<'a> {
             (tag::COUNTER, self.observed.counter),
             (tag::RECOUNT_CAUSES, causes),
             (tag::GUARANTEED, self.observed.is_guaranteed.then_some(0)),
+            (
+                tag::UNCONFIRMED_CLOCK,
+                self.observed.has_unconfirmed_clock.then_some(0),
+            ),
         ] {
             value.inspect(|&value| write_integer(output, tag, value));
         }

@@ -150,6 +150,7 @@ impl Preparer<'_> {
             let row = self.executor.find_stock(key);
             counts.counts = row.count_since(row.counts, self.executor.period);
             counts.is_before_count = false;
+            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && row.was_counted();
             if options.before_count.contains(key.site) {
                 return Ok::<_, Infallible>(());
             }
@@ -184,10 +185,12 @@ impl Preparer<'_> {
             .observed_balance
             .filter(|&quantity| quantity != row.quantity() as i64 && !is_resent);
         count.observed_balance = shown_quantity.or(Some(row.balance));
-        let is_other_instance = observed
-            .client_instance
-            .take()
-            .is_some_and(|instance| instance != row.compute_instance());
+        observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
+        let is_other_instance = match observed.client_instance.take() {
+            Some(instance) => instance != row.compute_instance(),
+            // The view may have a movement that followed the date.
+            None => count.occurred_at.is_some() && row.count_since(row.reports, period - 1) > 0,
+        };
         if shown_quantity.is_some() || is_other_instance || is_resent {
             observed.recount_causes |= RecountCauses::STALE_COUNT;
         }

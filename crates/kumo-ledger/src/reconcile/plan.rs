@@ -9,7 +9,7 @@ use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, ViewError};
 
 use super::RowVersion;
-use super::replay::{Estimate, Timeline};
+use super::replay::{Change, Estimate, Timeline};
 use super::scan::{PostingRecord, Scan};
 use crate::operation::{Action, decode_operations, get_writer_period};
 use crate::rows::{RecountCauses, StockRow, Table, WriterPeriod, decode_key};
@@ -49,6 +49,12 @@ pub(super) fn plan_reconciles(
             posting.change.origin.follows_every_count = !has_missed_count(history, row, &posting);
             if is_in_effect(history, &scan, &posting)? {
                 changes.push(posting.change);
+            } else if is_open_conflict(history, posting.change.origin.id)? {
+                // Its correction will post it, so its order must be certain too.
+                changes.push(Change {
+                    delta: 0,
+                    ..posting.change
+                });
             }
         }
         let mut timeline = Timeline::new(&scan.clocks, clocks);
@@ -177,11 +183,7 @@ fn is_in_effect(
         Outcome::Rejected(_) if scan.corrected_ids.contains(&origin.id) => true,
         // The correction of an open conflict posts nothing if the conflict has missed a count.
         Outcome::Rejected(_) => {
-            !origin.follows_every_count
-                && history
-                    .rows()
-                    .get(&Conflict::encode_key(origin.id))?
-                    .is_some()
+            !origin.follows_every_count && is_open_conflict(history, origin.id)?
         }
     })
 }
@@ -201,4 +203,8 @@ fn choose_effect(row: &StockRow, estimate: Estimate) -> Option<(i64, bool)> {
         false => (delta as i64, is_concurrent),
     };
     (effect != (0, is_concurrent)).then_some(effect)
+}
+
+fn is_open_conflict(history: &dyn ConfirmedHistory, id: EntryId) -> Result<bool, ViewError> {
+    Ok(history.rows().get(&Conflict::encode_key(id))?.is_some())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kumo_clock::{ClockMap, TimeDifference, Timestamp, WriterClock};
-use kumo_log::EntryId;
+use kumo_log::{EntryId, PublicKey};
 use kumo_view::HubClocks;
 
 const MAX_RECORDING_DELAY_MS: u64 = 1000 * crate::MAX_RECORDING_DELAY_SECONDS;
@@ -14,6 +14,7 @@ const MAX_BASE_COUNT: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Origin {
     pub id: EntryId,
+    pub writer: PublicKey,
     /// The operation's index in its entry.
     pub operation_index: u32,
     /// The checkpoint that confirmed the entry.
@@ -22,6 +23,7 @@ pub(super) struct Origin {
     pub checkpoint_count: u64,
     pub timestamp_ms: i64,
     pub clock: Option<WriterClock>,
+    pub has_unverified_date: bool,
     /// For a posting, whether the row's counters show that its writer had seen every count.
     pub follows_every_count: bool,
 }
@@ -33,6 +35,15 @@ impl Origin {
         self.follows_every_count
             || other.checkpoint_index < self.checkpoint_count
             || (self.id.log == other.id.log && get_offset(other) < get_offset(self))
+    }
+
+    /// Replaces the timestamp by a count's `occurred_at`, which only a confirmed clock can be compared with.
+    pub fn with_count_date(self, occurred_at: Option<u64>, has_unconfirmed_clock: bool) -> Self {
+        occurred_at.map_or(self, |seconds| Self {
+            timestamp_ms: self.timestamp_ms.min(seconds as i64 * 1000),
+            has_unverified_date: has_unconfirmed_clock,
+            ..self
+        })
     }
 
     fn to_timestamp(self) -> Option<Timestamp> {
@@ -140,6 +151,12 @@ impl<'a> Timeline<'a> {
                     is_later: occurred_at_ms >= count.origin.timestamp_ms,
                     is_certain: false,
                 });
+            } else if change.origin.follows(&count.origin)
+                && change.origin.writer != count.origin.writer
+            {
+                // The goods may have moved before the count, although their clerk saw it before recording that.
+                let time_order = self.compare_times(&count.origin, &change.origin);
+                order.is_certain = time_order.is_later && time_order.is_certain;
             }
             estimate.balance += i128::from(if order.is_later { change.delta } else { 0 });
             estimate.is_certain &= order.is_certain;
@@ -147,7 +164,7 @@ impl<'a> Timeline<'a> {
         estimate
     }
 
-    /// Whether the work of `second` followed that of `first`.
+    /// Whether the entry `second` followed `first`. A count includes whatever its writer had seen.
     fn compare_entries(&mut self, first: &Origin, second: &Origin) -> Order {
         if second.follows(first) || first.follows(second) {
             return Order {
@@ -155,6 +172,11 @@ impl<'a> Timeline<'a> {
                 is_certain: true,
             };
         }
+        self.compare_times(first, second)
+    }
+
+    /// Whether the work of `second` followed that of `first`, by their clocks alone.
+    fn compare_times(&mut self, first: &Origin, second: &Origin) -> Order {
         match self.measure_difference(first, second.to_timestamp()) {
             Some(TimeDifference {
                 estimate_ms,
@@ -207,8 +229,9 @@ impl<'a> Timeline<'a> {
             .max()
             .unwrap_or(true);
 
-        // A clerk who enters a movement right after seeing the count has dated it against that count's clock.
+        // A clerk who enters a movement right after a count of the same device has dated it against that count's clock.
         let is_prompt = movement.follows(count)
+            && movement.writer == count.writer
             && to_entry.estimate_ms.unsigned_abs() <= MAX_RECORDING_DELAY_MS;
         let mut order = Order {
             is_later: occurred_at_ms >= count.timestamp_ms,

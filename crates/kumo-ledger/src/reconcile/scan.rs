@@ -124,10 +124,10 @@ impl Scan {
                 break;
             }
             let slices = history.read_checkpoint(index)?;
-            for (_, slice) in &slices {
+            for &(writer, ref slice) in &slices {
                 entry_count += slice.entries.len();
                 if !scan.open_rows.is_empty() {
-                    scan.read_slice(history, index, slice)?;
+                    scan.read_slice(history, index, writer, slice)?;
                 }
             }
             scan.collect_evidence(&slices);
@@ -142,6 +142,7 @@ impl Scan {
         &mut self,
         history: &dyn ConfirmedHistory,
         checkpoint_index: u64,
+        writer: PublicKey,
         slice: &Slice,
     ) -> Result<(), ViewError> {
         let (mut key, mut outcomes) = (Vec::new(), Vec::new());
@@ -168,11 +169,13 @@ impl Scan {
             }
             let mut origin = Origin {
                 id: slice.get_id(offset),
+                writer,
                 operation_index: 0,
                 checkpoint_index,
                 checkpoint_count: entry.checkpoint_count,
                 timestamp_ms: entry.timestamp_ms,
                 clock: None,
+                has_unverified_date: false,
                 follows_every_count: false,
             };
             // The bytes have been decoded once already.
@@ -233,7 +236,10 @@ impl Scan {
                     self.new_counts.push((
                         key,
                         Count {
-                            origin,
+                            origin: origin.with_count_date(
+                                count.occurred_at,
+                                operation.observed.has_unconfirmed_clock,
+                            ),
                             counted: count.counted as i64,
                         },
                     ));
@@ -369,7 +375,10 @@ impl Scan {
                         ..origin.id
                     }..=origin.id,
                 );
-                origin.clock = evidence.next_back().map(|(_, &clock)| clock);
+                origin.clock = evidence
+                    .next_back()
+                    .map(|(_, &clock)| clock)
+                    .filter(|_| !origin.has_unverified_date);
             }
         }
     }

@@ -4,6 +4,7 @@
 //! a name is stored plus 1, so names may contain U+0000 and keys sort as their names do.
 
 mod decision;
+mod last_count;
 mod policy;
 mod reservation;
 mod stock;
@@ -16,6 +17,7 @@ use kumo_log::{DecodeError, codec};
 use serde::{Deserialize, Serialize};
 
 pub use self::decision::{AcceptanceSources, DecisionRow};
+pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::policy::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};

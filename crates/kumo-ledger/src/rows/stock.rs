@@ -4,8 +4,8 @@ use kumo_ledger_frozen::formats::emit_varint;
 use kumo_log::codec::read_varint;
 use kumo_log::{DecodeError, EntryId, LogId};
 
-/// The value of `count_time` for a count whose time is unknown.
-const UNKNOWN_TIME: u64 = 1;
+use super::LastCount;
+
 /// A row of period 0 has the `count_period` -2.
 const COUNT_PERIOD_OFFSET: i64 = 2;
 
@@ -13,7 +13,7 @@ bitflags::bitflags! {
     /// Why a stock row needs a recount.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct RecountCauses: u16 {
-        /// A count was concurrent with a movement or another count. A reconcile clears only this cause.
+        /// The physical order of a count and a movement or another count is unknown. A reconcile clears only this cause.
         const CONCURRENT = 1;
         /// A count's client had not seen the row's last movement.
         const STALE_COUNT = 1 << 1;
@@ -94,7 +94,7 @@ pub struct StockRow {
     pub reports: Counter,
     /// Its counts, applied or rejected.
     pub counts: Counter,
-    /// Each time that it was flagged or reconciled.
+    /// Its reconciles, and the entries that may change the result of one.
     pub flags: Counter,
     /// No count has a later period.
     pub count_period: i64,
@@ -106,8 +106,7 @@ pub struct StockRow {
     pub has_rejected_inflow: bool,
     /// Whether a shipment from or to the row has recently returned, or had an early receipt beside open lines.
     pub may_have_stray_receipt: bool,
-    /// Unix seconds, or 0 without a count.
-    count_time: u64,
+    pub(crate) last_count: LastCount,
     /// The id of the last entry that added a cause. The log is text, which the row codec stores in a dictionary.
     flag_log: [u8; 32],
     flag_index: u64,
@@ -127,40 +126,42 @@ impl StockRow {
     /// Decodes the row's `value`.
     #[inline(always)]
     pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
-        let integers: [u64; 15] = decode_integers(&mut value)?;
+        let integers: [u64; 16] = decode_integers(&mut value)?;
         let get_counter = |current: usize, previous: usize| Counter {
             current: integers[current],
             previous: integers[previous],
         };
         Ok(Self {
-            balance: (integers[0] as i64).wrapping_sub(integers[12] as i64),
+            balance: (integers[0] as i64).wrapping_sub(integers[13] as i64),
             reports: get_counter(1, 3),
             period: integers[2] as i64,
             count_period: (integers[4] as i64).wrapping_sub(COUNT_PERIOD_OFFSET),
-            count_time: integers[5],
+            last_count: LastCount::from_integers([integers[5], integers[8]]),
             counts: get_counter(6, 7),
-            reserved: integers[8],
-            flags: get_counter(9, 10),
-            causes: RecountCauses::from_bits_retain(integers[11] as u16),
-            early_receipt_count: integers[13] >> 2,
-            has_rejected_inflow: integers[13] & 2 != 0,
-            may_have_stray_receipt: integers[13] & 1 != 0,
-            flag_index: integers[14],
+            reserved: integers[9],
+            flags: get_counter(10, 11),
+            causes: RecountCauses::from_bits_retain(integers[12] as u16),
+            early_receipt_count: integers[14] >> 2,
+            has_rejected_inflow: integers[14] & 2 != 0,
+            may_have_stray_receipt: integers[14] & 1 != 0,
+            flag_index: integers[15],
             flag_log: value.try_into().unwrap_or_default(),
         })
     }
 
     #[inline(always)]
     pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; 192]) -> &'a [u8] {
+        let [count_time, count_details] = self.last_count.to_integers();
         let integers = [
             self.quantity(),
             self.reports.current,
             self.period as u64,
             self.reports.previous,
             (self.count_period + COUNT_PERIOD_OFFSET) as u64,
-            self.count_time,
+            count_time,
             self.counts.current,
             self.counts.previous,
+            count_details,
             self.reserved,
             self.flags.current,
             self.flags.previous,
@@ -230,16 +231,12 @@ impl StockRow {
 
     /// Whether the row has been counted.
     pub fn was_counted(&self) -> bool {
-        self.count_time != 0
+        self.last_count.exists()
     }
 
     /// The time of the last count by its writer's clock, in Unix seconds. Earlier rules did not store it.
     pub fn counted_at(&self) -> Option<u64> {
-        Some(self.count_time).filter(|&time| time > UNKNOWN_TIME)
-    }
-
-    pub(crate) fn set_counted_at(&mut self, time: Option<u64>) {
-        self.count_time = time.unwrap_or(0).max(UNKNOWN_TIME);
+        self.last_count.time()
     }
 
     /// Returns the API's `instance`. Every movement and count changes it, even a rejected one.
@@ -275,14 +272,32 @@ impl StockRow {
             for counter in [&mut self.reports, &mut self.counts, &mut self.flags] {
                 *counter = counter.advance(period_count);
             }
+            // No later posting may depend on whether the view has collected the row.
+            if self.balance == 0 && self.reports == Counter::default() {
+                self.last_count = LastCount::default();
+                self.count_period = period - COUNT_PERIOD_OFFSET;
+            }
             self.may_have_stray_receipt &= period_count == 1 || self.early_receipt_count > 0;
         }
+    }
+
+    /// Adds the result of comparing a movement with the last count to `causes`. `flags` rises with either result,
+    /// so that the effect of a reconcile follows from history alone.
+    pub(crate) fn record_order_check(
+        &mut self,
+        is_order_unknown: bool,
+        causes: &mut RecountCauses,
+    ) {
+        if is_order_unknown {
+            *causes |= RecountCauses::CONCURRENT;
+        }
+        self.flags.current += u64::from(!causes.contains(RecountCauses::CONCURRENT));
     }
 
     /// Flags the row for the entry `id`, unless `causes` is empty.
     #[inline(always)]
     pub(crate) fn add_causes(&mut self, causes: RecountCauses, id: EntryId) {
-        self.flags.current += u64::from(!causes.is_empty());
+        self.flags.current += u64::from(causes.contains(RecountCauses::CONCURRENT));
         if !self.causes.contains(causes) {
             self.causes |= causes;
             (self.flag_log, self.flag_index) = (format_log(id.log), id.index);

@@ -5,9 +5,23 @@ use kumo_view::Reason;
 use super::{Executor, Mode, describe_stock};
 use crate::operation::{Count, Observed, ReconcileLine};
 use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_OWNER};
-use crate::rows::{RecountCauses, StockRow, Table};
+use crate::rows::{Recording, RecountCauses, StockRow, Table};
 
-impl Executor<'_> {
+impl<'a> Executor<'a> {
+    #[inline(always)]
+    pub(super) fn describe_recording(
+        &self,
+        occurred_at: Option<u64>,
+        observed: &Observed,
+    ) -> Recording<'a> {
+        Recording {
+            writer: self.writer(),
+            recorded_at: (self.context.timestamp_ms / 1000).clamp(0, crate::MAX_TIME as i64) as u64,
+            occurred_at,
+            has_unconfirmed_clock: observed.has_unconfirmed_clock,
+        }
+    }
+
     pub(super) fn count_stock(&mut self, count: &Count<'_>, observed: &Observed) {
         self.check_site(count.stock.site);
         let slot = self.take_slot(|| Table::Stock.encode_key(&count.stock.names()));
@@ -23,10 +37,12 @@ impl Executor<'_> {
         if has_missed_count || has_missed_report {
             causes |= RecountCauses::CONCURRENT;
         }
-        let time = u64::try_from(self.context.timestamp_ms / 1000)
-            .ok()
-            .filter(|&time| time <= crate::MAX_TIME);
-        row.set_counted_at(time.max(row.counted_at()));
+        let mut recording = self.describe_recording(count.occurred_at, observed);
+        recording.occurred_at = count
+            .occurred_at
+            .map(|time| time.min(recording.recorded_at));
+        let previous_count = row.last_count;
+        row.last_count.record_inexact_count(recording);
         match self.mode {
             Mode::Reject(CONCURRENT_COUNT) => {
                 causes |= RecountCauses::CONCURRENT;
@@ -40,10 +56,13 @@ impl Executor<'_> {
                 self.check_reserved_goods(count, causes, &row);
                 let mut observed_balance = count.observed_balance.unwrap_or(row.balance);
                 if !causes.intersects(RecountCauses::CONCURRENT | RecountCauses::STALE_COUNT) {
+                    let variance =
+                        (!row.needs_recount()).then_some(count.counted as i64 - row.balance);
+                    row.last_count = previous_count;
+                    row.last_count.record_exact_count(recording, variance);
                     observed_balance = row.balance;
                     row.remove_causes(RecountCauses::all());
                     (row.may_have_stray_receipt, row.has_rejected_inflow) = (false, false);
-                    row.set_counted_at(time);
                 }
                 let delta = count.counted as i64 - observed_balance;
                 row.balance = self.add_quantity(row.balance, delta);

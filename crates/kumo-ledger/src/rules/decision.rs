@@ -296,6 +296,10 @@ impl Executor<'_> {
             {
                 causes |= RecountCauses::DECISION;
             }
+            if is_counted && repost.sign * posting.delta != 0 {
+                let is_order_unknown = row.last_count.record_included_movement();
+                row.record_order_check(is_order_unknown, &mut causes);
+            }
             if posting.may_rely_on_lost_count(repost.writer_period) {
                 causes |= RecountCauses::UNCERTAIN_TIME;
             }

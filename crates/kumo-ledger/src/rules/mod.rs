@@ -1,4 +1,4 @@
-//! What each operation reads, checks and writes. No rule compares times.
+//! What each operation reads, checks and writes. Times decide only flags, never an outcome or a balance.
 //!
 //! A failed check does not stop an [`Executor`]: it keeps the first reason and goes on, and the engine then discards
 //! its writes. So every operation takes exactly the slots that [`declare_keys`] declared for it, in that order.

@@ -46,8 +46,26 @@ impl Executor<'_> {
         let slot = self.take_slot(|| crate::rows::Table::Stock.encode_key(&posting.key.names()));
         let mut row = self.read_stock(slot);
         row.advance_to(self.period);
+        let recording = self.describe_recording(movement.options.occurred_at, &operation.observed);
+        let is_included = posting.delta != posting.nominal_delta;
         if row.has_missed_count(posting.observed_counts, self.writer_period) {
+            row.last_count.record_included_movement();
             causes |= RecountCauses::CONCURRENT;
+        }
+        if is_included || row.last_count.is_close_to(recording) {
+            let is_order_unknown = if is_included {
+                let is_derived_from_date =
+                    !movement.options.before_count.contains(posting.key.site);
+                row.last_count.record_included_movement()
+                    || (is_derived_from_date && row.last_count.has_unconfirmed_clock(recording))
+            } else {
+                posting.delta != 0
+                    && self.mode != Mode::Reject(Reason::DUPLICATE)
+                    && row
+                        .last_count
+                        .record_later_movement(recording, posting.delta < 0)
+            };
+            row.record_order_check(is_order_unknown, &mut causes);
         }
         if posting.may_rely_on_lost_count(self.writer_period) {
             causes |= RecountCauses::UNCERTAIN_TIME;

@@ -56,6 +56,12 @@ impl Scenario {
         (row.balance, row.needs_recount())
     }
 
+    /// Returns the balance and the flag that `node` shows.
+    fn read_latest_row(&mut self, node: usize) -> (i64, bool) {
+        let row = read_row(self.fleet.read_view(node), "camp", "rice");
+        (row.balance, row.needs_recount())
+    }
+
     /// Returns an issue of 30 that has the present time as its `occurred_at`.
     fn build_paper_record(&self) -> Value {
         let mut issue = build_issue();
@@ -91,13 +97,103 @@ fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error()
 }
 
 #[test]
-fn a_movement_that_saw_the_count_on_another_tablet_needs_no_margin() {
+fn a_movement_that_saw_the_count_needs_the_margin_only_on_another_tablet() {
+    for (node, minutes, expected_flag) in [(SECOND, 1, false), (FIRST, 1, true), (FIRST, 14, false)]
+    {
+        let mut scenario = Scenario::new();
+        scenario.write_after(60, 1, build_issue(), None);
+        scenario.write_after(60, SECOND, build_count(70), None);
+        scenario.fleet.exchange_entries(FIRST, SECOND);
+        scenario.fleet.restart_process(node);
+        scenario.write_after(minutes, node, build_issue(), None);
+        assert_eq!(scenario.reconcile_row(&[FIRST]), (40, expected_flag));
+    }
+}
+
+#[test]
+fn a_movement_that_a_visible_count_may_include_flags_its_row_under_any_clocks() {
+    for error_hours in [[0; 4], [0, 0, 5, 0], [0, 0, 0, -5]] {
+        for minutes in [0, 9, 60] {
+            let mut scenario = Scenario::start(RULES_VERSION, error_hours);
+            scenario.write_after(60, SECOND, build_count(70), None);
+            scenario.reconcile_row(&[SECOND, FIRST]);
+            scenario.write_after(minutes, FIRST, build_issue(), None);
+            let is_ambiguous = minutes < 10;
+            assert_eq!(
+                scenario.read_latest_row(FIRST),
+                (40, is_ambiguous || error_hours != [0; 4])
+            );
+            assert_eq!(scenario.reconcile_row(&[FIRST]), (40, is_ambiguous));
+        }
+    }
+}
+
+#[test]
+fn a_count_without_a_variance_includes_no_movement_unless_it_repeats_a_recent_count() {
+    for (figures, minutes, expected) in [
+        ([100, 100], 1, (70, false)),
+        ([70, 70], 60, (40, false)),
+        ([70, 70], 1, (40, true)),
+    ] {
+        let mut scenario = Scenario::new();
+        for counted in figures {
+            scenario.write_after(minutes, SECOND, build_count(counted), None);
+        }
+        scenario.fleet.exchange_entries(FIRST, SECOND);
+        scenario.write_after(1, FIRST, build_issue(), None);
+        assert_eq!(scenario.read_latest_row(FIRST), expected);
+    }
+}
+
+#[test]
+fn a_paper_record_that_cancelled_the_variance_of_a_late_movement_flags_the_row() {
+    for is_paper_first in [false, true] {
+        let mut scenario = Scenario::new();
+        let mut operations = [build_issue(), scenario.build_paper_record()];
+        operations[1]["type"] = json!("stock.receive");
+        operations.rotate_left(is_paper_first.into());
+        scenario.write_after(60, SECOND, build_count(100), None);
+        scenario.fleet.exchange_entries(FIRST, SECOND);
+        for operation in operations {
+            scenario.write_after(1, FIRST, operation, None);
+        }
+        assert_eq!(scenario.reconcile_row(&[FIRST]), (70, true));
+    }
+}
+
+#[test]
+fn a_concurrent_movement_that_cancelled_the_variance_of_a_late_one_flags_the_reconciled_row() {
     let mut scenario = Scenario::new();
-    scenario.write_after(60, 1, build_issue(), None);
-    scenario.write_after(60, SECOND, build_count(70), None);
-    scenario.fleet.exchange_entries(FIRST, SECOND);
+    scenario.write_after(
+        60,
+        1,
+        json!({"type": "stock.receive", "site": "camp", "item": "rice", "quantity": 30}),
+        None,
+    );
+    scenario.write_after(60, SECOND, build_count(100), None);
+    assert_eq!(scenario.reconcile_row(&[SECOND, 1, FIRST]), (100, false));
     scenario.write_after(1, FIRST, build_issue(), None);
-    assert_eq!(scenario.reconcile_row(&[FIRST]), (40, false));
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (70, true));
+}
+
+#[test]
+fn a_count_with_occurred_at_precedes_a_later_movement_of_another_tablet() {
+    for has_instance in [true, false] {
+        let mut scenario = Scenario::new();
+        let mut count = build_count(95);
+        count["occurred_at"] = scenario.build_paper_record()["occurred_at"].take();
+        if has_instance {
+            count["instance"] = json!(
+                read_row(scenario.fleet.read_view(SECOND), "camp", "rice").compute_instance()
+            );
+        }
+        scenario.write_after(60, FIRST, build_issue(), None);
+        scenario.write_after(60, SECOND, count, None);
+        assert_eq!(
+            scenario.reconcile_row(&[FIRST, SECOND]),
+            (65, !has_instance)
+        );
+    }
 }
 
 #[test]
@@ -175,6 +271,11 @@ fn a_paper_record_counts_by_its_date_unless_the_wall_clocks_disagree() {
                 scenario.fleet.exchange_entries(FIRST, SECOND);
             }
             scenario.write_after(600, FIRST, record, None);
+            let (balance, needs_recount) = scenario.read_latest_row(FIRST);
+            assert!(
+                balance == 70 || needs_recount,
+                "{error_hours:?} give {balance} before the reconciliation"
+            );
             let (balance, needs_recount) = scenario.reconcile_row(&[SECOND, FIRST]);
             assert!(
                 balance == 70 || needs_recount,

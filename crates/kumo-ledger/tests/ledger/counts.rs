@@ -191,7 +191,13 @@ fn count_from_the_future_does_not_hide_later_movements() {
             json!({"quantity": 5, "occurred_at": "2027-01-09T12:05:00Z"}),
         ),
     );
-    assert_eq!(view.get_state("north"), (15, RecountCauses::UNCERTAIN_TIME));
+    assert_eq!(
+        view.get_state("north"),
+        (
+            15,
+            RecountCauses::CONCURRENT | RecountCauses::UNCERTAIN_TIME
+        )
+    );
 }
 
 #[test]

@@ -108,6 +108,7 @@ impl View {
             .unwrap()
             .unwrap_or(bytes);
         let view = WriterView {
+            has_unconfirmed_clock: false,
             latest: &self.replay,
             confirmed: &self.confirmed,
             read_operation: &|id| Ok(self.history.get(&id).cloned()),

@@ -39,7 +39,7 @@ fn entries_and_rows_of_every_table_are_unchanged() {
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [12058812751956616801, 5565901702464603423]);
+    assert_eq!(hashes, [12058812751956616801, 7192204111122363257]);
 }
 
 #[test]
@@ -59,10 +59,10 @@ fn converted_rows_are_unchanged() {
     assert_eq!(
         hashes,
         [
-            17523293487940448425,
-            1802579307912627700,
-            10721599360396354442,
-            11430519547086284342
+            4734845171061182805,
+            4310035588551940355,
+            5804242468293401958,
+            6695915898284541355
         ]
     );
 }

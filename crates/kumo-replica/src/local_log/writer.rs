@@ -173,6 +173,7 @@ impl LocalWriter {
         }
         let timestamp_ms = env.time().compute_timestamp_ms();
         let (mut evidence_schedule, clock) = (self.evidence_schedule, env.time().clock);
+        guard.set_clock(clock);
         let attach_evidence = |operation: &[u8]| {
             evidence_schedule.attach_if_due(head.log, clock?, |evidence| {
                 view.application()

@@ -116,7 +116,11 @@ impl SimulatedClocks {
             if sample
                 .is_some_and(|sample| sample.local_ms.abs_diff(sample.hub.time_ms) < MAX_STEP_MS)
             {
-                return Ok(ClockState { reading, sample });
+                return Ok(ClockState {
+                    reading,
+                    sample,
+                    is_confirmed: true,
+                });
             }
             tokio::time::sleep(SAMPLE_POLL_INTERVAL).await;
         }

@@ -176,6 +176,12 @@ impl Fleet {
     ) -> Option<(Vec<u8>, Outcome)> {
         let operation = write.operation;
         let writer_view = WriterView {
+            has_unconfirmed_clock: !self.nodes[node]
+                .clock
+                .clone()
+                .read_at(self.now_ms + write.delay_ms)
+                .1
+                .is_confirmed,
             latest: view,
             confirmed: &self.checkpoints[context.checkpoint_count as usize].view,
             read_operation: &|id| Ok(self.read_operation(node, id)),

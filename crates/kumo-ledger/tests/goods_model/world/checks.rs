@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{Feature, Record, RecordKind, RowKey, World, iter_row_keys};
 use crate::faults::Fault;
-use crate::fleet::{HOUR_MS, MINUTE_MS, Precheck};
+use crate::fleet::{HOUR_MS, Precheck};
 
 /// How often each event has occurred, by name.
 #[derive(Clone, Debug, Default)]
@@ -144,20 +144,11 @@ impl World {
                 RecordKind::Erroneous => self.is_saved(record) && !self.is_reversed(record),
                 RecordKind::Count | RecordKind::FalseReceipt => false,
             };
-            // Only the reconciler can tell that a wrong clock or a collected count has misplaced an `occurred_at`.
-            let is_collected = |key: &RowKey| {
-                record.keys.contains(key)
-                    && !read_row(self.fleet.confirmed_view(), key.0, key.1).was_counted()
-            };
-            let is_misleading_count = |other: &Record| {
-                other.kind == RecordKind::Count
-                    && ((other.time_ms - record.time_ms).abs() < 3 * MINUTE_MS
-                        || other.keys.iter().any(is_collected))
-            };
-            let awaits_reconciler = stage == Stage::Merged
-                && record.is_late
-                && (self.has_feature(Feature::WrongClocks)
-                    || self.records.iter().any(is_misleading_count));
+            // Only the reconciler can tell that an `occurred_at` precedes the count of a collected row.
+            let is_collected =
+                |key: &RowKey| !read_row(self.fleet.confirmed_view(), key.0, key.1).was_counted();
+            let awaits_reconciler =
+                stage == Stage::Merged && record.is_late && record.keys.iter().any(is_collected);
             is_incomplete
                 || awaits_reconciler
                 || record.attempts.iter().any(|id| conflicts.contains(id))

@@ -2,6 +2,7 @@
 
 mod checks;
 mod decisions;
+mod deferred;
 mod infrastructure;
 mod movements;
 mod shipments;
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 pub use self::checks::{Statistics, list_conflicts, read_row};
+use self::deferred::DeferredRecord;
 use self::shipments::Truck;
 use crate::faults::Fault;
 use crate::fleet::{Disk, Fleet, HOUR_MS, HUB_COUNT, Key, MINUTE_MS, Precheck, RULES_VERSION};
@@ -36,6 +38,7 @@ pub enum Feature {
     StaleCounts,
     Theft,
     RecordingDelays,
+    DeferredRecords,
     LateRecords,
     ErroneousEntries,
     OppositeDecisions,
@@ -57,7 +60,7 @@ pub enum Feature {
     Reboots,
 }
 
-const FEATURE_PROBABILITIES: [(Feature, f64); 25] = [
+const FEATURE_PROBABILITIES: [(Feature, f64); 26] = [
     (Feature::Counts, 0.85),
     (Feature::HotRow, 0.5),
     (Feature::Batches, 0.3),
@@ -83,6 +86,7 @@ const FEATURE_PROBABILITIES: [(Feature, f64); 25] = [
     (Feature::Reconciles, 0.8),
     (Feature::WrongClocks, 0.4),
     (Feature::Reboots, 0.3),
+    (Feature::DeferredRecords, 0.3),
 ];
 
 /// One request of a clerk, and the entries that record it.
@@ -136,6 +140,7 @@ pub struct World {
     theft_times_ms: BTreeMap<RowKey, i64>,
     records: Vec<Record>,
     retries: Vec<Retry>,
+    deferred_records: Vec<DeferredRecord>,
     trucks: Vec<Truck>,
     /// The name, row and holder of each reservation.
     reservations: Vec<(String, RowKey, usize)>,
@@ -181,6 +186,7 @@ impl World {
             theft_times_ms: BTreeMap::new(),
             records: Vec::new(),
             retries: Vec::new(),
+            deferred_records: Vec::new(),
             trucks: Vec::new(),
             reservations: Vec::new(),
             completed_probability: choose_value(&mut random, &[0.0, 0.5, 1.0]),
@@ -215,8 +221,10 @@ impl World {
             .fleet
             .random
             .random_range(0..self.max_step_ms / 2 - 20_000);
-        self.fleet.now_ms =
-            crate::fleet::START_MS + (step as i64 + 1) * self.max_step_ms / 2 + jitter_ms;
+        let now_ms = crate::fleet::START_MS + (step as i64 + 1) * self.max_step_ms / 2 + jitter_ms;
+        let is_ending = step >= self.step_count;
+        self.write_deferred_records(now_ms, |deferred| is_ending || deferred.due_at_ms <= now_ms);
+        self.fleet.now_ms = now_ms;
     }
 
     fn stock_shelves(&mut self) {

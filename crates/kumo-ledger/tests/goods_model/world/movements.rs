@@ -77,7 +77,7 @@ impl World {
         }
     }
 
-    fn build_record(&self, draft: &Draft, kind: RecordKind) -> Record {
+    pub(super) fn build_record(&self, draft: &Draft, kind: RecordKind) -> Record {
         Record {
             operation: build_batch(draft.operations.clone()),
             kind,
@@ -104,7 +104,10 @@ impl World {
         }
         let key = (self.has_feature(Feature::Retries) && rules_version >= 3)
             .then(|| self.fleet.generate_key(node));
-        let delay_ms = match self.is_sampled(Feature::RecordingDelays, 0.5) {
+        // A delayed entry replicates before its timestamp, so a deferred record could see it too early.
+        let delay_ms = match self.is_sampled(Feature::RecordingDelays, 0.5)
+            && !self.has_feature(Feature::DeferredRecords)
+        {
             true => self
                 .fleet
                 .random
@@ -156,6 +159,9 @@ impl World {
                 .fleet
                 .trace_event(|| format!("note on paper: {}", draft.operations[0]));
         }
+        if self.is_sampled(Feature::DeferredRecords, 0.4) && self.has_current_rules(node) {
+            return self.defer_record(draft);
+        }
         if self.is_sampled(Feature::Batches, 0.4) {
             self.add_movement(&mut draft, site);
         }
@@ -172,6 +178,8 @@ impl World {
         if !self.has_feature(Feature::Counts) {
             return;
         }
+        // The clerks of one device record their work in its order.
+        self.write_deferred_records(self.fleet.now_ms, |deferred| deferred.node == node);
         let mut draft = self.start_draft(node);
         let is_stale = self.is_sampled(Feature::StaleCounts, 0.4) && self.has_current_rules(node);
         let is_batch = self.is_sampled(Feature::Batches, 0.3);
@@ -185,6 +193,7 @@ impl World {
                 (count["observed_quantity"], count["instance"]) =
                     (json!(row.quantity()), json!(row.compute_instance()));
             }
+            self.extend_hidden_theft(node, (site, item));
             draft.operations.push(count);
             draft.keys.push((site, item));
         }
@@ -195,6 +204,20 @@ impl World {
             self.save_draft(&movement, RecordKind::Movement, Precheck::On);
         }
         self.save_draft(&draft, RecordKind::Count, Precheck::On);
+    }
+
+    /// A count that equals the balance detects no theft, because an unrecorded inflow has replaced the goods.
+    fn extend_hidden_theft(&mut self, node: usize, key: RowKey) {
+        let mut records = self
+            .deferred_records
+            .iter()
+            .map(|deferred| &self.records[deferred.record]);
+        if records.any(|record| record.keys.contains(&key))
+            && read_row(self.fleet.read_view(node), key.0, key.1).balance == self.shelves[&key]
+            && let Some(time_ms) = self.theft_times_ms.get_mut(&key)
+        {
+            *time_ms = self.fleet.now_ms;
+        }
     }
 
     pub(super) fn steal_goods(&mut self) {
@@ -259,6 +282,8 @@ impl World {
         }
         if let Some(id) = self.fleet.write_entry(node, &operation, Precheck::Off) {
             self.retries.retain(|retry| retry.record != index);
+            self.deferred_records
+                .retain(|deferred| deferred.record != index);
             self.records[index].attempts.push(id);
             self.records[index].is_late = true;
         }

@@ -1,0 +1,39 @@
+# Movements that are recorded after a count
+
+**Problem.** A model that tested real processes found this. 30 of 100 units leave, tablet B counts 70, and the connected tablet A
+records the issue a second later. The row had 40 and no flag, because A had seen the count. The goods model had missed it: its
+recording delay changed only an entry's timestamp. With movements that are really written later, 13 of 400 histories failed.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The leader sets the flag | The row is wrong and unflagged until then, which in an offline camp is days. `occurred_at` worked that way. |
+| The writer's node sets it | It flags every line of a shipment, and costs upload bytes. The node also needs the count's writer. Not built. |
+| Flag every movement within the margin | Opening stock that a hub imports would flag the first issues. With a wrong clock, no recount could end the flags. Not built. |
+| Remember when each count reached the node | Needs no wall clock, but a hook in the apply loop, and state that a restart or a snapshot loses. Not built. |
+| **The rules flag it if the count's variance leaves room for it** | Chosen |
+
+If every movement is recorded, a count's variance is the sum of the unrecorded movements that it includes. A count without a variance
+therefore needs no margin, and one that found too much needs it only for inflows. Two movements can cancel out. So the row remembers
+that it has exempted one, and gets the flag when the other turns out to be included. A second count inherits the doubts of a recent one.
+
+The rules compare two timestamps for this, but only to set a flag. An entry says so if no hub has confirmed its clock. The margin is
+then unlimited, and the leader clears the flag from verified clocks. Entries with confirmed clocks gain no byte. A row gains 4 bytes
+after a count with a variance.
+
+## Wrong guesses
+
+- **Only a posting of 0 shows that a count included something.** So does a concurrent movement. A reconcile then cleared the flag
+  before the late movement arrived, in 1 of 15,000 histories.
+- **The `flags` counter can count flags.** Whether a row was flagged depends on retry detection, which history does not record. A stock
+  card could then not tell whether a reconcile took effect, and moved any difference into its last count. The counter now depends
+  on history alone, and a difference gets its own line.
+
+## What remains undecidable
+
+- A count of 70 follows a visible issue of 30. Either it includes the issue, or its clerk counted first and opened the form later.
+  Flagging both would mean that no recount of a shelf in use clears a flag. A form therefore sends the `instance` that it showed.
+- One device counts 70 and then issues 30. The entries are the same if its clerks did that work in the other order.
+- A receipt of 5 is recorded just after a count without a variance. Either it followed the count, or it preceded it and 5 were stolen.
+  The row then has what the records say, and the next count finds the loss.
