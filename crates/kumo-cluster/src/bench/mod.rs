@@ -108,16 +108,12 @@ fn create_fleet_workload(
     operation_count: usize,
     item_count: usize,
 ) -> anyhow::Result<StandardWorkload> {
-    // The workload always has a truck; it gets one device with no operations, outside the cluster.
-    StandardWorkload::new(&WorkloadArgs {
+    StandardWorkload::new(&WorkloadArgs::without_truck(
         seed,
-        devices: Some(writer_count + 1),
-        truck_devices: Some(1),
-        backlog: Some(0),
-        missed_operations: Some(operation_count),
-        items: Some(item_count),
-        ..WorkloadArgs::default()
-    })
+        writer_count,
+        operation_count,
+        item_count,
+    ))
 }
 
 /// Waits until no running node of `cluster` has used the CPU for a while and the setup's writes have reached the disk, so
