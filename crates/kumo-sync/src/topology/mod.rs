@@ -217,6 +217,18 @@ impl Topology {
         self.upstream.is_some() && self.route.group < Group::UNCONFIRMED
     }
 
+    /// Whether this node is a relay that reaches no other site, and none of three or more hubs. Its packets then
+    /// probably end before any metered link.
+    pub fn is_uplink_down(&self) -> bool {
+        let is_local = |(link, _)| {
+            self.get_peer_site(link)
+                .is_none_or(|site| site == self.node.site)
+        };
+        self.route.group == Group::Hubless(self.node.key)
+            && self.members.confirmers.len() >= 3
+            && self.links.iter().all(is_local)
+    }
+
     /// On a member, the connected keys that are not known as members.
     pub fn non_members(&self) -> &BTreeSet<PublicKey> {
         &self.non_members

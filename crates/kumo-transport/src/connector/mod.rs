@@ -139,7 +139,7 @@ impl Connector {
         // The state of a handshake is large, and most dials in flight never reach it, so it is boxed.
         let handshake = async {
             if options.tries_quic {
-                return Box::pin(self.race_handshakes(address, options.is_urgent)).await;
+                return Box::pin(self.race_handshakes(address, options)).await;
             }
             let socket = self.connect_socket(address, options.is_urgent).await?;
             Ok(Box::pin(self.tls.connect(socket)).await?.into())
@@ -152,6 +152,7 @@ impl Connector {
 pub(crate) struct DialOptions {
     pub is_urgent: bool,
     pub tries_quic: bool,
+    pub is_uplink_down: bool,
 }
 
 /// The dials in flight.

@@ -3,20 +3,20 @@
 //! QUIC's handshake takes one round trip and TCP's two, so QUIC finishes first wherever it works and the path
 //! is long. TCP finishes first on a LAN, and alone where UDP is blocked or the hub has no QUIC.
 //!
-//! QUIC's first packet is too large to repeat throughout an outage. The end of one is found by TCP's SYNs or, if a
-//! nearby proxy answers those, by small UDP probes.
+//! The end of an outage is found by TCP's SYNs or, if a nearby proxy answers those, by small UDP probes. QUIC's first
+//! packet saves their round trip, but has 1,200 bytes. It is repeated only if the uplink itself appears to be down.
 
 use std::{future::pending, io, net::SocketAddr, pin::pin, time::Duration};
 
 use kumo_sync::topology::Address;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::{Semaphore, oneshot, watch},
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout},
 };
 
-use super::Connector;
+use super::{Connector, DialOptions};
 use crate::{
     carrier::{Established, MIN_LONG_ROUND_TRIP},
     quic::probe_hub,
@@ -36,10 +36,18 @@ const QUIC_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// would overload a slow uplink.
 const MAX_QUIC_HANDSHAKES: usize = 2;
 
+/// The time between the repeated handshakes of all dials together.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(450);
+/// The timeout of one of them, which ends it before its first retransmission. A longer path relies on the probes.
+const REPEAT_TIMEOUT: Duration = Duration::from_millis(1_400);
+
 /// What the dials of one node share.
 pub(crate) struct RaceState {
     handshakes: Semaphore,
     udp: Mutex<UdpState>,
+    next_repeat_at: Mutex<Instant>,
+    /// Other handshakes would delay the first bytes of a new link, so they wait until its hub can have reported a route.
+    paused_until: watch::Sender<Instant>,
 }
 
 /// What is known about UDP on this node's uplink.
@@ -57,6 +65,8 @@ impl Default for RaceState {
         Self {
             handshakes: Semaphore::new(MAX_QUIC_HANDSHAKES),
             udp: Mutex::new(UdpState::Unknown),
+            next_repeat_at: Mutex::new(Instant::now()),
+            paused_until: watch::Sender::new(Instant::now()),
         }
     }
 }
@@ -66,7 +76,11 @@ impl Connector {
     pub async fn race_handshakes(
         &self,
         address: &Address,
-        is_urgent: bool,
+        DialOptions {
+            is_urgent,
+            is_uplink_down,
+            ..
+        }: DialOptions,
     ) -> io::Result<Established> {
         let (answered, answer) = oneshot::channel();
         let tcp = async {
@@ -80,6 +94,7 @@ impl Connector {
             let established = tokio::select! {
                 Some(early) = self.try_quic_early(address), if is_urgent => early,
                 Some(late) = self.try_quic_after(answer, is_urgent) => late,
+                Some(repeated) = self.repeat_quic(address), if is_urgent && is_uplink_down => repeated,
                 else => pending().await,
             };
             *self.race.udp.lock() = UdpState::Unknown;
@@ -156,12 +171,48 @@ impl Connector {
         }
     }
 
+    /// Starts one handshake after another, unless the early one finishes, until a hub has answered a probe.
+    async fn repeat_quic(&self, address: &Address) -> Option<Established> {
+        sleep(REPEAT_TIMEOUT).await;
+        let remote = *resolve_address(address).await.ok()?.first()?;
+        loop {
+            let start_time = {
+                let mut next_time = self.race.next_repeat_at.lock();
+                *next_time = Instant::now().max(*next_time) + REPEAT_INTERVAL;
+                *next_time - REPEAT_INTERVAL
+            };
+            sleep_until(start_time).await;
+            if matches!(*self.race.udp.lock(), UdpState::Answered(time) if time > Instant::now()) {
+                return None;
+            }
+            if let Ok(result) = timeout(REPEAT_TIMEOUT, self.connect_quic(remote)).await {
+                return result;
+            }
+        }
+    }
+
     async fn try_quic(&self, remote: SocketAddr) -> Option<Established> {
         let _permit = self.race.handshakes.acquire().await.ok()?;
-        let result = Box::pin(self.quic.connect(remote, self.source_ip)).await;
-        let result =
-            result.inspect_err(|error| tracing::debug!(%remote, %error, "QUIC dial failed"));
-        result.ok().map(Established::from)
+        self.connect_quic(remote).await
+    }
+
+    async fn connect_quic(&self, remote: SocketAddr) -> Option<Established> {
+        let mut pauses = self.race.paused_until.subscribe();
+        let result = loop {
+            let start_time = *pauses.borrow_and_update();
+            sleep_until(start_time).await;
+            tokio::select! {
+                biased;
+                _ = pauses.changed() => {}
+                result = Box::pin(self.quic.connect(remote, self.source_ip)) => break result,
+            }
+        };
+        let session = (result
+            .inspect_err(|error| tracing::debug!(%remote, %error, "QUIC dial failed")))
+        .ok()?;
+        let pause = (2 * session.handshake_time).min(EARLY_TIMEOUT);
+        self.race.paused_until.send_replace(Instant::now() + pause);
+        Some(session.into())
     }
 
     /// Returns the round trip of the first probe that the hub at `remote` answers.

@@ -35,6 +35,7 @@ impl Engine {
                 let options = DialOptions {
                     is_urgent,
                     tries_quic,
+                    is_uplink_down: self.topology.is_uplink_down(),
                 };
                 self.dials.start(&self.connector, address, options);
             }

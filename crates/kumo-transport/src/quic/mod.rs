@@ -107,15 +107,21 @@ impl Quic {
     }
 
     pub fn bind_endpoint(&self, address: SocketAddr, side: Side) -> io::Result<Endpoint> {
-        let socket = socket::bind_socket(address, side, self.counters.clone())?;
+        let (socket, mute_guard) = socket::bind_socket(address, side, self.counters.clone())?;
+        mute_guard.release();
         self.create_endpoint(socket, side)
     }
 
     /// Connects from a new socket, on `source` if that IP can reach `remote`. The caller sets the timeout.
     pub async fn connect(&self, remote: SocketAddr, source: IpAddr) -> io::Result<QuicSession> {
         let (route, source) = connect_socket(remote, source)?;
-        let endpoint = self.bind_endpoint((source, 0).into(), Side::Client)?;
-        (self.connect_from(&endpoint, route.local_addr()?.ip(), remote)).await
+        // The packet that closes an abandoned handshake would have 1,200 bytes too.
+        let (socket, mute_guard) =
+            socket::bind_socket((source, 0).into(), Side::Client, self.counters.clone())?;
+        let endpoint = self.create_endpoint(socket, Side::Client)?;
+        let result = (self.connect_from(&endpoint, route.local_addr()?.ip(), remote)).await;
+        mute_guard.release();
+        result
     }
 
     async fn connect_from(

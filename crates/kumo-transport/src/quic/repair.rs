@@ -140,7 +140,7 @@ pub(super) async fn send_parity(
         }
         let (now, share) = (
             Instant::now(),
-            if is_saturated {
+            if is_saturated || (!is_bulk && path.state.lock().is_transferring()) {
                 PARITY_SHARES.1
             } else {
                 PARITY_SHARES.0

@@ -5,7 +5,10 @@ use std::{
     net::{SocketAddr, UdpSocket},
     num::NonZeroUsize,
     pin::Pin,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -24,21 +27,40 @@ struct Counted<T> {
     inner: T,
     side: Side,
     counters: Arc<ByteCounters>,
+    is_muted: Arc<AtomicBool>,
+}
+
+/// Discards all later packets of a socket when it is dropped, unless it is released first.
+pub(super) struct MuteGuard(Arc<AtomicBool>);
+
+impl MuteGuard {
+    pub fn release(mut self) {
+        self.0 = Arc::default();
+    }
+}
+
+impl Drop for MuteGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }
 
 pub(super) fn bind_socket(
     address: SocketAddr,
     side: Side,
     counters: Arc<ByteCounters>,
-) -> io::Result<Box<dyn AsyncUdpSocket>> {
+) -> io::Result<(Box<dyn AsyncUdpSocket>, MuteGuard)> {
     let socket = UdpSocket::bind(address)?;
     // A smaller buffer only loses more packets.
     (socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)).ok();
-    Ok(Box::new(Counted {
+    let is_muted = Arc::<AtomicBool>::default();
+    let socket = Counted {
         inner: TokioRuntime.wrap_udp_socket(socket)?,
         side,
         counters,
-    }))
+        is_muted: is_muted.clone(),
+    };
+    Ok((Box::new(socket), MuteGuard(is_muted)))
 }
 
 impl AsyncUdpSocket for Counted<Box<dyn AsyncUdpSocket>> {
@@ -47,6 +69,7 @@ impl AsyncUdpSocket for Counted<Box<dyn AsyncUdpSocket>> {
             inner: self.inner.create_sender(),
             side: self.side,
             counters: self.counters.clone(),
+            is_muted: self.is_muted.clone(),
         })
     }
 
@@ -81,6 +104,9 @@ impl UdpSender for Counted<Pin<Box<dyn UdpSender>>> {
         transmit: &Transmit<'_>,
         context: &mut Context<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.is_muted.load(Ordering::Relaxed) {
+            return Poll::Ready(Ok(()));
+        }
         let transmit = Transmit {
             // The kernel selects a client's source IP for each packet, so that it follows a change of address.
             src_ip: transmit.src_ip.filter(|_| self.side.is_server()),
