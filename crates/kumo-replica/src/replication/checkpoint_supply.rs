@@ -52,7 +52,7 @@ const CONGESTED_LAG_RATIO: u64 = 4;
 const MAX_PACK_ENTRY_RATE: f64 = 16_000.0;
 /// For how long large checkpoints are coded after a congestion.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
-/// A subscriber that awaits this many confirmed entries gets no coded checkpoints.
+/// A subscriber that awaits this many confirmed entries gets partial packs, unless it lacks as many others.
 const MIN_UPLOADER_ENTRIES: u64 = 1024;
 /// For how long a subscriber gets packs after it has asked for them. Each request multiplies that by 4, because
 /// the first may follow only a short load on its processor.
@@ -71,6 +71,8 @@ pub(crate) struct CheckpointSupply {
     paused_links: BTreeSet<LinkId>,
     /// The last period in which each of these subscribers gets no coded checkpoints.
     pack_periods: BTreeMap<LinkId, Range<Duration>>,
+    /// See [`Self::has_other_backlog`].
+    other_backlog_ends: BTreeMap<LinkId, Duration>,
     /// The checkpoint index from which the next subscription on each of these links is served.
     resume_indexes: BTreeMap<LinkId, u64>,
 }
@@ -135,6 +137,7 @@ impl CheckpointSupply {
         self.fanout.remove_link(link);
         self.paused_links.remove(&link);
         self.pack_periods.remove(&link);
+        self.other_backlog_ends.remove(&link);
         self.resume_indexes.remove(&link);
     }
 
@@ -142,7 +145,10 @@ impl CheckpointSupply {
         self.fanout.remove_link(link);
         let Range { start, end } = PACK_PREFERENCE_DURATIONS;
         let period = self.pack_periods.entry(link).or_default();
-        *period = now..now + (4 * (period.end - period.start)).clamp(start, end);
+        // Requests during a period are about messages that preceded it.
+        if now >= period.end {
+            *period = now..now + (4 * (period.end - period.start)).clamp(start, end);
+        }
     }
 
     fn accepts_coded_checkpoints(&self, now: Duration, link: LinkId, peer: &Peer) -> bool {
@@ -186,8 +192,9 @@ impl CheckpointSupply {
                 && awaited_count >= MIN_OMITTED_ENTRIES
                 && context.storage.is_confirmer(&context.env.key());
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
-            // A partial pack is smaller only for the subscriber that has uploaded the backlog.
-            let accepts_coded = (!is_partial || awaited_count < MIN_UPLOADER_ENTRIES)
+            let is_uploader = is_partial && awaited_count >= MIN_UPLOADER_ENTRIES;
+            let accepts_coded = (self.has_other_backlog(context, link, first_index, awaited_count)
+                || !is_uploader)
                 && context.peers.get(link).is_some_and(|peer| {
                     self.accepts_coded_checkpoints(context.env.now(), link, peer)
                 });
@@ -235,6 +242,34 @@ impl CheckpointSupply {
                 message.clone(),
             );
         }
+    }
+
+    /// Whether the subscriber on `link`, which has uploaded `awaited_count` of the entries from checkpoint `first_index` on,
+    /// has recently lacked many others. Partial packs are then larger than the coded stream.
+    fn has_other_backlog(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        first_index: u64,
+        awaited_count: u64,
+    ) -> bool {
+        let (now, length) = (
+            context.env.now(),
+            context.storage.chain().confirmed_length(),
+        );
+        if now >= self.congested_until {
+            return false;
+        }
+        let header = context
+            .storage
+            .history()
+            .read_header(first_index.saturating_sub(1));
+        let unsent_count = header.map_or(0, |(checkpoint, _)| length - checkpoint.confirmed_length);
+        let end = self.other_backlog_ends.entry(link).or_default();
+        if unsent_count >= awaited_count + awaited_count.max(MIN_UPLOADER_ENTRIES) {
+            *end = now + CONGESTION_DURATION;
+        }
+        now < *end
     }
 
     /// The median of each subscriber's queued entries and its unsent ones below `confirmed_length`, if most
@@ -511,8 +546,15 @@ mod tests {
     fn only_repeated_requests_for_packs_last_long() {
         let (mut supply, link) = (CheckpointSupply::default(), LinkId(1));
         for expected_seconds in [1, 4, 16, 64, 256, 600, 600] {
-            supply.prefer_packs(Duration::ZERO, link);
-            assert_eq!(supply.pack_periods[&link].end.as_secs(), expected_seconds);
+            let now = supply
+                .pack_periods
+                .get(&link)
+                .map_or(Duration::ZERO, |period| period.end);
+            (0..3).for_each(|_| supply.prefer_packs(now, link));
+            assert_eq!(
+                (supply.pack_periods[&link].end - now).as_secs(),
+                expected_seconds
+            );
         }
     }
 

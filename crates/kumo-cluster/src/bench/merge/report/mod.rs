@@ -352,7 +352,9 @@ impl Benchmark {
             truck_upload_bytes: upload_bytes,
             upload_message_bytes_per_operation: message_bytes
                 .map(|bytes| bytes as f64 / setup.backlog_count.max(1) as f64),
-            upload_bytes_per_operation: upload_bytes as f64 / setup.backlog_count.max(1) as f64,
+            upload_bytes_per_operation: upload_bytes as f64
+                * measurement.idle_link_sample.1.len() as f64
+                / setup.backlog_count.max(1) as f64,
             truck_download_bytes: download_bytes,
             truck_link_floor_seconds: seconds.reduce(f64::max).map(|seconds| {
                 let start = measurement.heal_time - measurement.warmup_start;
