@@ -349,6 +349,7 @@ impl Replicator {
                 (self.checkpoint_supply).handle_subscribe(&mut self.subscriptions, link);
             }
             Message::PacksPreferred => self.checkpoint_supply.prefer_packs(env.now(), link),
+            Message::ForwardBatches(is_enabled) => self.exchange.set_forwarding(link, is_enabled),
             Message::Unsubscribe => self.subscriptions.handle_unsubscribe(peers, link),
             Message::Have(ranges) => self.exchange.handle_have(env.now(), peers, link, ranges),
             Message::Want { sequence, .. } => {

@@ -103,6 +103,8 @@ pub enum Message {
         /// The encoded message.
         body: Bytes,
     },
+    /// Whether the sending confirmer relies on the receiver to push its batches to the other confirmers.
+    ForwardBatches(bool),
 }
 
 impl Message {

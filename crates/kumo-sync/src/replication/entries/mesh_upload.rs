@@ -1,4 +1,4 @@
-//! Keeps a confirmer on a slow uplink from sending one backlog to every other confirmer.
+//! Keeps a confirmer on a slow uplink from sending one backlog to every other confirmer while no leader forwards it.
 //!
 //! The backlog goes to one receiver first. The others follow once that link has proved fast or has drained. If
 //! this node's uplink is the bottleneck, it withdraws its offers to the others, which then fetch from the receiver.
@@ -33,6 +33,16 @@ pub(super) struct MeshUpload {
     started_at: Duration,
 }
 
+/// What a confirmer gets from this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MeshAccess {
+    Served,
+    /// Offers, but no batches yet.
+    Waiting,
+    /// Neither offers nor batches.
+    Excluded,
+}
+
 fn is_slow(peer: &Peer) -> bool {
     match peer.estimate.send_rate() {
         Some(rate) => rate < MAX_SLOW_RATE,
@@ -40,7 +50,7 @@ fn is_slow(peer: &Peer) -> bool {
     }
 }
 
-fn is_usable(peer: &Peer) -> bool {
+pub(super) fn is_usable(peer: &Peer) -> bool {
     peer.kind == LinkKind::Mesh && !peer.is_silent
 }
 
@@ -65,7 +75,7 @@ impl EntryExchange {
             |upload: Option<MeshUpload>| upload.is_some_and(|upload| upload.is_exclusive);
         let was_exclusive = is_exclusive(self.mesh_upload);
         self.mesh_upload = match self.mesh_upload {
-            _ if !peers.may_share_slow_uplink() => None,
+            _ if self.leader_upload.receiver().is_some() || !peers.may_share_slow_uplink() => None,
             Some(upload) => self.continue_upload(now, peers, local, upload),
             None => self.start_upload(now, peers, None),
         };
@@ -78,11 +88,21 @@ impl EntryExchange {
         })
     }
 
-    /// The upload that the mesh peer on `link` has to wait for.
-    pub(super) fn find_preceding_upload(&self, peers: &Peers, link: LinkId) -> Option<MeshUpload> {
-        let is_mesh = peers.get(link)?.kind == LinkKind::Mesh;
-        self.mesh_upload
-            .filter(|upload| is_mesh && upload.receiver != link)
+    /// How the peer on `link` is affected by an upload to another confirmer.
+    pub(super) fn get_mesh_access(&self, peers: &Peers, link: LinkId) -> MeshAccess {
+        let upload = self.mesh_upload.filter(|upload| upload.receiver != link);
+        match (self.leader_upload.receiver(), upload) {
+            _ if peers
+                .get(link)
+                .is_none_or(|peer| peer.kind != LinkKind::Mesh) =>
+            {
+                MeshAccess::Served
+            }
+            (Some(receiver), _) if receiver != link => MeshAccess::Excluded,
+            (_, Some(upload)) if upload.is_exclusive => MeshAccess::Excluded,
+            (_, Some(_)) => MeshAccess::Waiting,
+            (_, None) => MeshAccess::Served,
+        }
     }
 
     /// Selects the nearest confirmer, other than `previous`, that has a backlog pending.

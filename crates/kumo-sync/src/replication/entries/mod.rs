@@ -7,6 +7,7 @@ mod coded_upload;
 mod early_upload;
 mod encoder_load;
 mod fetching;
+mod leader_upload;
 mod mesh_upload;
 mod sending;
 mod session;
@@ -18,8 +19,8 @@ use kumo_log::{LogId, Run};
 
 pub use self::coded_upload::{EncodeTask, EncodedBatch};
 use self::{
-    early_upload::UploadedLengths, fetching::Request, mesh_upload::MeshUpload,
-    sending::UplinkBatchSize, session::Session,
+    early_upload::UploadedLengths, fetching::Request, leader_upload::LeaderUpload,
+    mesh_upload::MeshUpload, sending::UplinkBatchSize, session::Session,
 };
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
@@ -65,6 +66,7 @@ pub struct EntryExchange {
     uplink_batch_size: UplinkBatchSize,
     uploaded_lengths: UploadedLengths,
     encode_tasks: Vec<EncodeTask>,
+    leader_upload: LeaderUpload,
     mesh_upload: Option<MeshUpload>,
     min_stream_entries: Option<u64>,
     /// Until when a confirmer sends its camps no further entries.
@@ -107,6 +109,11 @@ impl EntryExchange {
             .for_each(|session| session.request_at = Duration::ZERO);
     }
 
+    /// Records a [`Message::ForwardBatches`](super::Message::ForwardBatches).
+    pub fn set_forwarding(&mut self, link: LinkId, is_enabled: bool) {
+        self.sessions.entry(link).or_default().needs_forwarding = is_enabled;
+    }
+
     /// Records that `log` grew, by entries from `source` or by local ones.
     pub fn record_stored(
         &mut self,
@@ -115,9 +122,12 @@ impl EntryExchange {
         log: LogId,
         source: Option<LinkId>,
     ) {
-        let is_from_mesh = source
-            .and_then(|link| peers.get(link))
-            .is_some_and(|peer| peer.kind == LinkKind::Mesh);
+        let is_pushed_by_source = source.is_some_and(|link| {
+            peers
+                .get(link)
+                .is_some_and(|peer| peer.kind == LinkKind::Mesh)
+                && (self.sessions.get(&link)).is_none_or(|session| !session.needs_forwarding)
+        });
         for (&link, session) in &mut self.sessions {
             let Some(peer) = peers.get(link) else {
                 continue;
@@ -134,7 +144,7 @@ impl EntryExchange {
             if !session.is_sharing || Some(link) == source {
                 continue;
             }
-            if is_mesh && is_from_mesh {
+            if is_mesh && is_pushed_by_source {
                 if session.unannounced.is_empty() {
                     session.announce_at = now + MESH_DELAY;
                 }
@@ -231,6 +241,11 @@ impl EntryExchange {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
         }
+        deadline =
+            deadline.min(
+                self.leader_upload
+                    .update_receiver(now, peers, &self.sessions, local),
+            );
         deadline = deadline.min(self.update_mesh_upload(now, peers, local));
         for link in links {
             self.send_early_batch(now, peers, link, local);

@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kumo_log::LogId;
 
-use super::{EntryExchange, LocalLogs, coded_upload::MIN_STREAM_ENTRIES, session::Session};
+use super::{
+    EntryExchange, LocalLogs, coded_upload::MIN_STREAM_ENTRIES, mesh_upload::MeshAccess,
+    session::Session,
+};
 use crate::{
     replication::{Access, LogRange, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
@@ -119,8 +122,7 @@ impl EntryExchange {
         link: LinkId,
         local: &impl LocalLogs,
     ) -> Duration {
-        let is_excluded =
-            (self.find_preceding_upload(peers, link)).is_some_and(|upload| upload.is_exclusive);
+        let is_excluded = self.get_mesh_access(peers, link) == MeshAccess::Excluded;
         let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
             return Duration::MAX;
         };
@@ -207,7 +209,7 @@ impl EntryExchange {
         link: LinkId,
         local: &mut impl LocalLogs,
     ) -> bool {
-        let is_waiting = self.find_preceding_upload(peers, link).is_some();
+        let is_waiting = self.get_mesh_access(peers, link) != MeshAccess::Served;
         let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
             return false;
         };
@@ -226,8 +228,10 @@ impl EntryExchange {
         };
         if is_batch_due(session, peers) {
             let (is_uplink, is_slow_link) = (session.is_uplink, peer.estimate.is_slow());
+            let is_mesh = peer.kind == LinkKind::Mesh;
             let max_bytes = match peers.is_upward(link) {
                 // The link's rate is measured, and the receiver forwards, in whole batches.
+                _ if self.leader_upload.receiver() == Some(link) => SLOW_UPLINK_BATCH_BYTES,
                 _ if self
                     .mesh_upload
                     .is_some_and(|upload| upload.receiver == link) =>
@@ -247,6 +251,9 @@ impl EntryExchange {
             } else {
                 upload.end_stream(peers, link, pending, &mut session.early_ranges);
                 let batch = local.take_batch(pending, max_bytes);
+                if let Some(batch) = batch.as_ref().filter(|_| is_mesh) {
+                    self.leader_upload.record_batch(now, peers, batch.len());
+                }
                 batch
                     .map(|batch| peers.send(link, &Message::Batch(batch)))
                     .is_some()

@@ -54,6 +54,8 @@ pub(super) struct Session {
     pub announce_at: Duration,
     /// Entries to send.
     pub pending: BTreeMap<LogId, Range<u64>>,
+    /// Whether the peer is a confirmer that pushes its batches to no other.
+    pub needs_forwarding: bool,
     /// Whether the link leads from this device to a confirmer.
     pub is_uplink: bool,
     pub upload: CodedUpload,
