@@ -67,6 +67,13 @@ pub enum Input {
         /// Its round trip with empty queues.
         round_trip: Duration,
     },
+    /// The rate at which the peer of a QUIC link receives is first known, or has changed.
+    RateMeasured {
+        /// The link.
+        link: LinkId,
+        /// Bytes per second.
+        rate: u64,
+    },
     /// Nothing has arrived on an open link for several round trips, or that has ended.
     LinkSilenceChanged {
         /// The link.

@@ -33,6 +33,13 @@ pub enum Event {
         /// Its round trip with empty queues.
         round_trip: Duration,
     },
+    /// The rate at which the peer of a QUIC link receives is first known, or has changed.
+    RateMeasured {
+        /// The link.
+        link: LinkId,
+        /// Bytes per second.
+        rate: u64,
+    },
     /// Nothing has arrived on a link between sites for several round trips, or that has ended.
     LinkSilenceChanged {
         /// The link.
@@ -82,6 +89,7 @@ impl Event {
             | Self::LinkDown { link }
             | Self::Message { link, .. }
             | Self::LinkMeasured { link, .. }
+            | Self::RateMeasured { link, .. }
             | Self::LinkSilenceChanged { link, .. }
             | Self::BulkProgress { link }
             | Self::BulkDrained { link, .. } => Some(*link),

@@ -189,6 +189,9 @@ impl Core {
             Event::LinkMeasured { link, round_trip } => {
                 self.handle_input(Input::LinkMeasured { link, round_trip })
             }
+            Event::RateMeasured { link, rate } => {
+                self.handle_input(Input::RateMeasured { link, rate })
+            }
             Event::LinkSilenceChanged { link, is_silent } => {
                 self.handle_input(Input::LinkSilenceChanged { link, is_silent })
             }

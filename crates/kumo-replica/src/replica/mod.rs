@@ -220,6 +220,9 @@ impl Replica {
             Input::LinkMeasured { link, round_trip } => {
                 self.context.peers.handle_round_trip(link, round_trip)
             }
+            Input::RateMeasured { link, rate } => {
+                self.context.peers.handle_delivery_rate(link, rate)
+            }
             Input::LinkSilenceChanged { link, is_silent } => {
                 self.context.peers.set_silent(link, is_silent);
                 self.replicator.recheck_offers();

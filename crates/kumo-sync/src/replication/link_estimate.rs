@@ -15,6 +15,7 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkEstimate {
     round_trip: Option<Duration>,
+    delivery_rate: Option<u64>,
     send_rate: Option<u64>,
     /// The round trip of the path that `send_rate` is measured on.
     rate_round_trip: Duration,
@@ -38,7 +39,7 @@ impl LinkEstimate {
 
     /// The bytes per second that the link sends. `None` until bulk data has tested that.
     pub fn send_rate(&self) -> Option<u64> {
-        self.send_rate
+        self.delivery_rate.or(self.send_rate)
     }
 
     /// Whether the round trip is that of a local network.
@@ -49,7 +50,7 @@ impl LinkEstimate {
 
     /// Whether bytes cost more time than compressing them. The round trip decides until the rate is known.
     pub fn is_slow(&self) -> bool {
-        self.send_rate
+        self.send_rate()
             .map_or(!self.is_local(), |rate| rate < MAX_SLOW_RATE)
     }
 
@@ -60,6 +61,11 @@ impl LinkEstimate {
             (self.send_rate, self.sample, self.rate_round_trip) = (None, None, round_trip);
         }
         self.round_trip = Some(round_trip);
+    }
+
+    /// Records a rate that the receiver has measured. It replaces the samples of the send queue.
+    pub(super) fn record_delivery_rate(&mut self, rate: u64) {
+        self.delivery_rate = Some(rate);
     }
 
     /// Records that `byte_count` bytes were at the front of the send queue from `started_at` until `now`.

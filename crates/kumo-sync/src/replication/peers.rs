@@ -438,6 +438,13 @@ impl Peers {
         }
     }
 
+    /// Records the bytes per second at which the peer of `link` receives this node's data.
+    pub fn handle_delivery_rate(&mut self, link: LinkId, rate: u64) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.estimate.record_delivery_rate(rate);
+        }
+    }
+
     /// Records whether the peer of `link` is silent. A silent peer is no route to a majority, and the last choice as a source.
     pub fn set_silent(&mut self, link: LinkId, is_silent: bool) {
         if let Some(peer) = self.peers.get_mut(&link) {

@@ -89,6 +89,8 @@ pub(crate) enum Report {
     },
     /// The round trip has changed.
     Measured,
+    /// See [`Event::RateMeasured`](crate::Event::RateMeasured).
+    RateMeasured(u64),
     /// See [`Event::BulkProgress`](crate::Event::BulkProgress).
     BulkProgress,
     BulkDrained {
@@ -138,6 +140,7 @@ pub(crate) struct Connection {
     path_meter: Option<PathMeter>,
     /// What the engine was last told.
     responsiveness: Responsiveness,
+    reported_rate: u64,
     /// Whether the engine has yet to be told that this TCP path is long.
     may_upgrade: bool,
 }
@@ -174,6 +177,7 @@ impl Connection {
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
             responsiveness: Responsiveness::Responsive,
+            reported_rate: 0,
             may_upgrade: true,
         };
         connection.liveness.is_quic = is_quic;
@@ -326,6 +330,15 @@ impl Connection {
         for stream_index in 0..=self.carrier.get_bulk_index() {
             has_progress |= self.poll_read(context, stream_index)?.is_ready();
             has_progress |= self.poll_write(context, stream_index)?.is_ready();
+        }
+        if let Some(rate) = self
+            .carrier
+            .as_quic()
+            .and_then(QuicStreams::get_measured_rate)
+            && rate.abs_diff(self.reported_rate) > self.reported_rate / 8
+        {
+            self.reported_rate = rate;
+            self.report(Report::RateMeasured(rate));
         }
         match has_progress {
             true => Poll::Ready(Ok(())),

@@ -32,6 +32,11 @@ impl Engine {
                     (self.on_event)(Event::BulkDrained { link, byte_count });
                 }
             }
+            Report::RateMeasured(rate) => {
+                if self.is_up(link) {
+                    (self.on_event)(Event::RateMeasured { link, rate });
+                }
+            }
             Report::BulkProgress => {
                 self.topology.record_bulk_progress(self.get_time(), link);
                 if self.is_up(link) {

@@ -18,6 +18,7 @@ const MAX_EXCESS_BYTES: f64 = 400.0 * PACKET_BYTES;
 /// Only a path that needs it for this rate gets a larger window than startup does.
 const MAX_LONG_PATH_RATE: f64 = 20e6;
 const MIN_RATE: f64 = 500.0;
+const MIN_FAST_RATE: f64 = 2e6;
 /// A shorter round trip is below the resolution of timers and scheduling.
 const MIN_ROUND_TRIP: f64 = 0.02;
 /// During startup a window is sent in this many times less than a round trip, to test a higher rate.
@@ -124,6 +125,12 @@ impl RateController {
             Some(_) => self.delivery_rate.max(MIN_RATE),
             None => (self.delivery_rate).max(INITIAL_WINDOW_BYTES / self.get_round_trip()),
         }
+    }
+
+    /// During startup the rate is only a lower bound, which is of use once it shows a fast path.
+    pub fn get_measured_rate(&self) -> Option<f64> {
+        (self.gain.is_some() || self.delivery_rate > MIN_FAST_RATE)
+            .then(|| self.get_delivery_rate())
     }
 
     pub fn is_in_startup(&self) -> bool {

@@ -104,6 +104,11 @@ impl QuicStreams {
         (self.path.state.lock().controller.get_measured_round_trip()).map(Duration::from_secs_f64)
     }
 
+    /// The bytes per second that the path delivers, once a burst has measured that.
+    pub fn get_measured_rate(&self) -> Option<u64> {
+        (self.path.state.lock().controller.get_measured_rate()).map(|rate| rate as u64)
+    }
+
     /// The smoothed round trip, with the present queues.
     pub fn get_packet_round_trip(&self) -> Option<Duration> {
         self.connection.rtt(noq::PathId::ZERO)
