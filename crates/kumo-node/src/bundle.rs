@@ -2,6 +2,7 @@
 //!
 //! The file's checksums only detect damage. The replica verifies each record like a peer's message.
 
+mod increments;
 mod record_stack;
 
 use std::io;

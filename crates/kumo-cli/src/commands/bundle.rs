@@ -1,5 +1,7 @@
 //! `kumo bundle`.
 
+mod increments;
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -22,7 +24,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub enum BundleCommand {
     /// Write the node's checkpoints and unconfirmed entries to a file. The file is not encrypted.
     Export {
-        /// The file to create or replace.
+        /// The file to create or replace. An existing directory gets a new file with only what its earlier ones lack.
         file: PathBuf,
         /// Leave out earlier checkpoints: pass the number that `kumo status` shows on the receiver.
         #[arg(long, value_name = "INDEX")]
@@ -30,7 +32,7 @@ pub enum BundleCommand {
     },
     /// Verify a bundle and save what the node lacks. Importing one twice is harmless.
     Import {
-        /// The file that `kumo bundle export` wrote.
+        /// The file or the directory that `kumo bundle export` wrote.
         file: PathBuf,
     },
 }
@@ -45,8 +47,13 @@ pub async fn run_bundle_command(
             file,
             from_checkpoint,
         } => {
-            let export = export_bundle(client, &file, from_checkpoint).await;
-            let byte_count =
+            let export = match (file.is_dir(), from_checkpoint) {
+                (true, None) => increments::export_increment(client, &file).await,
+                (true, Some(_)) => Err(anyhow!("--from-checkpoint needs a file, not a directory")),
+                (false, _) => (export_bundle(client, &file, from_checkpoint).await)
+                    .map(|byte_count| (file.clone(), byte_count)),
+            };
+            let (file, byte_count) =
                 export.with_context(|| format!("cannot export a bundle to {}", file.display()))?;
             (
                 json!({"file": file.to_string_lossy(), "byte_count": byte_count}),
@@ -60,7 +67,10 @@ pub async fn run_bundle_command(
                 #[serde(skip_serializing_if = "Option::is_none")]
                 warning: Option<String>,
             }
-            let import = upload_bundle::<ImportSummary>(client, "/v1/bundle", &file).await;
+            let import = match file.is_dir() {
+                true => increments::import_increments(client, &file).await,
+                false => upload_bundle::<ImportSummary>(client, "/v1/bundle", &file).await,
+            };
             let summary =
                 import.with_context(|| format!("cannot import the bundle {}", file.display()))?;
             let mut text = format!("Verified and imported {}.", file.display());
@@ -78,6 +88,18 @@ pub async fn run_bundle_command(
 async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64>) -> Result<u64> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().context("the path has no file name")?;
+    let file = download_bundle(client, directory, from_checkpoint).await?;
+    let byte_count = file.persist(&path)?.metadata()?.len();
+    kumo_platform::sync_directory(directory)?;
+    Ok(byte_count)
+}
+
+/// Writes a complete bundle to a synced temporary file in `directory`.
+async fn download_bundle(
+    client: &Client,
+    directory: &Path,
+    from_checkpoint: Option<u64>,
+) -> Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(directory)?;
     let request = client
         .build_request(Method::GET, "/v1/bundle")
@@ -104,9 +126,7 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
             BundleError::NotABundle => anyhow!("the response is not a kumo bundle"),
             error => error.into(),
         })?;
-    file.persist(&path)?;
-    kumo_platform::sync_directory(directory)?;
-    Ok(progress.position())
+    Ok(file)
 }
 
 /// Posts the file at `path` to `route`, and returns the response.

@@ -370,3 +370,50 @@ fn a_new_hub_serves_the_entries_around_a_gap_in_one_log() {
         });
     }
 }
+
+#[test]
+fn an_incremental_backup_has_only_new_data_and_restores_all_of_it() {
+    let mut hub = TestNode::start_founder();
+    let directory = hub.get_path("backup");
+    fs::create_dir(&directory).unwrap();
+    let [export, import] =
+        ["export", "import"].map(|verb| ["bundle", verb, directory.to_str().unwrap()]);
+    let mut files = Vec::new();
+    for operation_count in [5000, 1, 1] {
+        let items =
+            (0..operation_count).map(|index: u64| format!("item-{}", index.pow(4) % 999_983));
+        hub.write_confirmed(&Vec::from_iter(
+            items.map(|item| build_receive("south", &item, 1)),
+        ));
+        confirm_write(&hub, build_receive("north", "rice", 1));
+        let path = hub.run_json(&export)["file"].as_str().unwrap().to_owned();
+        files.push((fs::read(&path).unwrap(), path));
+    }
+    let (content, path) = &files[1];
+    assert!(5 * content.len() < files[0].0.len());
+
+    restart_wiped(&mut hub);
+    fs::remove_file(path).unwrap();
+    for arguments in [&export, &import] {
+        hub.assert_command_fails(arguments, b"", "number 000001");
+    }
+    fs::write(path, &content[..content.len() - 20]).unwrap();
+    hub.assert_command_fails(&import, b"", &format!("{path}: the bundle is truncated"));
+    fs::write(path, content).unwrap();
+    hub.run_json(&import);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    hub.wait_until_ready();
+    assert_eq!(hub.get_items("/v1/stock?site=north")[0]["quantity"], 3);
+    hub.run_json(&export);
+
+    // A hub that continues from the first file has another chain.
+    restart_wiped(&mut hub);
+    hub.run_json(&["bundle", "import", &files[0].1]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    hub.wait_until_ready();
+    for _ in 0..6 {
+        confirm_write(&hub, build_receive("north", "rice", 2));
+        hub.assert_command_fails(&export, b"", "has another chain");
+    }
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 4);
+}

@@ -1,0 +1,122 @@
+//! A backup directory: bundles of which each continues the previous one.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kumo_node::{BundleError, Node};
+use reqwest::{Body, Method};
+use serde::de::DeserializeOwned;
+use tokio_util::io::ReaderStream;
+
+use super::{BUFFER_BYTES, download_bundle};
+use crate::client::Client;
+
+/// One bundle of the directory, as its file name describes it.
+struct Increment {
+    /// Its index in the series.
+    number: usize,
+    /// The index and the hash of its last checkpoint.
+    last_index: u64,
+    last_hash: String,
+}
+
+impl Increment {
+    fn parse_name(name: &str) -> Option<Self> {
+        let (number, rest) = name.strip_suffix(".kumo")?.split_once('-')?;
+        let (last_index, last_hash) = rest.split_once('-')?;
+        let increment = Self {
+            number: number.parse().ok()?,
+            last_index: last_index.parse().ok()?,
+            last_hash: last_hash.to_owned(),
+        };
+        (increment.format_name() == name).then_some(increment)
+    }
+
+    fn format_name(&self) -> String {
+        format!(
+            "{:06}-{}-{}.kumo",
+            self.number, self.last_index, self.last_hash
+        )
+    }
+}
+
+/// Lists the bundles of `directory`, oldest first. Fails unless their numbers are consecutive.
+fn list_increments(directory: &Path) -> Result<Vec<Increment>> {
+    let mut increments = Vec::new();
+    for entry in std::fs::read_dir(directory)? {
+        increments.extend(entry?.file_name().to_str().and_then(Increment::parse_name));
+    }
+    increments.sort_by_key(|increment| increment.number);
+    for (number, increment) in increments.iter().enumerate() {
+        ensure!(
+            increment.number == number,
+            "expected the bundle with the number {number:06}, but the next one is {}",
+            increment.format_name()
+        );
+    }
+    Ok(increments)
+}
+
+/// Adds a bundle with the data that `directory` lacks. Returns its path and its size.
+pub(super) async fn export_increment(client: &Client, directory: &Path) -> Result<(PathBuf, u64)> {
+    let increments = list_increments(directory)?;
+    let previous = increments.last();
+    let file = download_bundle(
+        client,
+        directory,
+        previous.map(|previous| previous.last_index),
+    )
+    .await?;
+    let checkpoints =
+        Node::find_bundle_checkpoints(tokio::fs::File::from_std(file.reopen()?)).await?;
+    let [(_, first_hash), (last_index, last_hash)] =
+        checkpoints.context("the node stores no checkpoint yet; export to a file instead")?;
+    if let Some(previous) = previous {
+        ensure!(
+            first_hash.to_string() == previous.last_hash,
+            "the node lacks checkpoint {} of this backup, so it is behind, or has another chain or database; \
+             export on another hub, or to an empty directory",
+            previous.last_index
+        );
+    }
+    let increment = Increment {
+        number: increments.len(),
+        last_index,
+        last_hash: last_hash.to_string(),
+    };
+    let path = directory.join(increment.format_name());
+    let byte_count = file.persist(&path)?.metadata()?.len();
+    kumo_platform::sync_directory(directory)?;
+    Ok((path, byte_count))
+}
+
+/// Imports all bundles of `directory`, and returns the response.
+pub(super) async fn import_increments<T: DeserializeOwned>(
+    client: &Client,
+    directory: &Path,
+) -> Result<T> {
+    let increments = list_increments(directory)?;
+    let paths = Vec::from_iter(
+        increments
+            .iter()
+            .map(|increment| directory.join(increment.format_name())),
+    );
+    ensure!(
+        !paths.is_empty(),
+        "it is a directory without an incremental backup"
+    );
+    let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
+    let body = Body::wrap_stream(ReaderStream::with_capacity(reader, BUFFER_BYTES));
+    let upload = client.fetch_json(client.build_request(Method::POST, "/v1/bundle").body(body));
+    let copy = async {
+        match Node::concatenate_bundles(&paths, writer).await {
+            // The response says why the node stopped reading.
+            Err((_, BundleError::Io(error))) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+            result => {
+                result.map_err(|(index, error)| anyhow!("{}: {error}", paths[index].display()))
+            }
+        }
+    };
+    Ok(tokio::try_join!(copy, upload)?.1)
+}
