@@ -235,7 +235,8 @@ impl LocalWriter {
         let key = IssuedKey {
             series: writer.head().log.to_series(),
             sequences: self.next_sequence..self.next_sequence + operation_count as u64,
-            checkpoint_count: context.storage.checkpoint_count(),
+            // The reply waits for no sync, so a power loss may take any later checkpoint.
+            checkpoint_count: context.storage.history().durable_checkpoint_count(),
         };
         self.next_sequence = key.sequences.end;
         Ok(Idempotency {

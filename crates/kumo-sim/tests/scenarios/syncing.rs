@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_replica::RequestError;
+use kumo_replica::{Reply, Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteState};
 
 use crate::support::*;
@@ -137,4 +137,18 @@ fn a_flush_of_the_view_follows_the_sync_of_its_checkpoints() -> TestResult {
         .flushed_checkpoint_count;
     assert_eq!(flushed_count, get_status(&cluster, HUB).checkpoint_count);
     Ok(())
+}
+
+#[test]
+fn issuing_a_key_waits_for_no_sync() -> TestResult {
+    let mut cluster = start_with_slow_disks(0)?;
+    let write = cluster.write_operations(DEVICE, &[PUT], true)?;
+    let request = Request::IssueKey {
+        operation_count: 1,
+        body: Default::default(),
+    };
+    let reply = cluster.run_command(DEVICE, request)?;
+    assert!(matches!(reply, Ok(Reply::IssuedKey(_))), "{reply:?}");
+    assert_eq!(*cluster.get_write_state(write), WriteState::Pending);
+    finish_scenario(&mut cluster)
 }
