@@ -30,7 +30,7 @@ const ROW_STREAM_DIVISOR: u64 = 8;
 pub struct ReplayLimits {
     /// For a peer that has just connected.
     pub margin_bytes: u64,
-    /// For a confirmer, which must fetch the history anyway, and for a peer that already receives
+    /// For a confirmer with data, which must fetch the history anyway, and for a peer that already receives
     /// checkpoints, which a burst of writes must not make fast-forward.
     pub streaming_margin_bytes: u64,
 }
@@ -322,7 +322,9 @@ impl Upload {
                 && replay_bytes > min_bytes
                 && inventory.find_base_count(peer).is_some_and(is_recent)
         };
-        let max_replay_bytes = match self.is_streaming || peer.kind == LinkKind::Mesh {
+        // An empty confirmer answers no read until the end of a replay.
+        let has_confirmer_data = peer.kind == LinkKind::Mesh && peer_count > 0;
+        let max_replay_bytes = match self.is_streaming || has_confirmer_data {
             true => snapshot
                 .byte_count
                 .saturating_mul(2)
