@@ -161,11 +161,15 @@ impl FrameFile {
 
     /// Reads and verifies the frame at `offset`.
     pub fn read_frame(&self, offset: u64) -> Result<(FrameHeader, Bytes), StoreError> {
+        let header = self.read_header(offset)?;
+        Ok((header, self.read_payload(&header)?))
+    }
+
+    pub fn read_header(&self, offset: u64) -> Result<FrameHeader, StoreError> {
         let mut header_bytes = [0; HEADER_LENGTH];
         self.read_bytes(offset, &mut header_bytes)?;
         let header = self.decode_header(offset, &header_bytes)?;
-        let header = header.ok_or_else(|| self.create_damage_error(offset))?;
-        Ok((header, self.read_payload(&header)?))
+        header.ok_or_else(|| self.create_damage_error(offset))
     }
 
     pub fn create_damage_error(&self, offset: u64) -> StoreError {
@@ -173,7 +177,7 @@ impl FrameFile {
         StoreError::Damaged { path, offset }
     }
 
-    fn read_payload(&self, header: &FrameHeader) -> Result<Bytes, StoreError> {
+    pub fn read_payload(&self, header: &FrameHeader) -> Result<Bytes, StoreError> {
         let payload_length = header.payload_length as usize;
         if payload_length > READ_BUFFER_LENGTH && header.get_end() > self.get_length()? {
             return Err(self.create_damage_error(header.offset));

@@ -24,7 +24,10 @@ pub use boot_marker::{BootMarker, FileBootMarker, MAX_MARKER_LENGTH, MemoryBootM
 pub use error::StoreError;
 pub use frame::MAX_PAYLOAD_LENGTH;
 pub use fs::{DiskFileSystem, FileSystem, MemoryFileSystem};
-pub use history::{BackfillJob, BackfillResult, CertifiedHeader, HistoryReader, HistoryRecord};
+pub use history::{
+    BackfillJob, BackfillResult, CertifiedHeader, CompactionJob, CompactionResult, HistoryReader,
+    HistoryRecord,
+};
 pub use removed_files::RemovedFiles;
 pub use report::{DamagedRange, RecoveryReport};
 pub use storage::{MirrorFilter, Storage, StorageConfig, StorageStamp};

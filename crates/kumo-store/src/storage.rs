@@ -20,7 +20,8 @@ pub use self::stamp::StorageStamp;
 use crate::error::StoreError;
 use crate::fs::FileSystem;
 use crate::history::{
-    BackfillJob, BackfillResult, History, HistoryReader, HistoryRecord, SegmentLimits,
+    BackfillJob, BackfillResult, CompactionJob, CompactionResult, History, HistoryReader,
+    HistoryRecord, SegmentLimits,
 };
 use crate::removed_files::RemovedFiles;
 use crate::report::RecoveryReport;
@@ -403,6 +404,19 @@ impl Storage {
     /// Removes checkpoints before `first_index`, in whole segments.
     pub fn prune_history(&mut self, first_index: u64) -> Result<RemovedFiles, StoreError> {
         self.run_write(|storage| storage.history.prune(first_index))
+    }
+
+    /// Returns a job that compacts old history, if some is due and no such job is outstanding. Nothing is pruned meanwhile.
+    pub fn begin_history_compaction(&mut self) -> Option<CompactionJob> {
+        self.history.begin_compaction()
+    }
+
+    /// Replaces the segments that a job has compacted.
+    pub fn finish_history_compaction(
+        &mut self,
+        result: CompactionResult,
+    ) -> Result<RemovedFiles, StoreError> {
+        self.run_write(|storage| storage.history.finish_compaction(result))
     }
 
     /// The value of the record `key`. Records are kept in memory too.

@@ -3,7 +3,7 @@
 use std::any::Any;
 
 use kumo_log::{Hash, pack::Pack};
-use kumo_store::{BackfillResult, SpillResult};
+use kumo_store::{BackfillResult, CompactionResult, SpillResult};
 use kumo_sync::topology::LinkId;
 
 /// Long work that has no access to the replica.
@@ -28,6 +28,9 @@ pub(crate) enum JobOutput {
     /// The job only dropped a value.
     Dropped,
     Spill(SpillResult),
+    HistoryCompaction(CompactionResult),
+    /// The old checkpoints that the peer of this link has requested.
+    HistoryReply(LinkId, Vec<kumo_sync::replication::CheckpointItem>),
     /// Old checkpoints from this link were written.
     Backfill(LinkId, BackfillResult),
     /// The proof, if its branch contradicts the history.

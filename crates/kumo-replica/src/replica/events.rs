@@ -155,6 +155,13 @@ impl Replica {
             JobOutput::BranchComparison(result) => {
                 (self.forks).finish_comparison(context, &self.view, result)
             }
+            JobOutput::HistoryCompaction(result) => {
+                (self.maintenance).finish_compaction(&mut context.storage, &mut context.env, result)
+            }
+            JobOutput::HistoryReply(link, items) => {
+                self.history_repair
+                    .send_history_reply(&mut context.peers, link, items)
+            }
             JobOutput::Spill(result) => {
                 self.maintenance
                     .finish_spill(&mut context.storage, &mut context.env, result)

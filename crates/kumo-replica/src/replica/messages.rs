@@ -13,9 +13,8 @@ use kumo_sync::{
 
 use super::Replica;
 use crate::{
-    context::records::RecordKind,
-    fleet::links::handle_genesis,
-    replication::history_repair::{handle_history_request, is_history_source},
+    context::records::RecordKind, fleet::links::handle_genesis,
+    replication::history_repair::is_history_source,
 };
 
 /// The body of a [`Message::Topic`], with the memory limit of its sender.
@@ -112,9 +111,9 @@ impl Replica {
                     .handle_pack_request(&mut context.peers, &self.writer, link, hash)
             }
             Message::Pack(pack) if is_member => self.confirmation.handle_pack(pack),
-            Message::HistoryRequest(indexes) if is_member => {
-                handle_history_request(&context.storage, &mut context.peers, link, indexes)
-            }
+            Message::HistoryRequest(indexes) if is_member => self
+                .history_repair
+                .handle_history_request(context, link, indexes),
             Message::History(items)
                 if (context.peers.get(link)).is_some_and(|peer| {
                     is_history_source(&context.storage, peer, &context.env.key())

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use kumo_chain::{ChainState, ConfirmerSet, Role};
 use kumo_log::{Hash, PublicKey};
-use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
+use kumo_store::{BackfillJob, BackfillResult, HistoryReader, HistoryRecord, StoreError};
 use kumo_sync::replication::TopicMessage;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
@@ -79,6 +79,8 @@ pub(crate) struct HistoryRepair {
     gap_query: HistoryGapQuery,
     /// Set if the last request was for a result of `gap_query`.
     reported_range: Option<StoredRange>,
+    /// The links whose reply a job is reading.
+    served_links: BTreeSet<LinkId>,
 }
 
 impl HistoryRepair {
@@ -301,6 +303,43 @@ impl HistoryRepair {
         }
     }
 
+    /// Reads the reply in a job, since compacted checkpoints must be rebuilt. A link with a full queue, or with such
+    /// a job, gets no reply.
+    pub fn handle_history_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        indexes: Range<u64>,
+    ) {
+        if context
+            .peers
+            .get(link)
+            .is_some_and(Peer::has_reply_capacity)
+            && self.served_links.insert(link)
+        {
+            let history = context.storage.history().clone();
+            // A checkpoint that is committed meanwhile may follow the peer's removal.
+            let indexes = if indexes.end <= history.checkpoint_count() {
+                indexes
+            } else {
+                0..0
+            };
+            context.env.start_urgent_job(move || {
+                JobOutput::HistoryReply(link, read_history_reply(&history, indexes))
+            });
+        }
+    }
+
+    pub fn send_history_reply(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        self.served_links.remove(&link);
+        peers.send(link, &Message::History(items));
+    }
+
     pub fn handle_history(
         &mut self,
         storage: &mut ChainStorage,
@@ -428,22 +467,14 @@ fn rank_sources(context: &Context, indexes: &Range<u64>) -> SourceSelector<bool>
     SourceSelector::with_priorities(&context.peers, candidates)
 }
 
-/// Replies with the readable end of `indexes`. A link with a full queue gets no reply.
-pub(crate) fn handle_history_request(
-    storage: &ChainStorage,
-    peers: &mut Peers,
-    link: LinkId,
-    indexes: Range<u64>,
-) {
-    if !peers.get(link).is_some_and(Peer::has_reply_capacity) {
-        return;
-    }
+/// Reads one reply with the readable end of `indexes`.
+fn read_history_reply(history: &HistoryReader, indexes: Range<u64>) -> Vec<CheckpointItem> {
     let (mut items, mut byte_count, mut certificate_offset) = (Vec::new(), 0, 0);
     for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
         if byte_count >= REPLY_BYTES {
             break;
         }
-        let Ok(record) = storage.history().read_record(index) else {
+        let Ok(record) = history.read_record(index) else {
             break;
         };
         let is_needed = byte_count >= certificate_offset || record.checkpoint.has_effects();
@@ -461,7 +492,7 @@ pub(crate) fn handle_history_request(
         });
     }
     items.reverse();
-    peers.send(link, &Message::History(items));
+    items
 }
 
 fn prepare_backfill(

@@ -256,6 +256,8 @@ fn a_former_confirmer_with_the_only_intact_history_keeps_it_without_an_operator(
     run_seconds(&mut cluster, 10)?;
     let has_first_checkpoints = |cluster: &Cluster, hub| {
         let history = cluster.get_storage(hub).unwrap().history();
+        // A decoded block outlasts damage to its file.
+        history.close_cached_segments();
         (0..2).all(|index| history.read_record(index).is_ok())
     };
     for hub in hubs {

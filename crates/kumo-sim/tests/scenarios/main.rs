@@ -12,6 +12,7 @@ mod fast_forward;
 mod fleet_status;
 mod floods;
 mod full_disk;
+mod history_compaction;
 mod history_repair;
 mod hub_changes;
 mod identity;

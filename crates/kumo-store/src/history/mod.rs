@@ -3,6 +3,8 @@
 //! Each segment starts with the chain state before its first checkpoint. Opening therefore replays
 //! one segment, pruning removes whole files, and a fast-forward is just a new segment.
 
+mod block;
+mod compaction;
 mod reader;
 mod rebuild;
 mod recovery;
@@ -12,7 +14,6 @@ use std::sync::Arc;
 
 use kumo_chain::ChainState;
 use kumo_log::{Hash, codec, pack};
-use parking_lot::RwLock;
 
 use crate::blob::{TEMPORARY_SUFFIX, write_frames_atomically};
 use crate::error::{IoContext, StoreError};
@@ -20,10 +21,10 @@ use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
 use crate::removed_files::RemovedFiles;
 use crate::sync_job::{SyncPoint, SyncTarget};
+pub use compaction::{CompactionJob, CompactionResult};
 pub use reader::HistoryReader;
-use reader::OpenSegment;
 pub use segment::{CertifiedHeader, HistoryRecord};
-use segment::{DIRECTORY, STATE_FRAME, SegmentInfo, SegmentKind};
+use segment::{DIRECTORY, OpenSegment, STATE_FRAME, SegmentInfo, SegmentKind};
 
 /// A segment is at least this many times as large as the chain state that starts it.
 const MIN_SEGMENT_TO_STATE_RATIO: u64 = 4;
@@ -49,6 +50,7 @@ pub(crate) struct History {
     has_unsynced_directory: bool,
     /// Whether a job is writing a segment, possibly under the name of one that pruning would remove.
     is_backfilling: bool,
+    is_compacting: bool,
     /// The last hash of the chain state that [`Self::prepare_restart`] wrote, its file and its length.
     prepared_segment: Option<(Hash, FrameFile, u64)>,
 }
@@ -214,7 +216,7 @@ impl History {
     /// whose chain state is durable stays, with everything after it.
     pub fn prune(&mut self, first_index: u64) -> Result<RemovedFiles, StoreError> {
         let mut catalog = self.reader.catalog.lock();
-        let limit = if self.is_backfilling {
+        let limit = if self.is_backfilling || self.is_compacting {
             0
         } else {
             first_index.min(self.durable_state_index)
@@ -236,7 +238,9 @@ impl History {
         let segments = self.reader.catalog.lock().segments.clone();
         for info in segments.iter().rev() {
             let path = info.format_path();
-            if info.indexes.start > index {
+            if info.indexes.start > index
+                || (info.kind == SegmentKind::Compacted && info.indexes.end > index)
+            {
                 let renaming = file_system.rename_file(&path, &format!("{path}.damaged"));
                 renaming.context("rename", &path)?;
             } else if info.indexes.contains(&index) {
@@ -338,8 +342,8 @@ impl History {
         (file_system.rename_file(copy.get_path(), &path)).context("rename", copy.get_path())?;
         // From here on, an append to the deleted file would be lost unnoticed.
         let file = FrameFile::open(file_system, &path).map_err(StoreError::into_stopped)?;
-        let rows = RwLock::new(active.rows.read().clone());
-        self.reader.catalog.lock().active = Some(Arc::new(OpenSegment { file, rows }));
+        let rows = active.rows.read().clone();
+        self.reader.catalog.lock().active = Some(OpenSegment::new(file, rows));
         (SyncTarget::Directory(DIRECTORY).sync(file_system)).map_err(StoreError::into_stopped)
     }
 
@@ -405,8 +409,7 @@ impl History {
             None => self.write_state(&path, chain)?,
         };
         info.byte_count = byte_count;
-        let rows = RwLock::default();
-        let active = Arc::new(OpenSegment { file, rows });
+        let active = OpenSegment::new(file, Vec::new());
         let mut catalog = self.reader.catalog.lock();
         catalog.segments.push(info.clone());
         catalog.active = Some(Arc::clone(&active));

@@ -6,15 +6,19 @@ use std::sync::Arc;
 
 use kumo_chain::ChainState;
 use kumo_log::Hash;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
-use super::segment::{self, CertifiedHeader, HistoryRecord, IndexRow, SegmentInfo, SegmentKind};
+use super::segment::{
+    self, CertifiedHeader, HistoryRecord, IndexRow, OpenSegment, SegmentInfo, SegmentKind,
+};
 use crate::error::StoreError;
 use crate::frame::FrameFile;
 use crate::fs::FileSystem;
 
 /// The number of sealed segments that stay open and indexed.
 const CACHED_SEGMENT_COUNT: usize = 4;
+/// The log ids and hashes that a block omits, if each entry has its own log update.
+const OMITTED_BYTES_PER_ENTRY: u64 = 64;
 
 /// Reads confirmed checkpoints from any thread. It sees each one as soon as it is committed.
 ///
@@ -39,12 +43,10 @@ pub(super) struct Catalog {
     pub first_visible_index: u64,
     pub checkpoint_count: u64,
     pub durable_checkpoint_count: u64,
-}
-
-#[derive(Debug)]
-pub(super) struct OpenSegment {
-    pub file: FrameFile,
-    pub rows: RwLock<Vec<IndexRow>>,
+    /// The number of finished compactions.
+    pub compaction_count: u64,
+    /// The last chain state that was read within a segment that stores none. A replay reads ascending ones.
+    replayed_state: Option<ChainState>,
 }
 
 impl Catalog {
@@ -101,13 +103,12 @@ impl HistoryReader {
 
     /// Reads a checkpoint with its pack.
     pub fn read_record(&self, index: u64) -> Result<HistoryRecord, StoreError> {
-        self.read_with(index, segment::read_record)
+        self.read_with(index, OpenSegment::read_record)
     }
 
     /// Reads a checkpoint without its pack.
     pub fn read_header(&self, index: u64) -> Result<CertifiedHeader, StoreError> {
-        let read = |file: &FrameFile, offset| Ok(segment::read_header(file, offset)?.0);
-        self.read_with(index, read)
+        self.read_with(index, OpenSegment::read_header)
     }
 
     /// Returns the index of the checkpoint that confirms the entry at `position` of the order, or
@@ -146,15 +147,30 @@ impl HistoryReader {
     /// the nearest stored state.
     pub fn read_chain_state(&self, checkpoint_count: u64) -> Result<ChainState, StoreError> {
         let mut chain = self.read_stored_state(checkpoint_count)?;
+        let counts = chain.checkpoint_count()..=checkpoint_count;
+        let replayed_state = self.catalog.lock().replayed_state.clone();
+        chain = replayed_state
+            .filter(|state| counts.contains(&state.checkpoint_count()))
+            .unwrap_or(chain);
         for index in chain.checkpoint_count()..checkpoint_count {
             let next = chain.apply(&self.read_header(index)?.0);
             chain = next.map_err(|error| StoreError::new_invalid_checkpoint(index, error))?;
         }
+        let mut catalog = self.catalog.lock();
+        let lacks_state = |info: &SegmentInfo| {
+            matches!(info.kind, SegmentKind::Backfilled | SegmentKind::Compacted)
+                && info.indexes.contains(&checkpoint_count)
+        };
+        catalog.replayed_state = catalog
+            .segments
+            .iter()
+            .any(lacks_state)
+            .then(|| chain.clone());
         Ok(chain)
     }
 
-    /// Estimates the bytes that the checkpoints in `indexes` take on disk. Exact for whole
-    /// segments and for the active one; otherwise interpolated, so that it reads no file.
+    /// Estimates the bytes that the checkpoints in `indexes` take on disk before compaction. It interpolates within
+    /// each segment but the active one, so that it reads no file.
     pub fn estimate_byte_count(&self, indexes: Range<u64>) -> u64 {
         let catalog = self.catalog.lock();
         let estimate_offset = |info: &SegmentInfo, index: u64| {
@@ -166,7 +182,17 @@ impl HistoryReader {
                     row.map_or(info.byte_count, |row| row.offset)
                 }
                 _ => {
-                    info.byte_count * record_count / (info.indexes.end - info.indexes.start).max(1)
+                    let entry_count = info.positions.end.saturating_sub(info.positions.start);
+                    let omitted_bytes = match info.kind {
+                        SegmentKind::Compacted => {
+                            entry_count.saturating_mul(OMITTED_BYTES_PER_ENTRY)
+                        }
+                        _ => 0,
+                    };
+                    info.byte_count
+                        .saturating_add(omitted_bytes)
+                        .saturating_mul(record_count)
+                        / (info.indexes.end - info.indexes.start).max(1)
                 }
             }
         };
@@ -229,6 +255,7 @@ impl HistoryReader {
 
     /// Returns the newest intact stored state of at most `checkpoint_count` checkpoints.
     fn read_stored_state(&self, checkpoint_count: u64) -> Result<ChainState, StoreError> {
+        let compaction_count = self.catalog.lock().compaction_count;
         let mut segments = self.catalog.lock().segments.clone();
         segments.retain(|info| info.indexes.start <= checkpoint_count);
         for info in segments.iter().rev() {
@@ -245,6 +272,9 @@ impl HistoryReader {
                 return Ok(chain);
             }
         }
+        if self.catalog.lock().compaction_count != compaction_count {
+            return self.read_stored_state(checkpoint_count);
+        }
         let index = checkpoint_count.saturating_sub(1);
         Err(StoreError::MissingCheckpoint { index })
     }
@@ -252,20 +282,20 @@ impl HistoryReader {
     fn read_with<T>(
         &self,
         index: u64,
-        read: impl Fn(&FrameFile, u64) -> Result<T, StoreError>,
+        read: fn(&OpenSegment, IndexRow) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         if index < self.catalog.lock().first_visible_index {
             return Err(StoreError::MissingCheckpoint { index });
         }
-        let mut damage = None;
+        let (mut damage, compaction_count) = (None, self.catalog.lock().compaction_count);
         for candidate in self.find_segments(|info| info.indexes.contains(&index)) {
             let info = candidate.0.clone();
             let location = self.open_segment(candidate)?.and_then(|segment| {
                 let rows = segment.rows.read();
                 let row_index = rows.binary_search_by_key(&index, |row| row.index).ok()?;
-                Some((segment.file.clone(), rows[row_index].offset))
+                Some((Arc::clone(&segment), rows[row_index]))
             });
-            match location.map(|(file, offset)| read(&file, offset)) {
+            match location.map(|(segment, row)| read(&segment, row)) {
                 Some(Err(error @ StoreError::Damaged { .. })) => damage = Some(error),
                 Some(result) => return result,
                 None => {
@@ -275,6 +305,10 @@ impl HistoryReader {
             }
         }
         let mut catalog = self.catalog.lock();
+        if catalog.compaction_count != compaction_count {
+            drop(catalog);
+            return self.read_with(index, read);
+        }
         let mut segments = catalog.segments.iter();
         // The segment may have been pruned during the read.
         match damage.filter(|_| segments.any(|info| info.indexes.contains(&index))) {
@@ -311,8 +345,8 @@ impl HistoryReader {
             Err(error) if error.is_not_found() => return Ok(None),
             file => file?,
         };
-        let rows = RwLock::new(segment::build_index(&file, &info.indexes)?);
-        let segment = Arc::new(OpenSegment { file, rows });
+        let rows = segment::build_index(&file, &info.indexes)?;
+        let segment = OpenSegment::new(file, rows);
         let mut catalog = self.catalog.lock();
         catalog.cache_segment(path, Arc::clone(&segment));
         Ok(Some(segment))

@@ -1,12 +1,15 @@
 //! Opens the history: replays the segments after the newest intact chain state.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kumo_chain::ChainState;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
-use super::reader::{Catalog, OpenSegment};
-use super::segment::{self, BODY_FRAME, DIRECTORY, IndexRow, SegmentInfo, SegmentKind};
+use super::reader::Catalog;
+use super::segment::{
+    self, BODY_FRAME, DIRECTORY, IndexRow, OpenSegment, SegmentInfo, SegmentKind,
+};
 use super::{History, HistoryReader, SegmentLimits};
 use crate::blob::TEMPORARY_SUFFIX;
 use crate::error::{IoContext, StoreError};
@@ -72,6 +75,7 @@ impl History {
             has_unsynced_records: false,
             has_unsynced_directory: false,
             is_backfilling: false,
+            is_compacting: false,
             prepared_segment: None,
         })
     }
@@ -126,6 +130,9 @@ impl Recovery<'_> {
         let Some(chain) = chain else {
             return self.quarantine_file(file.get_path(), is_active);
         };
+        if info.kind == SegmentKind::Compacted {
+            return self.replay_compacted_segment(file, info, chain);
+        }
         let replay = replay_frames(&file, chain, self.durable_count.max(info.indexes.end))?;
         info.indexes.end = replay.chain.checkpoint_count();
         info.positions.end = replay.chain.confirmed_length();
@@ -157,10 +164,36 @@ impl Recovery<'_> {
             true => first_unsynced.map_or(info.byte_count, |row| row.offset),
             false => 0,
         })?;
-        let rows = RwLock::new(replay.rows);
-        self.catalog.active = Some(Arc::new(OpenSegment { file, rows }));
+        self.catalog.active = Some(OpenSegment::new(file, replay.rows));
         self.catalog.segments.push(info);
         Ok(())
+    }
+
+    /// Extends `chain` by all of a compacted segment, or else by none of it. Every later chain state is lost.
+    fn replay_compacted_segment(
+        &mut self,
+        file: FrameFile,
+        info: SegmentInfo,
+        mut chain: ChainState,
+    ) -> Result<(), StoreError> {
+        let rows = segment::build_index(&file, &info.indexes)?;
+        let segment = OpenSegment::new(file, Vec::new());
+        for row in rows {
+            let (checkpoint, certificate) = match segment.read_header(row) {
+                Err(StoreError::Damaged { .. }) => break,
+                header => header?,
+            };
+            let Ok(next_chain) = chain.apply(&checkpoint) else {
+                break;
+            };
+            chain = next_chain;
+            if chain.checkpoint_count() == info.indexes.end && certificate.is_some() {
+                self.chain = Some(chain);
+                self.catalog.segments.push(info);
+                return Ok(());
+            }
+        }
+        self.quarantine_file(segment.file.get_path(), false)
     }
 
     fn seal_segment(&mut self, file: &FrameFile, mut info: SegmentInfo) -> Result<(), StoreError> {
@@ -199,7 +232,31 @@ fn list_segments(file_system: &dyn FileSystem) -> Result<Vec<SegmentInfo>, Store
         segments.extend(SegmentInfo::parse_name(&entry.name, entry.length));
     }
     segments.sort_by_key(SegmentInfo::get_sort_key);
+    remove_compacted_sources(file_system, &mut segments)?;
     Ok(segments)
+}
+
+/// Finishes each compaction that a crash interrupted. A backfilled segment stays, since it may replace a damaged block.
+fn remove_compacted_sources(
+    file_system: &dyn FileSystem,
+    segments: &mut Vec<SegmentInfo>,
+) -> Result<(), StoreError> {
+    let compacted = segments
+        .iter()
+        .filter(|info| info.kind == SegmentKind::Compacted);
+    let ends = BTreeMap::from_iter(compacted.map(|info| (info.indexes.start, info.indexes.end)));
+    let is_source = |SegmentInfo { kind, indexes, .. }: &mut SegmentInfo| {
+        let previous = ends.range(..=indexes.start).next_back();
+        *kind == SegmentKind::Sealed
+            && !indexes.is_empty()
+            && previous.is_some_and(|(_, end)| indexes.end <= *end)
+    };
+    for info in segments.extract_if(.., is_source) {
+        let path = info.format_path();
+        (file_system.sync_directory(DIRECTORY)).context("sync", DIRECTORY)?;
+        file_system.remove_file(&path).context("remove", &path)?;
+    }
+    Ok(())
 }
 
 /// Returns the index in `segments` of the last one with an intact chain state, and that state.

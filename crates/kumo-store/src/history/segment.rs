@@ -1,11 +1,14 @@
 //! One history file: its name, its frames and its index.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint};
 use kumo_log::{SignedHead, codec};
+use parking_lot::{Mutex, RwLock};
 
+use super::block::{Block, list_lengths};
 use crate::error::StoreError;
 use crate::frame::{FrameBuffer, FrameFile, FrameScanner, Scanned};
 
@@ -16,6 +19,8 @@ pub(super) const STATE_FRAME: u8 = 3;
 pub(super) const HEADER_FRAME: u8 = 4;
 /// The frame kind that follows each header: the audit signatures, then the pack.
 pub(super) const BODY_FRAME: u8 = 5;
+/// The frame kind whose payload is a [`Block`], in place of many headers and bodies.
+pub(super) const BLOCK_FRAME: u8 = 8;
 
 /// A checkpoint, and the certificate that names it if there is one.
 pub type CertifiedHeader = (Checkpoint, Option<Certificate>);
@@ -49,7 +54,9 @@ impl HistoryRecord {
 pub(super) struct IndexRow {
     pub index: u64,
     pub confirmed_length: u64,
+    /// The offset of its header, or of its block.
     pub offset: u64,
+    is_in_block: bool,
 }
 
 impl IndexRow {
@@ -58,6 +65,7 @@ impl IndexRow {
             index: checkpoint.index,
             confirmed_length: checkpoint.confirmed_length,
             offset,
+            is_in_block: false,
         }
     }
 }
@@ -68,6 +76,8 @@ pub(super) enum SegmentKind {
     Backfilled,
     /// Immutable and synced.
     Sealed,
+    /// Immutable, mostly in blocks, and only sometimes with a chain state.
+    Compacted,
     /// Appended to. Its end may be torn.
     Active,
 }
@@ -104,6 +114,7 @@ impl SegmentInfo {
             SegmentKind::Active => format!("{start}.active"),
             SegmentKind::Sealed => format!("{start}-{end}.sealed"),
             SegmentKind::Backfilled => format!("{start}-{end}.backfilled"),
+            SegmentKind::Compacted => format!("{start}-{end}.compacted"),
         }
     }
 
@@ -115,6 +126,7 @@ impl SegmentInfo {
             ("active", [_, _]) => (SegmentKind::Active, &numbers[..]),
             ("sealed", [_, _, _, _]) => (SegmentKind::Sealed, &numbers[2..]),
             ("backfilled", [_, _, _, _]) => (SegmentKind::Backfilled, &numbers[2..]),
+            ("compacted", [_, _, _, _]) => (SegmentKind::Compacted, &numbers[2..]),
             _ => return None,
         };
         Some(Self {
@@ -130,21 +142,61 @@ impl SegmentInfo {
     }
 }
 
+/// The file and the index of a segment.
+#[derive(Debug)]
+pub(super) struct OpenSegment {
+    pub file: FrameFile,
+    pub rows: RwLock<Vec<IndexRow>>,
+    /// The block that was read last, and its offset.
+    block: Mutex<Option<(u64, Block)>>,
+}
+
+impl OpenSegment {
+    pub fn new(file: FrameFile, rows: Vec<IndexRow>) -> Arc<Self> {
+        let (rows, block) = (RwLock::new(rows), Mutex::default());
+        Arc::new(Self { file, rows, block })
+    }
+
+    pub fn read_record(&self, row: IndexRow) -> Result<HistoryRecord, StoreError> {
+        if !row.is_in_block {
+            return read_record(&self.file, row.offset);
+        }
+        let mut cached = self.block.lock();
+        if cached
+            .as_ref()
+            .is_none_or(|(offset, _)| *offset != row.offset)
+        {
+            let (_, payload) = self.file.read_frame(row.offset)?;
+            *cached = Block::decode(&payload).map(|block| (row.offset, block));
+        }
+        let record = cached
+            .as_mut()
+            .and_then(|(_, block)| block.read_record(row.index));
+        record
+            .cloned()
+            .ok_or_else(|| self.file.create_damage_error(row.offset))
+    }
+
+    pub fn read_header(&self, row: IndexRow) -> Result<CertifiedHeader, StoreError> {
+        match row.is_in_block {
+            true => (self.read_record(row)).map(|record| (record.checkpoint, record.certificate)),
+            false => Ok(read_header(&self.file, row.offset)?.0),
+        }
+    }
+}
+
 pub(super) fn decode_header(payload: &[u8]) -> Option<CertifiedHeader> {
     codec::decode_within("checkpoint header", payload, codec::MemoryLimit::Unlimited).ok()
 }
 
 /// Reads the header at `offset`, and returns it with the offset of its body.
-pub(super) fn read_header(
-    file: &FrameFile,
-    offset: u64,
-) -> Result<(CertifiedHeader, u64), StoreError> {
+fn read_header(file: &FrameFile, offset: u64) -> Result<(CertifiedHeader, u64), StoreError> {
     let (frame, payload) = file.read_frame(offset)?;
     let header = decode_header(&payload).ok_or_else(|| file.create_damage_error(offset))?;
     Ok((header, frame.get_end()))
 }
 
-pub(super) fn read_record(file: &FrameFile, offset: u64) -> Result<HistoryRecord, StoreError> {
+fn read_record(file: &FrameFile, offset: u64) -> Result<HistoryRecord, StoreError> {
     let ((checkpoint, certificate), body_offset) = read_header(file, offset)?;
     let (_, body) = file.read_frame(body_offset)?;
     let (audit_signatures, pack) = codec::decode_prefix("audit signatures", &body)
@@ -159,11 +211,16 @@ pub(super) fn read_record(file: &FrameFile, offset: u64) -> Result<HistoryRecord
 
 /// Reads the chain state at the start of a segment, or `None` if it is torn or damaged.
 pub(super) fn read_state(file: &FrameFile) -> Result<Option<ChainState>, StoreError> {
-    match file.read_frame(0) {
-        Ok((frame, payload)) if frame.kind == STATE_FRAME => {
+    let payload = file.read_header(0).and_then(|frame| {
+        (frame.kind == STATE_FRAME)
+            .then(|| file.read_payload(&frame))
+            .transpose()
+    });
+    match payload {
+        Ok(Some(payload)) => {
             Ok(codec::decode_within("chain state", &payload, codec::MemoryLimit::Unlimited).ok())
         }
-        Ok(_) | Err(StoreError::Damaged { .. }) => Ok(None),
+        Ok(None) | Err(StoreError::Damaged { .. }) => Ok(None),
         Err(error) => Err(error),
     }
 }
@@ -176,13 +233,28 @@ pub(super) fn build_index(
     let mut rows = Vec::new();
     let mut scanner = FrameScanner::new(file)?;
     while let Some(scanned) = scanner.scan_next()? {
-        if let Scanned::Frame(frame) = scanned
-            && frame.kind == HEADER_FRAME
+        let Scanned::Frame(frame) = scanned else {
+            continue;
+        };
+        if frame.kind == HEADER_FRAME
             && let Some((checkpoint, _)) = scanner.read_payload(&frame)?.and_then(decode_header)
-            && indexes.contains(&checkpoint.index)
         {
             rows.push(IndexRow::new(&checkpoint, frame.offset));
+        } else if frame.kind == BLOCK_FRAME
+            && let Some(lengths) = scanner.read_payload(&frame)?.and_then(list_lengths)
+        {
+            rows.extend(
+                lengths
+                    .into_iter()
+                    .map(|(index, confirmed_length)| IndexRow {
+                        index,
+                        confirmed_length,
+                        offset: frame.offset,
+                        is_in_block: true,
+                    }),
+            );
         }
     }
+    rows.retain(|row| indexes.contains(&row.index));
     Ok(rows)
 }

@@ -1,5 +1,6 @@
 //! Tests of `Storage` on the in-memory file system, with crashes and damage.
 
+mod compaction;
 mod crash;
 mod damage;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
