@@ -91,6 +91,13 @@ pub struct Table {
     has_header: bool,
 }
 
+/// Returns the `columns` of `items` as one table.
+pub fn format_table(columns: &'static [&'static str], items: &[Value]) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    Table::new(columns).write_rows(&mut bytes, items)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
 impl Table {
     /// Creates a table that shows the fields named in `columns`.
     pub fn new(columns: &'static [&'static str]) -> Self {

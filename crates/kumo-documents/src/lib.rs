@@ -3,7 +3,14 @@
 //! Nothing here writes. A function checks a document against a view, and returns a draft: the operations that record
 //! it. The caller reviews those, and saves them as any other write.
 
+pub mod amendment;
 pub mod import;
 mod lists;
 mod names;
+pub mod report;
 pub mod spreadsheet;
+pub mod stocktake;
+pub mod waybill;
+
+pub use lists::collect_items;
+pub use names::normalize_name;

@@ -4,6 +4,7 @@ use kumo_ledger::query::{Page, PageRequest, QueryError};
 
 const PAGE_ITEM_COUNT: usize = 10_000;
 
+/// Returns the items of every page that `read_page` gives.
 pub fn collect_items<T>(
     read_page: impl Fn(PageRequest<'_>) -> Result<Page<T>, QueryError>,
 ) -> Result<Vec<T>, QueryError> {

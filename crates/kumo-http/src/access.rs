@@ -10,12 +10,14 @@ use axum::response::IntoResponse;
 use subtle::ConstantTimeEq;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::accounts::{Account, Scope};
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_CONCURRENT_REQUESTS;
+use super::scopes::check_scope;
 use super::server::ConnectionAuthentication;
 use super::state::ApiState;
 
-/// Passes on only requests that carry the node's token and come from no other web origin.
+/// Passes on only requests that their token allows, and that come from no other web origin.
 ///
 /// A browser never adds the token by itself and no response has CORS headers, so the origin check
 /// is a second barrier, for a page that has obtained the token.
@@ -25,11 +27,12 @@ pub async fn admit_request(
     next: Next,
 ) -> ApiResult {
     check_origin(request.headers())?;
-    check_token(request.headers(), &state.token)?;
+    let account = find_account(request.headers(), &state)?;
     if let Some(connection) = request.extensions().get::<ConnectionAuthentication>() {
         connection.record_token();
     }
     let _permit = state.acquire_permit()?;
+    let request = check_scope(&state, account, request).await?;
     let (start, method, uri) = (
         Instant::now(),
         request.method().clone(),
@@ -86,14 +89,28 @@ fn check_origin(headers: &HeaderMap) -> ApiResult<()> {
     }
 }
 
-fn check_token(headers: &HeaderMap, expected_token: &str) -> ApiResult<()> {
+fn find_account(headers: &HeaderMap, state: &ApiState) -> ApiResult<Account> {
     let token = (headers.get(header::AUTHORIZATION))
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, token)| token.trim());
     let message = match token {
-        Some(token) if token.as_bytes().ct_eq(expected_token.as_bytes()).into() => return Ok(()),
-        Some(_) => "the bearer token differs from the file api-token in the node's data directory",
+        Some(token) if token.as_bytes().ct_eq(state.token.as_bytes()).into() => {
+            return Ok(Account {
+                name: String::new(),
+                scope: Scope::Owner,
+            });
+        }
+        Some(token) => match state
+            .accounts
+            .lock()
+            .find_account(token, kumo_platform::read_boot_clock())
+        {
+            Some(account) => return Ok(account),
+            None => {
+                "the bearer token differs from the file api-token in the node's data directory, and belongs to no account or session"
+            }
+        },
         None => "header `Authorization: Bearer TOKEN` is missing",
     };
     Err(ApiError::new(

@@ -1,5 +1,6 @@
 //! Drafts of imports: the operations that a CSV file or a workbook stands for.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,6 +12,7 @@ use kumo_ledger::query::QueryError;
 use kumo_node::Node;
 use kumo_view::{ViewError, ViewReader};
 
+use crate::accounts::{Account, Scope};
 use crate::audit::read_page;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BULK_LINE_COUNT, MAX_FILE_BYTES, MAX_PAGE_LIMIT};
@@ -34,6 +36,7 @@ pub fn convert_document_error(error: anyhow::Error) -> ApiError {
 pub async fn draft_import(
     State(state): State<ApiState>,
     PathParameter(kind): PathParameter,
+    Extension(account): Extension<Account>,
     parameters: ApiResult<Parameters<FileOptions>>,
     body: Body,
 ) -> ApiResult {
@@ -51,7 +54,15 @@ pub async fn draft_import(
             let parse_file =
                 move || StockFile::parse(&bytes, &options).map_err(convert_document_error);
             let file = Cost::Heavy.run(parse_file).await?;
-            return draft_stock(&state.node, reader, file, kind == "delivery").await;
+            let roles = reader
+                .chain()
+                .membership()
+                .get_roles(&state.node.public_key());
+            let policy = StockPolicy {
+                is_repeat_allowed: kind == "delivery",
+                is_admin: roles.contains(Role::Admin) && account.scope != Scope::Clerk,
+            };
+            return draft_stock(&state.node, reader, file, policy).await;
         }
         _ => {
             return Err(ApiError::not_found(format!(
@@ -69,16 +80,11 @@ async fn draft_stock(
     node: &Node,
     reader: ViewReader,
     file: StockFile,
-    is_repeat_allowed: bool,
+    policy: StockPolicy,
 ) -> ApiResult {
-    let unmarked_entries = match is_repeat_allowed {
+    let unmarked_entries = match policy.is_repeat_allowed {
         true => Vec::new(),
         false => list_unmarked_entries(node, &reader, file.find_only_site()).await?,
-    };
-    let roles = reader.chain().membership().get_roles(&node.public_key());
-    let policy = StockPolicy {
-        is_repeat_allowed,
-        is_admin: roles.contains(Role::Admin),
     };
     respond_with_draft(reader, move |rows| {
         file.build_draft(rows, &unmarked_entries, policy)

@@ -25,8 +25,12 @@ pub struct StockRowFilter {
     site: Option<String>,
     /// Only this item.
     item: Option<String>,
-    /// Only rows whose item and lot contain all these words, in any case.
+    /// Only rows whose item, lot, name and barcode contain all these words, in any case.
     search: Option<String>,
+    /// Only rows whose lot expires on this day, as `YYYY-MM-DD`, or earlier. It excludes `needs_recount` and `emptied`.
+    #[serde(default, deserialize_with = "crate::request::deserialize_from_text")]
+    #[param(value_type = Option<String>)]
+    expires_by: Option<jiff::civil::Date>,
     /// With `true`, only rows that must be counted again.
     #[serde(default)]
     needs_recount: bool,
@@ -140,13 +144,22 @@ pub async fn list_stock(
     parameters: Parameters<StockRowFilter>,
 ) -> ApiResult {
     let filter = &parameters.route;
+    if filter.expires_by.is_some() && (filter.needs_recount || filter.emptied) {
+        return Err(ApiError::bad_request(
+            "query parameter `expires_by` excludes `needs_recount` and `emptied`",
+        ));
+    }
     let is_scan = filter.search.is_some()
+        || filter.expires_by.is_some()
         || filter.needs_recount
         || filter.emptied
         || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
         let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
+                if let Some(date) = filter.expires_by {
+                    return query::list_expiring_stock(rows, [site, item], date, request);
+                }
                 match filter.needs_recount {
                     true => query::list_recounts(rows, site, item, request),
                     false if filter.emptied => {

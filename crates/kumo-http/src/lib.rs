@@ -1,6 +1,7 @@
 //! The HTTP API and the console. `docs/api.md` describes the routes.
 
 mod access;
+mod accounts;
 mod audit;
 mod body;
 mod bundle;
@@ -39,12 +40,17 @@ mod request;
 mod request_metrics;
 mod resource_usage;
 mod rules;
+mod scopes;
 mod search;
 mod server;
+mod sessions;
+mod site_reports;
 mod state;
 pub mod status;
+mod stocktakes;
 mod storage;
 mod waivers;
+mod waybills;
 mod work;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -75,6 +81,19 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(operations::post_operations))
         .routes(routes!(idempotency_keys::issue_idempotency_key))
         .routes(routes!(imports::draft_import))
+        .routes(routes!(waybills::generate_shipment_code))
+        .routes(routes!(waybills::get_waybill))
+        .routes(routes!(waybills::draft_dispatch))
+        .routes(routes!(waybills::draft_receipt))
+        .routes(routes!(waybills::read_qr_codes))
+        .routes(routes!(stocktakes::get_stocktake_sheet))
+        .routes(routes!(stocktakes::draft_stocktake))
+        .routes(routes!(site_reports::draft_amendment))
+        .routes(routes!(site_reports::get_site_report))
+        .routes(routes!(site_reports::get_recall))
+        .routes(routes!(sessions::list_accounts, sessions::add_account))
+        .routes(routes!(sessions::remove_account))
+        .routes(routes!(sessions::open_session, sessions::close_sessions))
         .routes(routes!(periods::get_periods, periods::set_period_length))
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))

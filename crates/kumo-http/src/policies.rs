@@ -17,6 +17,8 @@ use crate::state::ApiState;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct CatalogueFilter {
+    /// Only the item with this code.
+    item: Option<String>,
     /// Only the items with this barcode.
     barcode: Option<String>,
     /// Only items whose code, name or barcode contain all these words, in any case.
@@ -52,8 +54,16 @@ pub async fn list_items(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.barcode], |[barcode]| {
-                query::list_items(rows, barcode, request)
+            filter_by_names([&filter.item, &filter.barcode], |[item, barcode]| {
+                let Some(item) = item else {
+                    return query::list_items(rows, barcode, request);
+                };
+                let entry = query::get_item(rows, item)?
+                    .filter(|entry| barcode.is_none() || entry.barcode.as_deref() == barcode);
+                Ok(query::Page {
+                    items: Vec::from_iter(entry),
+                    next: None,
+                })
             })
         })
     })

@@ -29,10 +29,19 @@ macro_rules! implement_searchable {
     };
 }
 
-implement_searchable!(StockItem, item, lot);
 implement_searchable!(LossItem, item, lot);
 implement_searchable!(HandoffItem, item, lot, handoff);
 implement_searchable!(ReservationItem, item, lot, holder);
+
+impl Searchable for StockItem {
+    fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
+        let texts = [&self.item, &self.lot]
+            .into_iter()
+            .chain(&self.name)
+            .chain(&self.barcode);
+        texts.for_each(|text| visit(text));
+    }
+}
 
 impl Searchable for CatalogueItem {
     fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
@@ -47,6 +56,7 @@ impl Searchable for CatalogueItem {
 impl Searchable for ShipmentItem {
     fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
         visit(&self.shipment);
+        visit(self.waybill.as_deref().unwrap_or_default());
         for line in &self.lines {
             visit(&line.item);
             visit(&line.lot);
@@ -64,6 +74,11 @@ impl Searchable for TaskItem {
 /// Appends the clean form of `text` in lower case, decomposed, and without diacritics.
 fn append_folded(output: &mut String, text: &str) {
     let text = clean_name(text);
+    if text.is_ascii() {
+        let start = output.len();
+        output.push_str(&text);
+        return output[start..].make_ascii_lowercase();
+    }
     let characters = text
         .nfkd()
         .filter(|character| !is_optional_mark(*character));

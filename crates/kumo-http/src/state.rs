@@ -3,9 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use kumo_ledger::ShipmentCodeGenerator;
 use kumo_node::Node;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::accounts::Accounts;
 use super::body::{BodyBudget, ResponseBudget};
 use super::limits::MAX_CONCURRENT_REQUESTS;
 use super::pinned_views::PinnedViews;
@@ -18,6 +21,8 @@ pub struct ApiState(Arc<Shared>);
 pub struct Shared {
     pub node: Node,
     pub token: String,
+    pub accounts: Mutex<Accounts>,
+    pub shipment_codes: ShipmentCodeGenerator,
     /// Distinguishes this process's event cursors from those of earlier ones. It is never 0.
     pub process_nonce: u32,
     pub request_permits: Arc<Semaphore>,
@@ -37,7 +42,12 @@ impl Deref for ApiState {
 
 impl ApiState {
     pub fn new(node: Node, token: String) -> Self {
+        let directory = node.data_path().with_file_name(".");
         Self(Arc::new(Shared {
+            accounts: Mutex::new(Accounts::load(directory)),
+            shipment_codes: ShipmentCodeGenerator::new(u64::from_le_bytes(
+                kumo_node::generate_random_bytes(),
+            )),
             node,
             token,
             process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()).max(1),

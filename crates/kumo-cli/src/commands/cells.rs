@@ -54,7 +54,8 @@ pub fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
 
 /// Describes the fields that only few stock rows and history items have.
 fn list_remarks(item: &Value) -> Vec<String> {
-    const LABELS: [(&str, &str); 6] = [
+    const LABELS: [(&str, &str); 7] = [
+        ("name", "Name"),
         ("flagged_by", "Entry"),
         ("shortfall", "Shortfall"),
         ("early_receipt_count", "Early receipts"),

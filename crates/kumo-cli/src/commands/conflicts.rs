@@ -40,11 +40,11 @@ struct ActionArguments {
     #[arg(long)]
     only: bool,
     #[command(flatten)]
-    options: DecisionOptions,
+    options: OperationOptions,
 }
 
 #[derive(Debug, clap::Args)]
-pub struct DecisionOptions {
+pub struct OperationOptions {
     #[command(flatten)]
     pub annotations: Annotations,
     /// A retry with the same key saves nothing [default: a random key].
@@ -60,21 +60,30 @@ pub struct Annotations {
     #[arg(long)]
     #[serde(skip_serializing_if = "Option::is_none")]
     note: Option<String>,
-    /// The person who decides.
+    /// The person at the device.
     #[arg(long)]
     #[serde(skip_serializing_if = "Option::is_none")]
     operator: Option<String>,
 }
 
 impl Annotations {
+    /// Adds the note and the operator that `operation` lacks.
+    pub fn annotate(&self, operation: &mut Value) {
+        for (field, text) in [("note", &self.note), ("operator", &self.operator)] {
+            if text.is_some() && operation[field].is_null() {
+                operation[field] = json!(text);
+            }
+        }
+    }
+
     pub fn build_decision(&self, operation_type: &str, id: &str) -> Value {
-        let mut operation = json!(self);
-        (operation["type"], operation["id"]) = (operation_type.into(), id.into());
+        let mut operation = json!({"type": operation_type, "id": id});
+        self.annotate(&mut operation);
         operation
     }
 }
 
-impl DecisionOptions {
+impl OperationOptions {
     /// Saves one operation of `operation_type` on the entry `id`, and prints its receipt.
     pub async fn write_decision(
         mut self,
@@ -83,9 +92,18 @@ impl DecisionOptions {
         id: Option<String>,
         is_json: bool,
     ) -> Result<()> {
-        let operation = self
-            .annotations
-            .build_decision(operation_type, &self.wait.resolve_id(id)?);
+        let operation = json!({"type": operation_type, "id": self.wait.resolve_id(id)?});
+        self.write_operation(client, operation, is_json).await
+    }
+
+    /// Saves `operation` with the annotations, and prints its receipt.
+    pub async fn write_operation(
+        self,
+        client: &Client,
+        mut operation: Value,
+        is_json: bool,
+    ) -> Result<()> {
+        self.annotations.annotate(&mut operation);
         let response = send_operation(client, &operation, &self.wait, self.idempotency_key).await?;
         print_receipts(
             response,

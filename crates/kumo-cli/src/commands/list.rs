@@ -137,6 +137,7 @@ pub const CONFLICT_GROUPS: List = List::new(
     ],
 );
 pub const KEY_VALUES: List = List::new("/v1/kv", &["key", "value"]);
+pub const ACCOUNTS: List = List::new("/v1/accounts", &["name", "scope"]);
 pub const MEMBERS: List = List::new("/v1/members", &["name", "roles", "public_key"]);
 pub const HISTORY: List = List::new(
     "/v1/history",
@@ -228,6 +229,9 @@ pub struct StockRowFilter {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     needs_recount: bool,
+    /// Only rows whose lot expires on this day or earlier.
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "needs_recount")]
+    expires_by: Option<String>,
 }
 
 #[derive(Debug, clap::Args, Serialize)]

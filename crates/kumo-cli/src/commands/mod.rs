@@ -1,5 +1,6 @@
 //! The subcommands of `kumo`.
 
+mod account;
 mod bundle;
 mod cells;
 #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
@@ -15,11 +16,14 @@ mod log;
 mod member;
 mod period;
 mod recover;
+mod reports;
 mod reverse;
 mod rules;
 pub mod serve;
 mod status;
+mod stocktake;
 mod storage;
+mod waybill;
 mod write;
 
 use anyhow::Result;
@@ -77,6 +81,18 @@ pub enum Command {
     Report(Connected<ListArguments<list::PeriodFilter>>),
     /// Undo the movements of an entry, or those of one writer.
     Reverse(Connected<reverse::ReverseArguments>),
+    /// Replace a mistyped quantity of an entry.
+    Amend(Connected<reverse::AmendArguments>),
+    /// Send, print and receive shipments of many lines.
+    Waybill(Group<waybill::WaybillCommand>),
+    /// Count a whole site from one sheet.
+    Stocktake(Group<stocktake::StocktakeCommand>),
+    /// Show where a lot is and who got it, and hold or release it.
+    Recall(Connected<reports::RecallArguments>),
+    /// Show a site's totals for a period with days of cover, and the writers whose work may be missing.
+    SiteReport(Connected<reports::SiteReportArguments>),
+    /// Add, remove and list this node's read-only tokens and clerks.
+    Account(Group<account::AccountCommand>),
     /// List open reservations.
     Reservations(Connected<ListArguments<list::StockFilter>>),
     /// List operations that their writer saw applied and that the ledger rejects, or correct them.
@@ -205,6 +221,12 @@ impl Command {
             Self::SiteRights(command) => command.print(&list::SITE_RIGHTS, is_json),
             Self::Report(command) => command.print(&list::PERIOD_REPORT, is_json),
             Self::Reverse(command) => command.call(is_json, reverse::reverse_entries),
+            Self::Amend(command) => command.call(is_json, reverse::amend_entry),
+            Self::Waybill(group) => group.call(is_json, waybill::run_waybill_command),
+            Self::Stocktake(group) => group.call(is_json, stocktake::run_stocktake_command),
+            Self::Recall(command) => command.call(is_json, reports::print_recall),
+            Self::SiteReport(command) => command.call(is_json, reports::print_site_report),
+            Self::Account(group) => group.call(is_json, account::run_account_command),
             Self::Reservations(command) => command.print(&list::RESERVATIONS, is_json),
             Self::Conflicts(command) => command.call(is_json, conflicts::run_conflicts_command),
             Self::Kv(command) => command.print(&list::KEY_VALUES, is_json),

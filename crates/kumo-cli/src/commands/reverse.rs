@@ -1,13 +1,15 @@
-//! `kumo reverse`.
+//! `kumo reverse` and `kumo amend`.
 
 use anyhow::Result;
+use kumo_documents::amendment::{AmendmentDraft, AmendmentRequest};
 use kumo_ledger::operation::Target;
 use kumo_ledger::reason::NOT_FOUND;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use super::conflicts::{Annotations, DecisionOptions};
+use super::conflicts::{Annotations, OperationOptions};
+use super::drafts::fetch_draft;
 use super::write::send_operation;
 use crate::client::pages::ListRange;
 use crate::client::{Client, ResponseError};
@@ -28,7 +30,29 @@ pub struct ReverseArguments {
     #[arg(long, requires = "writer")]
     confirm: bool,
     #[command(flatten)]
-    options: DecisionOptions,
+    options: OperationOptions,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct AmendArguments {
+    #[command(flatten)]
+    request: AmendmentRequest,
+    #[command(flatten)]
+    options: OperationOptions,
+}
+
+pub async fn amend_entry(client: &Client, arguments: AmendArguments, is_json: bool) -> Result<()> {
+    let draft: AmendmentDraft = fetch_draft(
+        client,
+        "amendment",
+        &(),
+        serde_json::to_vec(&arguments.request)?,
+    )
+    .await?;
+    arguments
+        .options
+        .write_operation(client, draft.operation, is_json)
+        .await
 }
 
 #[derive(Serialize, Deserialize)]

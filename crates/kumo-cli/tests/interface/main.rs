@@ -1,10 +1,12 @@
 //! Checks the commands and the HTTP API on real `kumo serve` processes.
 
 mod access;
+mod accounts;
 mod audit;
 mod catalogue;
 mod commands;
 mod corrections;
+mod crew_jobs;
 mod damage;
 mod data_format;
 mod derived_reads;

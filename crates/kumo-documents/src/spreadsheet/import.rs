@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use encoding_rs::Encoding;
 use kumo_ledger::names::clean_name;
+use serde_json::Value;
 
 use super::artifacts::{RunningSums, check_name, has_total_word};
 use super::columns::resolve_aliases;
@@ -119,10 +120,11 @@ impl Sheet {
     }
 }
 
-/// Parses the CSV file or workbook in `bytes`. An error names the first invalid row.
+/// Parses the CSV file, workbook or JSON array in `bytes`. An error names the first invalid row.
 pub fn read_rows(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result<Sheet> {
     let mut sheet = match is_workbook(bytes) {
         true => read_workbook(bytes, schema, options)?,
+        false if bytes.starts_with(b"[{") => read_json(bytes, schema)?,
         false => read_csv(bytes, schema, options)?,
     };
     if let Some(site) = &options.site {
@@ -137,6 +139,19 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
                 "row {}: site is {cell:?}, but the file is read for the site {site:?}",
                 row.number
             );
+        }
+    }
+    if let Some(time) = &options.counted_at {
+        ensure!(
+            schema.optional.contains(&"counted_at"),
+            "--counted-at applies only to a stocktake"
+        );
+        for row in sheet
+            .rows
+            .iter_mut()
+            .filter(|row| row.get_cell("counted_at").is_empty())
+        {
+            row.cells.insert("counted_at", time.clone());
         }
     }
     Ok(sheet)
@@ -210,6 +225,41 @@ fn read_workbook(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
     Ok(Sheet {
         ignored_worksheets,
         ..read_table(records, header_index, b',', schema)?
+    })
+}
+
+/// Reads one row per object. A program wrote it, so no cell is a spreadsheet's artifact.
+fn read_json(bytes: &[u8], schema: &Schema) -> Result<Sheet> {
+    let (objects, mut rows): (Vec<BTreeMap<String, Value>>, _) =
+        (serde_json::from_slice(bytes)?, Vec::new());
+    ensure!(
+        objects.len() <= MAX_ROW_COUNT,
+        "the array has more than {MAX_ROW_COUNT} rows; split it"
+    );
+    for (number, object) in (1..).zip(objects) {
+        let convert_field = |(field, value): (String, Value)| {
+            let column = schema
+                .iter_columns()
+                .find(|column| *column == field)
+                .with_context(|| format!("row {number}: unknown field {field:?}"))?;
+            match value {
+                Value::String(text) => Ok((column, text)),
+                value if value.is_u64() || value.is_boolean() => Ok((column, value.to_string())),
+                value => bail!("row {number}: {field} is {value}; expected text or a whole number"),
+            }
+        };
+        rows.push(Row {
+            number,
+            cells: object
+                .into_iter()
+                .map(convert_field)
+                .collect::<Result<_>>()?,
+            joined_names: Vec::new(),
+        });
+    }
+    Ok(Sheet {
+        rows,
+        ..Sheet::default()
     })
 }
 

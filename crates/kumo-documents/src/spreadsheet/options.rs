@@ -13,6 +13,9 @@ pub struct FileOptions {
     /// The site of every row of stock, for a file without that column.
     #[arg(long)]
     pub site: Option<String>,
+    /// For a stocktake, when the rows were counted, such as 2027-01-31T17:00:00+03:00.
+    #[arg(long)]
+    pub counted_at: Option<String>,
     /// The encoding of a CSV file with no byte-order mark, such as windows-1252. The default is UTF-8.
     #[arg(long)]
     pub encoding: Option<String>,

@@ -3,9 +3,8 @@
 /** @import {Status} from "./api.js" */
 import { postJson } from "./api.js";
 import { createButton, createElement, getElement } from "./dom.js";
-import { describeReadFailure } from "./history.js";
 import { patchChildren, suspendButtons } from "./redraw.js";
-import { isolateName } from "./text.js";
+import { describeFailure, isolateName } from "./text.js";
 
 /** The node waits up to 10 s for the hubs. */
 const RESUME_TIMEOUT_MS = 30_000;
@@ -17,7 +16,7 @@ let shownNames = "";
 async function resumeConfirmation(hubs) {
   failure = "";
   await postJson("/v1/confirmer/trust-hubs", { hubs }, undefined, RESUME_TIMEOUT_MS).catch((error) => {
-    failure = `Confirmation has not resumed: ${describeReadFailure(error)}`;
+    failure = `Confirmation has not resumed: ${describeFailure(error)}`;
   });
 }
 

@@ -17,7 +17,13 @@
  * @property {number} [early_receipt_count]
  * @property {boolean} [held]
  * @property {string} [expires_on]
+ * @property {string} [name]
+ * @property {string} [unit]
+ * @property {string} [barcode]
+ * @property {boolean} [protected]
  * @property {number} [instance]
+ * @typedef {{item: string, name: string | null, unit: string | null, barcode: string | null, protected: boolean}} CatalogueItem
+ * @typedef {{shipment: string, from: string, to: string, waybill?: string, lines: {item: string, lot: string, quantity: number}[]}} Shipment
  * @typedef {{task: string, site: string, title: string, owner: string | null, instance: number}} Task
  * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number}} Handoff
  * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number, instance: number}} Reservation
@@ -87,17 +93,21 @@
  */
 
 const TOKEN_KEY = "kumo.token";
+const CLERK_KEY = "kumo.clerk";
+const CODE_TIMEOUT_MS = 2000;
+const DRAFT_TIMEOUT_MS = 120_000;
 export const MAX_PAGE_LIMIT = 10_000;
 const READ_TIMEOUT_MS = 30_000;
 export const WRITE_TIMEOUT_MS = 10_000;
 
 /** An error response of the API. */
 export class ApiError extends Error {
-  /** @param {number} status @param {{code: string, message: string, possibly_saved?: boolean}} detail */
+  /** @param {number} status @param {{code: string, message: string, line?: number, possibly_saved?: boolean}} detail */
   constructor(status, detail) {
     super(detail.message);
     this.status = status;
     this.code = detail.code;
+    this.line = detail.line;
     this.isPossiblySaved = detail.possibly_saved === true;
   }
 }
@@ -117,24 +127,76 @@ export function generateName() {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+/** Returns a shipment code. A random name is as unique, so it serves if the node does not answer. @returns {Promise<string>} */
+export function generateShipmentCode() {
+  return postJson("/v1/shipment-codes", {}, undefined, CODE_TIMEOUT_MS).then(({ shipment }) => shipment, generateName);
+}
+
+/** The clerk who is signed in. `token` is missing once the session has ended. @returns {{name: string, token?: string} | null} */
+export function getClerk() {
+  return JSON.parse(localStorage.getItem(CLERK_KEY) ?? "null");
+}
+
+/** @param {ReturnType<typeof getClerk>} clerk */
+export function saveClerk(clerk) {
+  localStorage.setItem(CLERK_KEY, JSON.stringify(clerk));
+}
+
 /**
  * @param {string} path
- * @param {{signal: AbortSignal, method?: string, body?: string, headers?: Record<string, string>}} options
- * @returns {Promise<any>}
+ * @param {{signal: AbortSignal, method?: string, body?: BodyInit, headers?: Record<string, string>}} options
+ * @returns {Promise<Response>}
  */
-async function sendRequest(path, options) {
+async function fetchResponse(path, options) {
+  const clerk = getClerk();
   // `fetch` throws on a header value outside Latin-1. With the replacement, such a token gets a 401.
-  const token = localStorage.getItem(TOKEN_KEY)?.replace(/[^ -~]/g, "?");
+  const token = clerk?.token ?? localStorage.getItem(TOKEN_KEY)?.replace(/[^ -~]/g, "?");
   const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${token}`, ...options.headers } });
-  const body = await response.json();
-  if (!response.ok) throw new ApiError(response.status, body.error);
-  return body;
+  if (response.status === 401 && clerk?.token) {
+    if (getClerk()?.token === token) saveClerk({ name: clerk.name });
+    if (!options.method) return fetchResponse(path, options);
+    throw new ApiError(401, { code: "unauthorized", message: "your session has ended; try again, and enter your PIN" });
+  }
+  if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
+  return response;
+}
+
+/** @param {Parameters<typeof fetchResponse>} request @returns {Promise<any>} */
+async function sendRequest(...request) {
+  return (await fetchResponse(...request)).json();
 }
 
 /** Empty parameters are left out. @param {string} path @param {Query} query */
-export function getJson(path, query = {}, signal = AbortSignal.timeout(READ_TIMEOUT_MS)) {
+function formatUrl(path, query) {
   const pairs = Object.entries(query).filter(([, value]) => value !== "");
-  return sendRequest(`${path}?${new URLSearchParams(pairs.map(([name, value]) => [name, String(value)]))}`, { signal });
+  return `${path}?${new URLSearchParams(pairs.map(([name, value]) => [name, String(value)]))}`;
+}
+
+/** @param {string} path @param {Query} query */
+export function getJson(path, query = {}, signal = AbortSignal.timeout(READ_TIMEOUT_MS)) {
+  return sendRequest(formatUrl(path, query), { signal });
+}
+
+/** Has the node convert the document `body`. Nothing is saved. @param {string} route @param {BodyInit} body @param {Query} query */
+export function postDraft(route, body, query = {}) {
+  return sendRequest(formatUrl(`/v1/drafts/${route}`, query), {
+    method: "POST",
+    body,
+    signal: AbortSignal.timeout(DRAFT_TIMEOUT_MS),
+  });
+}
+
+/** @param {string} path */
+export function deleteResource(path) {
+  return sendRequest(path, { method: "DELETE", signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) });
+}
+
+/** A link cannot carry the token, so the response passes through a blob. @param {string} path @param {Query} query @param {string} fileName */
+export async function downloadFile(path, query, fileName) {
+  const response = await fetchResponse(formatUrl(path, query), { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+  const href = URL.createObjectURL(await response.blob());
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), READ_TIMEOUT_MS);
 }
 
 /** Reads every page of a list. @param {string} path @param {Query} query @param {AbortSignal} [signal] */
@@ -148,9 +210,13 @@ export async function getAllItems(path, query = {}, signal) {
   return items;
 }
 
-/** @param {string} path @param {object} body @param {string} [idempotencyKey] */
+/** The operations in `body.entries` are sent as NDJSON, one entry each. @param {string} path @param {Record<string, any>} body @param {string} [idempotencyKey] */
 export function postJson(path, body, idempotencyKey, timeoutMs = WRITE_TIMEOUT_MS) {
-  const headers = { "content-type": "application/json", ...(idempotencyKey && { "idempotency-key": idempotencyKey }) };
-  const signal = AbortSignal.timeout(timeoutMs);
-  return sendRequest(path, { method: "POST", headers, body: JSON.stringify(body), signal });
+  const headers = {
+    "content-type": body.entries ? "application/x-ndjson" : "application/json",
+    ...(idempotencyKey && { "idempotency-key": idempotencyKey }),
+  };
+  const operator = /^\/v1\/(operations|idempotency-keys|conflict-groups)/.test(path) ? getClerk()?.name : undefined;
+  const lines = (body.entries ?? [body]).map((/** @type {object} */ entry) => JSON.stringify({ ...entry, operator }));
+  return sendRequest(path, { method: "POST", headers, body: lines.join("\n"), signal: AbortSignal.timeout(timeoutMs) });
 }

@@ -5,18 +5,19 @@
 // A key has no effect on another member, and a wiped or restored node has only its history.
 
 /** @import {HistoryItem, Receipt, Status} from "./api.js" */
-import { ApiError, generateName, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
+import { ApiError, generateName, getClerk, getJson, MAX_PAGE_LIMIT, postJson, WRITE_TIMEOUT_MS } from "./api.js";
 import { recordWrite } from "./receipts.js";
 import { describeNotes } from "./text.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
- * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length" | "rules_version">} NodeState
+ * @typedef {Pick<Status, "public_key" | "run_id" | "name" | "length" | "rules_version"> & {clerk?: string}} NodeState
  * @typedef {object} WriteKey
  * @property {string} key
  * @property {string} [issuedBody] The JSON for which the node has issued the key.
  * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
- * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean}} Attempt `node` precedes the first request.
+ * @typedef {{source: string, values?: object}} Derivation The values that a dialog read from the view for its input `source`.
+ * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation}} Attempt `node` precedes the first request.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
@@ -35,16 +36,16 @@ export function recordStatus({ public_key, run_id, name, length, rules_version }
 }
 
 export function getCurrentNode() {
-  return currentNode;
+  return currentNode && { ...currentNode, clerk: getClerk()?.name };
 }
 
 export async function refreshCurrentNode() {
   recordStatus(await getJson("/v1/status", {}, AbortSignal.timeout(WRITE_TIMEOUT_MS)));
 }
 
-/** @param {Attempt} attempt */
+/** A request names its clerk, so another clerk cannot repeat it. @param {Attempt} attempt */
 export function isOfCurrentNode(attempt) {
-  return attempt.node?.public_key === currentNode?.public_key;
+  return attempt.node?.public_key === currentNode?.public_key && attempt.node?.clerk === getClerk()?.name;
 }
 
 /** Another request has the idempotency key, so this one is not saved. */
@@ -125,10 +126,9 @@ export function removeSavedOnceResult(attempt) {
  * @param {(generatedName: string) => WriteRequest} buildRequest
  * @returns {Promise<WriteKey>}
  */
-export async function createKey(buildRequest) {
-  const generatedName = generateName();
+export async function createKey(buildRequest, generatedName = generateName()) {
   const { path, body } = buildRequest(generatedName);
-  const randomKey = { key: generatedName };
+  const randomKey = { key: generateName(), generatedName };
   if (path !== "/v1/operations") return randomKey;
   return postJson("/v1/idempotency-keys", body, undefined, KEY_TIMEOUT_MS).then(
     ({ key }) => ({ key, issuedBody: JSON.stringify(body), generatedName }),
@@ -155,6 +155,7 @@ export function discardAttempt(attempt) {
 
 /** Ignores what the node may normalize in a name. @param {Attempt} attempt @param {HistoryItem} entry */
 function mayBeEntryOf({ body }, { operation }) {
+  if (body.entries) return operation?.type === body.entries[0].type;
   if (!body.type) return operation?.operations?.[0]?.type.startsWith("conflict.");
   const foldValue = (/** @type {unknown} */ value) =>
     String(value ?? "")
@@ -217,7 +218,8 @@ async function postAttempt(attempt, dialogId) {
   let response;
   try {
     const { body, key, issuedBody } = attempt;
-    const path = attempt.path + (attempt.skipsPrecheck ? "?precheck=false" : "");
+    const parameters = [attempt.skipsPrecheck && "precheck=false", body.entries && "bulk=true"];
+    const path = [attempt.path, parameters.filter(Boolean).join("&")].filter(Boolean).join("?");
     response = await postJson(path, body, issuedBody && issuedBody !== JSON.stringify(body) ? `${key};supersede` : key);
   } catch (error) {
     if (error instanceof ApiError && error.code === "idempotency_mismatch") return false;

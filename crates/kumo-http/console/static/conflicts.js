@@ -7,8 +7,15 @@ import { getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
 import { NOTE_FIELD } from "./fields.js";
-import { createHistoryRow, describeReadFailure, HISTORY_HEADINGS, openListDialog } from "./history.js";
-import { describeItem, describeNotes, describeOperation, describeReason, isolateName } from "./text.js";
+import { createHistoryRow, HISTORY_HEADINGS, openListDialog } from "./history.js";
+import {
+  describeFailure,
+  describeItem,
+  describeNotes,
+  describeOperation,
+  describeReason,
+  isolateName,
+} from "./text.js";
 import { readBothViews } from "./views.js";
 import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
 
@@ -96,7 +103,7 @@ async function renderCompetitors(conflict, isConfirmed) {
     );
   } catch (error) {
     // A device that started from a snapshot lacks that history, and can still correct the group.
-    return createElement("p", {}, `The competing entries are not available: ${describeReadFailure(error)}`);
+    return createElement("p", {}, `The competing entries are not available: ${describeFailure(error)}`);
   }
 }
 

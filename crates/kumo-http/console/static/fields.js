@@ -2,7 +2,7 @@
 
 /** @import {NameKind} from "./names.js" */
 import { createElement, getElement, readForm } from "./dom.js";
-import { trimName } from "./names.js";
+import { completeItemName, trimName } from "./names.js";
 import { parseQuantity } from "./text.js";
 
 /**
@@ -11,6 +11,7 @@ import { parseQuantity } from "./text.js";
  * @property {string} label
  * @property {string | number} [value]
  * @property {boolean} [isOptional]
+ * @property {"date" | "datetime-local" | "password"} [type]
  * @property {number} [minimum] Makes it an integer field.
  * @property {NameKind} [nameKind] The value is completed from, and checked against, the known names.
  * @property {"site"} [filterName] The filter whose text, when the dialog opens, is the initial value.
@@ -27,8 +28,29 @@ export const ITEM_FIELD = { name: "item", label: "Item", nameKind: "item" };
 /** @type {Field} */
 export const LOT_FIELD = { name: "lot", label: "Lot", isOptional: true };
 
+/** @type {Field} */
+export const TIME_FIELD = {
+  name: "occurred_at",
+  label: "Time, if earlier than now",
+  isOptional: true,
+  type: "datetime-local",
+};
+
+/** A form's content cannot be sent. The message is for the user. */
+export class InputError extends Error {
+  name = "InputError";
+}
+
+/** A scanner ends its input with Enter, which must not save the form. @param {KeyboardEvent} event */
+function focusNextInput(event) {
+  if (event.key !== "Enter" || !(event.target instanceof HTMLInputElement)) return;
+  event.preventDefault();
+  const inputs = [...(event.target.closest("dialog")?.querySelectorAll("input") ?? [])];
+  inputs[inputs.indexOf(event.target) + 1]?.focus();
+}
+
 /** @param {Field} field */
-export function createField({ name, label, value = "", isOptional = false, minimum, nameKind, filterName }) {
+export function createField({ name, label, value = "", isOptional = false, minimum, nameKind, filterName, type }) {
   const initialValue = filterName ? readForm(getElement("filter"))[filterName] : String(value);
   const input = createElement("input", { name, value: initialValue, required: !isOptional, autocomplete: "off" });
   if (minimum !== undefined) {
@@ -39,6 +61,9 @@ export function createField({ name, label, value = "", isOptional = false, minim
       input.setCustomValidity(isValid ? "" : `Enter a whole number from ${minimum}, in up to 15 digits.`);
     };
   }
+  if (type) input.type = type;
+  if (nameKind === "item" || name === "barcode") input.onkeydown = focusNextInput;
+  if (nameKind === "item") completeItemName(input);
   if (nameKind) input.setAttribute("list", `${nameKind}-names`);
   return createElement("label", {}, isOptional ? `${label} (optional)` : label, input);
 }
@@ -48,9 +73,11 @@ export function readFields(form, fields) {
   const texts = readForm(form);
   /** @type {Record<string, any>} */
   const values = {};
-  for (const { name, minimum, nameKind } of fields) {
+  for (const { name, minimum, nameKind, type } of fields) {
     const text = trimName(nameKind, texts[name]);
-    if (text !== "") values[name] = minimum === undefined ? text : parseQuantity(text);
+    if (text === "") continue;
+    if (type === "datetime-local") values[name] = new Date(text).toISOString();
+    else values[name] = minimum === undefined ? text : parseQuantity(text);
   }
   return values;
 }

@@ -13,9 +13,17 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
+import { createMistakeActions } from "./mistakes.js";
 import { createOutcome } from "./receipts.js";
 import { patchChildren } from "./redraw.js";
-import { describeNotes, describeOperation, describeTime, isolateName } from "./text.js";
+import {
+  describeChange,
+  describeFailure,
+  describeNotes,
+  describeOperation,
+  describeTime,
+  isolateName,
+} from "./text.js";
 import { openDialog } from "./writes.js";
 
 /**
@@ -33,6 +41,8 @@ import { openDialog } from "./writes.js";
  * @property {string} [shipment]
  * @property {string} [reason]
  * @property {string} [corrected_by]
+ * @property {string} [reverses]
+ * @typedef {{flaggedBy?: string, createLineActions: (line: CardLine) => Node | string}} CardOptions
  */
 
 export const HISTORY_HEADINGS = ["Entry", "Device", "Device's time", "State", "Outcome"];
@@ -58,8 +68,8 @@ const MOVEMENT_LABELS = {
 /** The subjects of each entry that has been shown, by its id. @type {Map<string, Record<string, Operation>>} */
 const subjectCache = new Map();
 
-/** @param {CardLine} line @param {number} index @param {string} [flaggedBy] */
-function createCardRow(line, index, flaggedBy) {
+/** @param {CardLine} line @param {number} index @param {CardOptions} options */
+function createCardRow(line, index, { flaggedBy, createLineActions }) {
   const otherSite = line.other_site ? ` ${line.change < 0 ? "to" : "from"} ${isolateName(line.other_site)}` : "";
   const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
   const counted = line.counted === undefined ? "" : ` ${line.counted.toLocaleString()}`;
@@ -76,21 +86,22 @@ function createCardRow(line, index, flaggedBy) {
   if (line.id === flaggedBy) label.append(createWarning("caused the recount"));
   const cells = [
     label,
-    line.change.toLocaleString([], { signDisplay: "exceptZero" }),
+    describeChange(line.change),
     createElement("span", { className: "figure" }, `${line.balance.toLocaleString()} `, createBadge(line.status)),
     line.writer,
     line.time && describeTime(line.time),
+    createLineActions(line),
   ];
   return { key: index, cells };
 }
 
-/** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount @param {string} [flaggedBy] */
-function showCardLines(container, lines, lineCount, flaggedBy) {
-  const rows = lines.slice(0, lineCount).map((line, index) => createCardRow(line, index, flaggedBy));
-  const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time"];
+/** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount @param {CardOptions} options */
+function showCardLines(container, lines, lineCount, options) {
+  const rows = lines.slice(0, lineCount).map((line, index) => createCardRow(line, index, options));
+  const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time", ""];
   const table = createTable(headings, rows, "This stock has never changed.");
   const moreButton = createButton("Show older", () =>
-    showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT, flaggedBy),
+    showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT, options),
   );
   patchChildren(container, lineCount < lines.length ? [table, moreButton] : [table]);
 }
@@ -118,13 +129,8 @@ export async function openListDialog(title, failureText, fillContainer) {
     await fillContainer(container, request.signal);
     progress.remove();
   } catch (error) {
-    progress.replaceWith(createElement("p", { role: "alert" }, `${failureText}: ${describeReadFailure(error)}`));
+    progress.replaceWith(createElement("p", { role: "alert" }, `${failureText}: ${describeFailure(error)}`));
   }
-}
-
-/** @param {unknown} error */
-export function describeReadFailure(error) {
-  return error instanceof ApiError ? error.message : "the node did not answer";
 }
 
 /** @param {string} site @param {string} item @param {string} [flaggedBy] */
@@ -132,7 +138,16 @@ function openStockCard(site, item, flaggedBy) {
   const title = `Stock card of ${isolateName(item)} at ${isolateName(site)}`;
   return openListDialog(title, "The stock card is not available", async (container, signal) => {
     const lines = await getAllItems("/v1/stock-card", { site, item }, signal);
-    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT, flaggedBy);
+    const reversedIds = new Set(lines.map(({ reverses }) => reverses));
+    const reopenCard = () => {
+      container.closest("dialog")?.close();
+      openStockCard(site, item, flaggedBy);
+    };
+    const createLineActions = (/** @type {CardLine} */ line) =>
+      reversedIds.has(line.id) && !line.reverses
+        ? createWarning("reversed")
+        : createMistakeActions(line, item, reopenCard);
+    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT, { flaggedBy, createLineActions });
   });
 }
 

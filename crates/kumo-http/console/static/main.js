@@ -3,32 +3,47 @@
 /** @import {Status} from "./api.js" */
 import { getJson, saveToken } from "./api.js";
 import { recordStatus } from "./attempts.js";
+import { renderCatalogue } from "./catalogue.js";
 import { renderConflicts } from "./conflicts.js";
 import { createActions, createButton, createElement, getElement, readForm, setKey } from "./dom.js";
 import { renderFleet } from "./fleet.js";
 import { showPageFailure, showStatus, showStatusFailure } from "./header.js";
 import { renderHistory } from "./history.js";
-import { isKnownName, refreshNames, suggestNames, trimName } from "./names.js";
+import { renderLots } from "./lots.js";
+import { isKnownName, listOwnSites, refreshNames, suggestNames, trimName } from "./names.js";
 import { renderHandoffs, renderLosses, renderRecounts, renderReservations, renderStock, renderTasks } from "./pages.js";
+import { renderPeople } from "./people.js";
 import { renderRecentWrites } from "./receipts.js";
 import { patchChildren, redrawPage, suspendButtons } from "./redraw.js";
+import { renderReport } from "./reports.js";
+import { renderShipments } from "./shipments.js";
+import { getAccounts, refreshAccounts } from "./signin.js";
+import { renderStocktake } from "./stocktake.js";
 import { setWriteListener, showAttempts } from "./writes.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** The last status is withdrawn when the next response takes longer than this. */
 const STALE_STATUS_TIMEOUT_MS = 2000;
 const FLEET_REFRESH_INTERVAL_MS = 2500;
+/** A report searches history, so it does not follow every entry. */
+const REPORT_REFRESH_INTERVAL_MS = 10_000;
 const PAGE_ROW_COUNT = 50;
 const PAGES = [
   { name: "stock", label: "Stock", render: renderStock, searchLabel: "Item" },
+  { name: "waybills", label: "Waybills", render: renderShipments, searchLabel: "Item or waybill" },
+  { name: "stocktake", label: "Stocktake", render: renderStocktake, searchLabel: null },
+  { name: "lots", label: "Lots", render: renderLots, searchLabel: "Item" },
   { name: "reservations", label: "Reservations", render: renderReservations, searchLabel: "Item or holder" },
   { name: "handoffs", label: "Handoffs", render: renderHandoffs, searchLabel: "Item or waybill" },
   { name: "tasks", label: "Tasks", render: renderTasks, searchLabel: "Title or owner" },
   { name: "conflicts", label: "Conflicts", render: renderConflicts, searchLabel: "Item, title or device" },
   { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
   { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
+  { name: "reports", label: "Reports", render: renderReport, searchLabel: null },
+  { name: "catalogue", label: "Catalogue", render: renderCatalogue, searchLabel: "Item", hidesSite: true },
   { name: "history", label: "History", render: renderHistory, searchLabel: "Device", hidesSite: true },
   { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name or role" },
+  { name: "people", label: "People", render: renderPeople, searchLabel: null, hidesSite: true },
 ];
 
 /** The `after` cursors of the list's pages, from the second one to the selected one. @type {string[]} */
@@ -39,6 +54,7 @@ let status = null;
 let rendered = { selection: "", viewVersion: "", time: 0 };
 /** A retry changes the recent writes without changing the view. */
 let writeCount = 0;
+let hasSelectedOwnSite = false;
 
 /**
  * Returns a function that runs `task` one call at a time, so that an old response never replaces a
@@ -67,9 +83,9 @@ function getFilterInput(name) {
 
 function getSelection() {
   const page = PAGES.find(({ name }) => location.hash === `#${name}`) ?? PAGES[0];
-  const { site, item } = readForm(getElement("filter"));
+  const { site, item, ...period } = readForm(getElement("filter"));
   const query = { site: trimName("site", site), search: item, after: cursors.at(-1) ?? "", limit: PAGE_ROW_COUNT };
-  return { page, query, selection: JSON.stringify([page.name, query]) };
+  return { page, query, selection: JSON.stringify([page.name, query, period]) };
 }
 
 /** @param {string[]} selectedCursors */
@@ -125,7 +141,15 @@ async function renderTabs(selectedName) {
   );
 }
 
+/** Fills in the site filter once, if the device's own site has stock or is in the catalogue. @param {Status} firstStatus */
+async function selectOwnSite(firstStatus) {
+  const [sites] = await Promise.all([listOwnSites(firstStatus), refreshNames("site")]);
+  getFilterInput("site").value ||= sites.find((site) => isKnownName("site", site)) ?? "";
+  hasSelectedOwnSite = true;
+}
+
 const refreshPage = serializeCalls(async () => {
+  if (status?.state === "ready" && !hasSelectedOwnSite) await selectOwnSite(status).catch(showPageFailure);
   if (status?.state !== "ready") return;
   const { page, query, selection } = getSelection();
   // A reorder can change rows without changing either length.
@@ -134,13 +158,15 @@ const refreshPage = serializeCalls(async () => {
     status.confirmed_length,
     status.entries_applied,
     status.roles,
+    getAccounts(),
     writeCount,
   ]);
   // The fleet changes independently of the view.
   const isCurrent =
     page.name === "fleet"
       ? performance.now() < rendered.time + FLEET_REFRESH_INTERVAL_MS
-      : viewVersion === rendered.viewVersion;
+      : viewVersion === rendered.viewVersion ||
+        (page.name === "reports" && performance.now() < rendered.time + REPORT_REFRESH_INTERVAL_MS);
   if (selection === rendered.selection && isCurrent) return;
   try {
     const [{ elements, next }, writes, tabs] = await Promise.all([
@@ -152,8 +178,15 @@ const refreshPage = serializeCalls(async () => {
     const updatePage = () => {
       if (selection !== getSelection().selection) return;
       showPageFailure(null);
-      getElement("filter").hidden = page.searchLabel === null;
-      /** @type {HTMLElement} */ (getFilterInput("site").parentElement).style.display = page.hidesSite ? "none" : "";
+      const hasPeriod = page.name === "reports";
+      const visibility = {
+        site: !page.hidesSite,
+        item: page.searchLabel !== null,
+        first_day: hasPeriod,
+        last_day: hasPeriod,
+      };
+      for (const [name, isVisible] of Object.entries(visibility))
+        getFilterInput(name).parentElement?.toggleAttribute("hidden", !isVisible);
       getFilterInput("item").placeholder = page.name === "history" ? "All devices" : "Part of a name";
       getElement("search-label").textContent = page.searchLabel;
       patchChildren(getElement("tabs"), tabs);
@@ -171,8 +204,10 @@ const refreshPage = serializeCalls(async () => {
 const refreshStatus = serializeCalls(async () => {
   const staleTimer = setTimeout(() => redrawPage(() => showStatusFailure(null)), STALE_STATUS_TIMEOUT_MS);
   try {
-    /** @type {Status} */
-    const response = await getJson("/v1/status").finally(() => clearTimeout(staleTimer));
+    /** @type {[Status, unknown]} */
+    const [response] = await Promise.all([getJson("/v1/status"), refreshAccounts()]).finally(() =>
+      clearTimeout(staleTimer),
+    );
     status = response;
     if (recordStatus(response)) showAttempts();
     await redrawPage(() => showStatus(response));

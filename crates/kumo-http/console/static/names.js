@@ -1,8 +1,10 @@
 // The known sites, members and items, for completion and for detecting a mistyped name.
 
+/** @import {CatalogueItem, Status} from "./api.js" */
 import { getAllItems, getJson } from "./api.js";
 import { createElement, getElement, setKey } from "./dom.js";
 import { patchChildren } from "./redraw.js";
+import { isolateName } from "./text.js";
 
 /** @typedef {"site" | "member" | "item"} NameKind */
 
@@ -10,6 +12,10 @@ const MAX_SUGGESTION_COUNT = 3;
 const MIN_SIMILARITY = 0.3;
 /** Items are too many to read, so only those that contain this many leading characters of a name are compared. */
 const ITEM_SEARCH_LENGTH = 3;
+const MAX_SEARCH_ROW_COUNT = 200;
+const COMPLETION_DELAY_MS = 150;
+/** The candidates for the last unknown item. @type {CatalogueItem[]} */
+let similarItems = [];
 /** @type {Record<NameKind, string[]>} */
 const knownNames = { site: [], member: [], item: [] };
 
@@ -25,6 +31,8 @@ export async function refreshNames(kind) {
 /** @param {NameKind} kind @param {string[]} names */
 export function setKnownNames(kind, names) {
   knownNames[kind] = [...new Set(names)];
+  // The options for an item follow the text of its field.
+  if (kind === "item") return;
   const options = knownNames[kind].map((value) => setKey(createElement("option", { value }), value));
   patchChildren(getElement(`${kind}-names`), options);
 }
@@ -39,26 +47,76 @@ export function trimName(kind, text) {
   return kind && isKnownName(kind, text) && text !== text.trim() ? text : text.trim();
 }
 
-/** Whether `name` is in the catalogue or in stock, or resembles no item that is. @param {string} name */
-async function isPlausibleItem(name) {
-  const queries = [
-    { item: name, limit: 1 },
-    { search: name },
-    { search: [...name].slice(0, ITEM_SEARCH_LENGTH).join("") },
-  ];
-  const items = (await getJson("/v1/items", { search: name })).items.map(
-    (/** @type {{item: string}} */ { item }) => item,
-  );
-  for (const query of queries) {
-    const page = await getJson("/v1/stock", /** @type {any} */ (query));
-    items.push(...page.items.map((/** @type {{item: string}} */ { item }) => item));
-    if (items.includes(name.normalize())) return true;
-  }
-  setKnownNames("item", items);
-  return suggestNames("item", name).length === 0;
+/** Returns the sites at which this member's outflows report goods that have left, instead of claiming them. @param {Status} status @returns {Promise<string[]>} */
+export async function listOwnSites({ name, site, rules_version: rulesVersion }) {
+  if ((rulesVersion ?? 0) < 5) return [];
+  return (await getAllItems("/v1/site-rights")).find(({ member }) => member === name)?.sites ?? (site ? [site] : []);
 }
 
-/** Whether `name` is a member, a site with stock, a handoff or a task, or a plausible item. @param {NameKind} kind @param {string} name */
+/** @param {string} item @returns {Promise<CatalogueItem | undefined>} */
+export async function findCatalogueItem(item) {
+  return (await getJson("/v1/items", { item })).items[0];
+}
+
+/** Whether the node refuses a name of `kind` that its catalogue lacks. @param {NameKind} kind */
+export async function hasCatalogue(kind) {
+  return (
+    kind !== "member" && (await getJson(`/v1/${kind}s`)).items.some((/** @type {CatalogueItem} */ { name }) => name)
+  );
+}
+
+/** Returns the code of the only item whose barcode or name is `text`, or else `text`. @param {string} text @returns {Promise<string>} */
+export async function resolveItem(text) {
+  if (text === "" || isKnownName("item", text) || (await findCatalogueItem(text))) return text;
+  /** @type {CatalogueItem[]} */
+  const entries = (await getJson("/v1/items", { search: text })).items;
+  const matches = entries.filter(({ name, barcode }) => barcode === text || name?.toLowerCase() === text.toLowerCase());
+  return matches.length === 1 && !(await hasStock(text)) ? matches[0].item : text;
+}
+
+/** @param {string} item */
+async function hasStock(item) {
+  return (await getJson("/v1/stock", { item, limit: 1 })).items.length > 0;
+}
+
+/** Returns the items of the catalogue, or else of the stock, that contain the words of `search`. @param {string} search @returns {Promise<CatalogueItem[]>} */
+async function searchItems(search) {
+  const path = (await hasCatalogue("item")) ? "/v1/items" : "/v1/stock";
+  return (await getJson(path, { search, limit: MAX_SEARCH_ROW_COUNT })).items;
+}
+
+/** Offers matching items while the user types, and replaces a barcode or a name by its code. @param {HTMLInputElement} input */
+export function completeItemName(input) {
+  // Saving checks the name again, and reports a failure.
+  const ignoreFailure = () => {};
+  const showOptions = async (/** @type {string} */ text) => {
+    if (text !== input.value) return;
+    const entries = new Map((await searchItems(text)).map((entry) => [entry.item, entry]));
+    const options = [...entries.values()].map(({ item, name }) =>
+      setKey(createElement("option", { value: item }, name ?? ""), item),
+    );
+    if (text === input.value) patchChildren(getElement("item-names"), options);
+  };
+  input.oninput = () => {
+    const text = input.value;
+    setTimeout(() => showOptions(text).catch(ignoreFailure), COMPLETION_DELAY_MS);
+  };
+  input.onchange = async () => {
+    const text = input.value;
+    const item = await resolveItem(text).catch(() => text);
+    if (text === input.value) input.value = item;
+  };
+}
+
+/** Whether `name` is in the catalogue or in stock. Otherwise, it loads the candidates for suggestions. @param {string} name */
+async function isPlausibleItem(name) {
+  if ((await findCatalogueItem(name)) || (await hasStock(name))) return true;
+  const candidates = await Promise.all([name, [...name].slice(0, ITEM_SEARCH_LENGTH).join("")].map(searchItems));
+  similarItems = candidates.flat();
+  return false;
+}
+
+/** Whether `name` is a member, a site with stock, a handoff or a task, or a known item. @param {NameKind} kind @param {string} name */
 export async function isPlausibleName(kind, name) {
   if (isKnownName(kind, name)) return true;
   if (kind === "item") return isPlausibleItem(name);
@@ -82,10 +140,23 @@ export function suggestNames(kind, name) {
   const measureSimilarity = (/** @type {Set<string>} */ other) =>
     (2 * [...other].filter((bigram) => bigrams.has(bigram)).length) / (bigrams.size + other.size);
   const isPartOf = (/** @type {string} */ candidate) => candidate.toLowerCase().includes(name.toLowerCase());
-  return knownNames[kind]
-    .map((candidate) => ({ candidate, similarity: measureSimilarity(listBigrams(candidate)) }))
-    .filter(({ candidate, similarity }) => similarity >= MIN_SIMILARITY || (kind === "item" && isPartOf(candidate)))
+  const spellings =
+    kind === "item"
+      ? similarItems.flatMap((entry) => [
+          [entry.item, entry.item],
+          [entry.item, entry.name ?? ""],
+        ])
+      : knownNames[kind].map((text) => [text, text]);
+  const candidates = spellings
+    .map(([candidate, text]) => ({ candidate, text, similarity: measureSimilarity(listBigrams(text)) }))
+    .filter(({ text, similarity }) => similarity >= MIN_SIMILARITY || (kind === "item" && isPartOf(text)))
     .sort((first, second) => second.similarity - first.similarity)
-    .slice(0, MAX_SUGGESTION_COUNT)
     .map(({ candidate }) => candidate);
+  return [...new Set(candidates)].slice(0, MAX_SUGGESTION_COUNT);
+}
+
+/** Quotes a result of `suggestNames`, with the catalogue's name of an item. @param {NameKind} kind @param {string} suggestion */
+export function describeSuggestion(kind, suggestion) {
+  const name = kind === "item" && similarItems.find(({ item }) => item === suggestion)?.name;
+  return `“${isolateName(suggestion)}”${name && name !== suggestion ? ` (${isolateName(name)})` : ""}`;
 }

@@ -2,7 +2,7 @@
 
 /** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
-import { getAllItems, MAX_PAGE_LIMIT } from "./api.js";
+import { MAX_PAGE_LIMIT } from "./api.js";
 import {
   addDetail,
   createActions,
@@ -13,13 +13,15 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
-import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD } from "./fields.js";
+import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
 import { createStockCardButton } from "./history.js";
-import { setKnownNames } from "./names.js";
-import { describeItem, describeTime, isolateName } from "./text.js";
+import { checkExpiryOrder, findShare, listShares, proposeLots } from "./lots.js";
+import { listOwnSites, setKnownNames } from "./names.js";
+import { createReceiveButton } from "./receiving.js";
+import { describeItem, describeOperation, describeProduct, describeTime, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
-import { canJoinReceipt, checkEarlyReceipts, checkOpenHandoffs, isSimilarShipment } from "./waybills.js";
-import { createOperationButton } from "./writes.js";
+import { canJoinReceipt, checkEarlyReceipts, checkOpenHandoffs, isStrayReceipt } from "./waybills.js";
+import { createOperationButton, createWriteButton } from "./writes.js";
 
 /**
  * @typedef {{site: string, search: string, after: string, limit: number}} ListQuery
@@ -35,12 +37,6 @@ function getStockKey({ site, item, lot }) {
   return [site, item, lot];
 }
 
-/** Returns the sites at which this member's outflows report goods that have left, instead of claiming them. @param {Status} status */
-async function listOwnSites({ name, site, rules_version: rulesVersion }) {
-  if ((rulesVersion ?? 0) < 5) return [];
-  return (await getAllItems("/v1/site-rights")).find(({ member }) => member === name)?.sites ?? [site];
-}
-
 /** Says why `stock` needs a recount. @param {Stock} stock */
 function describeRecount({ recount_reasons: reasons, shortfall, counted_at: countedAt }) {
   const texts = reasons?.map(({ message }) => message) ?? [
@@ -48,7 +44,7 @@ function describeRecount({ recount_reasons: reasons, shortfall, counted_at: coun
   ];
   if (shortfall) texts.push(`The ledger lacked ${shortfall.toLocaleString()}.`);
   if (countedAt) texts.push(`Last counted on ${describeTime(countedAt)}.`);
-  return texts.join(" ");
+  return `${texts.join(" ")} Count it to clear this.`;
 }
 
 /** A figure that is in doubt has no "confirmed" badge. @param {Stock | undefined} latest @param {Stock | undefined} confirmed */
@@ -65,7 +61,8 @@ function createStockFigure(latest, confirmed) {
 }
 
 /** @param {Stock} stock @param {Stock | undefined} latest @param {string[]} ownSites */
-function createStockActions({ site, item, lot }, latest, ownSites) {
+function createStockActions(stock, latest, ownSites) {
+  const { site, item, lot } = stock;
   const goods = { item, lot, ...(ownSites.includes(site) && { completed: true }) };
   const shownQuantity = latest?.quantity ?? 0;
   const subject = `${describeItem({ item, lot })} at ${isolateName(site)}`;
@@ -73,7 +70,11 @@ function createStockActions({ site, item, lot }, latest, ownSites) {
     createOperationButton(
       "Issue",
       { type: "stock.issue", site, ...goods },
-      { title: `Issue ${subject}`, fields: [QUANTITY_FIELD, NOTE_FIELD] },
+      {
+        title: `Issue ${subject}`,
+        fields: [QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
+        findWarning: () => checkExpiryOrder(stock),
+      },
     ),
     createOperationButton(
       "Move",
@@ -114,12 +115,48 @@ function createStockActions({ site, item, lot }, latest, ownSites) {
   );
 }
 
+/** @param {Stock} stock @param {Reservation[]} shares */
+function describeShare(stock, shares) {
+  const share = findShare(stock, shares);
+  return share ? `Protected. This device's share: ${share.quantity.toLocaleString()}` : "Protected";
+}
+
+/** @param {string[]} ownSites */
+function createIssueButton(ownSites) {
+  return createWriteButton(
+    "Issue stock",
+    {
+      title: "Issue the lots that expire first",
+      fields: [SITE_FIELD, ITEM_FIELD, QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
+      completeValues: async ({ site, item, quantity }) => ({ lots: await proposeLots(site, item, quantity) }),
+      findWarning: async ({ lots }) =>
+        lots.some((/** @type {Stock} */ { lot }) => lot)
+          ? `Take ${lots.map((/** @type {Stock} */ lot) => `${lot.quantity} × ${describeItem(lot)}`).join(" and ")}.`
+          : undefined,
+      confirmationLabel: "Issue these lots",
+      buildRequest: ({ lots, ...values }) => {
+        const operations = lots.map((/** @type {Stock} */ { lot, quantity }) => ({
+          type: "stock.issue",
+          ...values,
+          lot,
+          quantity,
+          ...(ownSites.includes(values.site) && { completed: true }),
+        }));
+        const body = operations.length === 1 ? operations[0] : { type: "batch", operations };
+        return { path: "/v1/operations", body, description: describeOperation(body) };
+      },
+    },
+    "primary",
+  );
+}
+
 /** @type {PageRenderer} */
 export async function renderStock(query, status) {
   const ownSites = await listOwnSites(status);
   const { rows, next } = await readBothViews("/v1/stock", { ...query, ...STOCK_QUERY }, (/** @type {Stock} */ row) =>
     getStockKey(row),
   );
+  const shares = await listShares(rows.map(({ value }) => value));
   setKnownNames(
     "item",
     rows.map(({ value }) => value.item),
@@ -128,8 +165,8 @@ export async function renderStock(query, status) {
     key,
     cells: [
       value.site,
-      addDetail(describeItem(value), value.expires_on ? `Expires on ${value.expires_on}` : ""),
-      createStockFigure(latest, confirmed),
+      addDetail(describeItem(value), describeProduct({ ...value, held: false })),
+      addDetail(createStockFigure(latest, confirmed), value.protected ? describeShare(value, shares) : ""),
       latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
       createStockActions(value, latest, ownSites),
     ],
@@ -139,12 +176,22 @@ export async function renderStock(query, status) {
     { type: "stock.receive" },
     {
       title: "Receive stock",
-      fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, NOTE_FIELD],
+      fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
       className: "primary",
     },
   );
   const table = createTable(["Site", "Item", "On hand", "Reserved", ""], tableRows, "No stock matches.");
-  return { elements: [createActions(receiveButton), table], next };
+  table.classList.toggle(
+    "named",
+    rows.some(({ value }) => value.name),
+  );
+  return {
+    elements: [
+      createActions(receiveButton, createIssueButton(ownSites), createReceiveButton("Receive a waybill", ownSites)),
+      table,
+    ],
+    next,
+  };
 }
 
 /** @type {PageRenderer} */
@@ -270,9 +317,7 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
         "div",
         {},
         addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)}`),
-        earlyReceipts.some((receipt) => isSimilarShipment(receipt, value))
-          ? createWarning("may be accepted already")
-          : "",
+        earlyReceipts.some((receipt) => isStrayReceipt(receipt, value)) ? createWarning("may be accepted already") : "",
       ),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
       latest ? createRowActions(latest) : "",

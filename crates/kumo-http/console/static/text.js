@@ -1,6 +1,7 @@
 // Describes operations, reasons and times in words.
 
 /** @import {Operation} from "./api.js" */
+import { ApiError } from "./api.js";
 
 const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{Bidi_Control}]/u;
 /** Matches the results of `generateName`, which tell a reader nothing. */
@@ -18,8 +19,8 @@ const REASONS = {
   already_claimed: "the task is already claimed",
   concurrent_count: "someone else counted this stock meanwhile",
   excess_quantity: "the quantity is more than was sent",
-  lot_held: "the lot is on hold",
-  site_not_allowed: "the device may not change the stock of that site",
+  lot_held: "the lot is on hold until an admin releases it",
+  site_not_allowed: "the device may not change the stock of that site; an admin can allow or record it",
   overflow: "the balance would be too large",
   writer_revoked: "the device is no longer a writer",
   waived: "a copy turned up after the write was given up as lost, so it may have been entered again",
@@ -28,6 +29,8 @@ const REASONS = {
 /** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */
 export function describeReason(reason, operation = {}, fallback = reason) {
   const { type } = operation;
+  // Only the node's message names the line.
+  if ((operation.lines || operation.entries || type === "entry.reverse") && fallback !== reason) return fallback;
   if (type === "batch") {
     // The node does not report which operation of a batch it rejected.
     const texts = operation.operations.map((/** @type {Operation} */ part) => describeReason(reason, part, fallback));
@@ -40,6 +43,8 @@ export function describeReason(reason, operation = {}, fallback = reason) {
   if (reason === "not_found" && type === "handoff.accept" && operation.from) {
     return `this waybill is already accepted${operation.observed_to ? " or cancelled, or its offer was rejected" : ""}`;
   }
+  if (reason === "not_owner" && / is protected/.test(fallback))
+    return "the item is protected, and this device's share is too small; wait for a refill, or ask an admin";
   return REASONS[reason] ?? fallback;
 }
 
@@ -54,6 +59,31 @@ export function describeItem({ item, lot }) {
   return lot ? `${isolateName(item)} (lot ${isolateName(lot)})` : isolateName(item);
 }
 
+/** What the catalogue and the lot add to a row. @param {{item: string, name?: string | null, unit?: string | null, expires_on?: string | null, held?: boolean}} row */
+export function describeProduct({ item, name, unit, expires_on: expiresOn, held }) {
+  const expiry = expiresOn && `${expiresOn < formatUtcDate() ? "Expired" : "Expires"} on ${expiresOn}`;
+  return [name !== item && name, unit, expiry, held && "On hold"]
+    .flatMap((text) => (text ? isolateName(text) : []))
+    .join(" · ");
+}
+
+/** Returns the day `dayOffset` days from now. The ledger's expiry dates are in UTC. */
+export function formatUtcDate(dayOffset = 0) {
+  return new Date(Date.now() + dayOffset * 86_400_000).toISOString().slice(0, 10);
+}
+
+/** @param {number} change */
+export function describeChange(change) {
+  return change.toLocaleString([], { signDisplay: "exceptZero" });
+}
+
+/** @param {unknown} error The failure of a request, or of reading a form. */
+export function describeFailure(error) {
+  return error instanceof ApiError || (error instanceof Error && error.name === "InputError")
+    ? error.message
+    : "the node did not answer";
+}
+
 /** The notes and operators of an operation, or of a stock card's line. @param {Record<string, any>} source @returns {string} */
 export function describeNotes({ note, operator, operations = [] }) {
   const texts = [note && isolateName(note), operator && `Operator: ${isolateName(operator)}`];
@@ -61,7 +91,7 @@ export function describeNotes({ note, operator, operations = [] }) {
 }
 
 /** @param {{item: string, quantity?: number}[]} lines */
-function describeLines(lines = []) {
+export function describeLines(lines = []) {
   const texts = lines.slice(0, MAX_DESCRIBED_LINES).map((line) => `${line.quantity} × ${describeItem(line)}`);
   return texts.join(", ") + (lines.length > texts.length ? ` and ${lines.length - texts.length} more` : "");
 }
@@ -70,7 +100,7 @@ function describeLines(lines = []) {
 function describePolicies(operation) {
   const sites = operation.sites?.map((/** @type {string} */ site) => isolateName(site)).join(", ") ?? "every site";
   return {
-    "item.set": `Set the item ${describeItem(operation)} in the catalogue`,
+    "item.set": `Set the item ${describeItem(operation)} in the catalogue${operation.protected ? ", protected" : ""}`,
     "site.set": `Set the site ${isolateName(operation.site ?? "")}`,
     "lot.set": `Set the expiry of ${describeItem(operation)} to ${operation.expires_on}`,
     "lot.hold": `Hold ${describeItem(operation)} as ${isolateName(operation.hold)}`,
@@ -99,7 +129,7 @@ export function describeOperation(source, subjects = {}) {
   const goods = `${operation.quantity} × ${describeItem(operation)}`;
   const task = operation.title === undefined ? operation.task : `“${isolateName(operation.title)}”`;
   const reservation = operation.item ? `of ${goods} at ${site}` : operation.reservation;
-  const name = operation.handoff ?? operation.shipment;
+  const name = operation.waybill ?? operation.handoff ?? operation.shipment;
   const waybill = name && !GENERATED_NAME_PATTERN.test(name) ? `, waybill ${isolateName(name)}` : "";
   const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}${waybill}` : operation.handoff;
   const shipment = `${describeLines(operation.lines)} from ${from} to ${to}${waybill}`;

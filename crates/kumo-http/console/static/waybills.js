@@ -1,9 +1,10 @@
 // Detects an early receipt and an open handoff that may be one shipment. The ledger matches only equal names.
 
-/** @import {Handoff} from "./api.js" */
+/** @import {Handoff, Shipment} from "./api.js" */
 import { getAllItems } from "./api.js";
 import { describeItem, isolateName } from "./text.js";
 
+const CODE_PATTERN = /^KS(-\w{4}){3}$/;
 const CONTENT_FIELDS = /** @type {const} */ (["from", "to", "item", "lot"]);
 
 /** Removes the alias number that a correction may append. @param {Handoff} row */
@@ -30,9 +31,17 @@ export function isSimilarShipment(first, second) {
   return differenceCount <= (foldName(first) === foldName(second) ? 2 : 0);
 }
 
+/** The check digits of a code exclude a typo, so its receipt belongs to no other shipment. @param {Handoff} receipt @param {Handoff} handoff */
+export function isStrayReceipt(receipt, handoff) {
+  if (CODE_PATTERN.test(receipt.handoff) && receipt.handoff !== handoff.handoff) return false;
+  return isSimilarShipment(receipt, handoff);
+}
+
 /** Whether `shipment.join` accepts the early `receipt` for `handoff`. @param {Handoff} receipt @param {Handoff} handoff */
 export function canJoinReceipt(receipt, handoff) {
-  return countDifferences(receipt, handoff) === 0 && receipt.quantity <= handoff.quantity;
+  return (
+    isStrayReceipt(receipt, handoff) && countDifferences(receipt, handoff) === 0 && receipt.quantity <= handoff.quantity
+  );
 }
 
 /** @param {Handoff} row */
@@ -41,9 +50,18 @@ function describeShipment(row) {
   return `Waybill ${waybill}, with ${row.quantity} × ${describeItem(row)} from ${from} to ${to},`;
 }
 
-/** Returns a question if the goods of `handoff` may already be in stock. @param {Handoff} handoff */
-export async function checkEarlyReceipts(handoff) {
-  const receipt = (await getAllItems("/v1/early-receipts")).find((row) => isSimilarShipment(row, handoff));
+/** @param {Shipment} shipment @returns {Handoff[]} */
+export function listHandoffs({ shipment, from, to, lines }) {
+  return lines.map((line) => ({ handoff: shipment, from, to, ...line }));
+}
+
+/** Returns a question if the goods of `handoffs` may already be in stock. @param {Handoff[]} handoffs */
+export async function checkEarlyReceipts(...handoffs) {
+  const isEarlierPart = (/** @type {Handoff} */ row) =>
+    handoffs.some((line) => line.handoff === row.handoff && countDifferences(row, line) === 0);
+  const receipt = (await getAllItems("/v1/early-receipts")).find(
+    (row) => !isEarlierPart(row) && handoffs.some((handoff) => isStrayReceipt(row, handoff)),
+  );
   if (!receipt) return undefined;
   return `${describeShipment(receipt)} is already accepted. If these are the same goods, this counts them twice, and the stock of the first acceptance needs a count.`;
 }

@@ -3,7 +3,7 @@
 /** @import {Operation} from "./api.js" */
 /** @import {Attempt, WriteKey, WriteRequest} from "./attempts.js" */
 /** @import {Field} from "./fields.js" */
-import { ApiError, generateName } from "./api.js";
+import { ApiError, generateName, generateShipmentCode } from "./api.js";
 import {
   addLateAttempt,
   addResult,
@@ -27,9 +27,10 @@ import {
   UnknownResultError,
 } from "./attempts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
-import { createField, readFields } from "./fields.js";
-import { isPlausibleName, refreshNames, suggestNames } from "./names.js";
+import { createField, InputError, readFields, TIME_FIELD } from "./fields.js";
+import { describeSuggestion, hasCatalogue, isPlausibleName, refreshNames, resolveItem, suggestNames } from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
+import { requireSignIn } from "./signin.js";
 import { describeOperation, describeReason, isolateName } from "./text.js";
 
 /**
@@ -38,9 +39,22 @@ import { describeOperation, describeReason, isolateName } from "./text.js";
  * @property {Field[]} fields
  * @property {(values: Record<string, any>, generatedName: string) => WriteRequest} buildRequest
  * @property {(values: any) => Promise<string | undefined>} [findWarning] The user must confirm its result.
+ * @property {string} [confirmationLabel] The label of the button that does so.
+ * @property {(form: HTMLFormElement) => Editor} [createEditor]
+ * @property {(values: Record<string, any>) => Promise<object>} [completeValues] Derives further values from the view.
+ * @property {() => Promise<string>} [generateName]
+ * @property {(body: Record<string, any>) => unknown} [onSaved]
+ * @typedef {{elements: Node[], readValues: () => object}} Editor The part of a form below its fields.
  */
 
 const OVERRIDABLE_REASONS = ["insufficient_stock", "not_owner", "lot_held", "lot_expired"];
+
+const OUTFLOW_PATTERN = /^(stock\.(issue|move|adjust)|handoff\.offer|shipment\.dispatch)$/;
+
+/** @param {Record<string, any>} body @returns {Operation[]} */
+function listOperations(body) {
+  return body.entries ?? body.operations ?? [body];
+}
 
 export let refreshPage = async () => {};
 
@@ -67,6 +81,8 @@ async function retryAttempt(attempt) {
 
 /** @param {Attempt} attempt */
 function describeAttemptOfOtherNode(attempt) {
+  if (attempt.node?.public_key === getCurrentNode()?.public_key)
+    return `Result unknown: ${describeAttempt(attempt)}. Another person entered it. Check History before you enter it again.`;
   return `Result unknown: ${describeAttempt(attempt)}. It was sent to another device, ${isolateName(attempt.node?.name ?? "which has no name")}. Check History before you enter it again.`;
 }
 
@@ -116,6 +132,10 @@ class WriteDialog {
   #acceptedWarning;
   /** Whether the user insists on the present values, which the precheck has refused. */
   #skipsPrecheck = false;
+  /** Whether the user takes protected stock beyond this device's share. */
+  #overridesEscrow = false;
+  /** @type {Attempt["derivation"]} */
+  #derivation;
   /** The unknown names that the user has confirmed. @type {Set<string>} */
   #acceptedNames = new Set();
   #alert = createElement("div", { role: "alert" });
@@ -126,15 +146,29 @@ class WriteDialog {
   #form = createElement("form");
   #dialog = createDialog(this.#form);
   #write;
+  #editor;
 
   /** @param {Write} write */
   constructor(write) {
-    this.#write = write;
+    const hasLateRecords = (getCurrentNode()?.rules_version ?? 0) >= 5;
+    this.#write = { ...write, fields: write.fields.filter((field) => hasLateRecords || field !== TIME_FIELD) };
     const actions = createActions(this.#saveButton, this.#cancelButton);
-    this.#form.append(createElement("h2", {}, write.title), ...write.fields.map(createField), this.#alert, actions);
+    const fields = createElement("div", { className: "fields" }, ...this.#write.fields.map(createField));
+    this.#form.append(createElement("h2", {}, write.title), fields);
+    this.#editor = write.createEditor?.(this.#form);
+    this.#form.append(
+      ...(this.#editor?.elements ?? []),
+      createElement("div", { className: "sticky" }, this.#alert, actions),
+    );
+    if (this.#editor) {
+      this.#dialog.className = "wide";
+      // A scanner's Enter must not save a half-filled form.
+      this.#form.onkeydown = ({ key, target }) => key !== "Enter" || !(target instanceof HTMLInputElement);
+    }
     this.#form.oninput = () => {
       this.#dialog.ariaDisabled = null;
       this.#skipsPrecheck = false;
+      this.#overridesEscrow = false;
       this.#disabledDefaultButton.remove();
       // A question is about the previous values.
       if (this.#attempts.length === 0 || this.#alert.querySelector("button")) this.#alert.replaceChildren();
@@ -181,15 +215,17 @@ class WriteDialog {
     /** @type {Attempt | undefined} */
     let attempt;
     try {
-      if (!this.#checkRoute(values) || !(await this.#checkNames(values)) || !(await this.#checkWarning(values))) return;
-      if (!(await this.#checkNode()) || this.#isDismissed) return;
+      if (!(await this.#checkNames(values))) return;
+      await this.#completeValues(values);
+      if (!this.#checkRoute(values) || !(await this.#checkWarning(values))) return;
+      if (!(await requireSignIn()) || !(await this.#checkNode()) || this.#isDismissed) return;
       const unknownAttempts = [...this.#inheritedAttempts, ...listAttempts()].filter(isOfCurrentNode);
       const repeatedAttempt = this.#findRepeatedAttempt(values, unknownAttempts);
       const key =
         this.#attempts[0] ??
         repeatedAttempt ??
         unknownAttempts[0] ??
-        (await createKey((name) => this.#write.buildRequest(values, name)));
+        (await createKey((name) => this.#buildRequest(values, name), await this.#write.generateName?.()));
       attempt = this.#buildAttempt(values, key);
       await sendAttempt(attempt, [...this.#attempts, ...this.#inheritedAttempts]);
       if (this.#isDismissed) addLateAttempt(attempt);
@@ -204,13 +240,35 @@ class WriteDialog {
       showAttempts();
     }
     this.#dialog.remove();
+    if (!this.#isDismissed) this.#write.onSaved?.(attempt.body);
     await refreshPage();
+  }
+
+  /** @param {Record<string, any>} values */
+  async #completeValues(values) {
+    const key = JSON.stringify(Object.assign(values, this.#editor?.readValues()));
+    // An interrupted attempt may have changed the view, and a retry must have its body.
+    const attempts = [...this.#attempts, ...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
+    const source = this.#write.completeValues && `${this.#write.title} ${key}`;
+    const earlier = attempts.find(({ derivation }) => derivation?.source === source)?.derivation;
+    this.#derivation = source ? (earlier ?? { source, values: await this.#write.completeValues?.(values) }) : undefined;
+    Object.assign(values, this.#derivation?.values);
+  }
+
+  /** @param {Record<string, any>} values @param {string} generatedName */
+  #buildRequest(values, generatedName) {
+    const request = structuredClone(this.#write.buildRequest(values, generatedName));
+    for (const operation of this.#overridesEscrow ? listOperations(request.body) : []) {
+      if (OUTFLOW_PATTERN.test(operation.type)) operation.override_escrow = true;
+    }
+    return request;
   }
 
   /** @param {Record<string, any>} values @param {WriteKey} writeKey @returns {Attempt} */
   #buildAttempt(values, { key, issuedBody, generatedName = key }) {
     return {
-      ...this.#write.buildRequest(values, generatedName),
+      ...this.#buildRequest(values, generatedName),
+      derivation: this.#derivation,
       key,
       issuedBody,
       generatedName,
@@ -222,9 +280,21 @@ class WriteDialog {
 
   /** What really happened can be recorded although the ledger disagrees. @param {unknown} error @param {Attempt} [attempt] */
   #createOverride(error, attempt) {
-    const isCount = attempt?.body.type === "stock.count" && (attempt.node?.rules_version ?? 0) >= 5;
-    if (!(isRefusal(error) && OVERRIDABLE_REASONS.includes(error.code) && (isCount || attempt?.body.completed)))
-      return "";
+    if (!(attempt && isRefusal(error) && OVERRIDABLE_REASONS.includes(error.code))) return "";
+    const operations = listOperations(attempt.body);
+    if (
+      error.message.includes("override_escrow") &&
+      !this.#overridesEscrow &&
+      operations.some(({ type }) => OUTFLOW_PATTERN.test(type))
+    ) {
+      const exceedShare = () => {
+        this.#overridesEscrow = true;
+        this.#form.requestSubmit();
+      };
+      return createActions(createButton("Take it anyway; another device may count on these goods", exceedShare));
+    }
+    const isCount = operations[0].type === "stock.count" && (attempt.node?.rules_version ?? 0) >= 5;
+    if (!isCount && !operations.some(({ completed }) => completed)) return "";
     const saveAnyway = () => {
       this.#skipsPrecheck = true;
       this.#form.requestSubmit();
@@ -295,27 +365,35 @@ class WriteDialog {
       this.#acceptedWarning = warning;
       this.#form.requestSubmit();
     };
-    this.showDialog(createElement("p", {}, warning), createActions(createButton("Continue anyway", acceptWarning)));
+    this.showDialog(
+      createElement("p", {}, warning),
+      createActions(createButton(this.#write.confirmationLabel ?? "Continue anyway", acceptWarning)),
+    );
     return false;
   }
 
   /** Asks about the first unknown site, member or item, and returns whether there is none. @param {Record<string, any>} values */
   async #checkNames(values) {
     for (const { name, nameKind } of this.#write.fields) {
+      if (nameKind === "item" && values[name]) values[name] = await resolveItem(values[name]);
       const value = values[name];
       if (!nameKind || !value || this.#acceptedNames.has(value) || (await isPlausibleName(nameKind, value))) continue;
       const createChoice = (/** @type {string} */ label, /** @type {string} */ choice) =>
         createButton(label, () => {
-          /** @type {HTMLInputElement} */ (this.#form.elements.namedItem(name)).value = choice;
+          const input = /** @type {HTMLInputElement} */ (this.#form.elements.namedItem(name));
+          input.value = choice;
+          if (choice !== value) input.dispatchEvent(new Event("change"));
           this.#acceptedNames.add(choice);
           this.#form.requestSubmit();
         });
       const choices = suggestNames(nameKind, value).map((choice) =>
-        createChoice(`Use “${isolateName(choice)}”`, choice),
+        createChoice(`Use ${describeSuggestion(nameKind, choice)}`, choice),
       );
+      const isRefused = await hasCatalogue(nameKind);
+      const advice = isRefused ? "Only an admin can add one to the catalogue." : "Is the name correct?";
       this.showDialog(
-        createElement("p", {}, `This device knows no ${nameKind} named “${isolateName(value)}”. Is the name correct?`),
-        createActions(...choices, createChoice(`Yes, it is a new ${nameKind}`, value)),
+        createElement("p", {}, `This device knows no ${nameKind} named “${isolateName(value)}”. ${advice}`),
+        createActions(...choices, isRefused ? "" : createChoice(`Yes, it is a new ${nameKind}`, value)),
       );
       return false;
     }
@@ -324,6 +402,7 @@ class WriteDialog {
 
   /** Returns the message for `failure`. @param {unknown} failure @param {Attempt} [attempt] Absent if no write was sent. */
   #recordFailure(failure, attempt) {
+    if (failure instanceof InputError) return `Not sent: ${failure.message}.`;
     const doubt = failure instanceof UnknownResultError ? failure : undefined;
     const error = doubt?.cause ?? failure;
     if (error instanceof SupersededError) {
@@ -357,6 +436,11 @@ export function openDialog(dialog) {
   if (!dialog.open) dialog.showModal();
 }
 
+/** @param {Write} write */
+export function openWriteDialog(write) {
+  new WriteDialog(write).showDialog();
+}
+
 /**
  * A button that opens the dialog of `write`. Without fields it saves at once, unless the button has
  * just moved.
@@ -387,11 +471,12 @@ export function createWriteButton(label, write, className = "") {
  * @param {string} [options.generatedField] A field that gets a random name if it is empty.
  * @param {string} [options.className]
  * @param {Write["findWarning"]} [options.findWarning]
+ * @param {Write["onSaved"]} [options.onSaved]
  */
 export function createOperationButton(
   label,
   template,
-  { fields = [], title, row, generatedField, className, findWarning },
+  { fields = [], title, row, generatedField, className, findWarning, onSaved },
 ) {
   /** @type {Write["buildRequest"]} */
   const buildRequest = (values, generatedName) => {
@@ -400,7 +485,14 @@ export function createOperationButton(
   };
   return createWriteButton(
     label,
-    { title: title ?? describeOperation({ ...row, ...template }), fields, buildRequest, findWarning },
+    {
+      title: title ?? describeOperation({ ...row, ...template }),
+      fields,
+      buildRequest,
+      findWarning,
+      onSaved,
+      generateName: generatedField === "handoff" ? generateShipmentCode : undefined,
+    },
     className,
   );
 }

@@ -16,6 +16,7 @@ import {
   startFixture,
   stopFixture,
   submitDialog,
+  typeValues,
   waitForConvergence,
   waitForWrite,
   writeConcurrently,
@@ -75,6 +76,8 @@ test("one conflict of a large group is recorded, and the others are closed", asy
 
 test("an issue at the device's own site is completed, and can exceed the books", NEWEST_RULES_ONLY, async () => {
   await openConsole([buildReceive(device.site, "rice", 10), buildReceive("north", "salt", 10)]);
+  assert.equal(await page.locator("#filter [name=site]").inputValue(), device.site);
+  await typeValues("#filter", { site: "" });
   await submitDialog(findRow("salt"), "Issue", { quantity: "1" });
   await submitDialog(findRow("rice"), "Issue", { quantity: "25" });
   await findButton(page, "The goods have already left: record it").tap();

@@ -45,6 +45,7 @@ test("a dialog starts with the whole text of the site filter", async () => {
   await openConsole([buildReceive("north", "rice", 10)]);
   await typeValues("#filter", { site: "north" });
   await submitDialog(page, "Receive stock", { item: "bandage", quantity: "5" });
+  await findButton(page, "Yes, it is a new item").tap();
   await waitForWrite("Receive 5");
   assert.deepEqual(device.listStock(), ["north/bandage: 5", "north/rice: 10"]);
   await typeValues("#filter", { site: "" });

@@ -1,14 +1,14 @@
 // A hub and a device as real processes, and Chromium on the device's console.
 //
 // KUMO_BINARY and CHROMIUM_BINARY select the programs. With SCREENSHOT_DIRECTORY, tests save screenshots.
-// KUMO_TEST_RULES_VERSION selects the ledger's rules.
+// KUMO_TEST_RULES_VERSION selects the ledger's rules. CONSOLE_DIRECTORY replaces the binary's scripts and style.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -123,9 +123,53 @@ export async function startFixture() {
   hub.runCommand(["status", "--wait"]);
   hub.runCommand(["member", "add", publicKey, "--name", device.name, "--role", "writer"]);
   await device.start("--peer", hub.listenAddress);
+  await startBrowser();
+}
+
+/** Starts `kumo cluster` with three hubs and two camps of one device each, and returns the second camp's device. */
+export async function startCluster() {
+  root = mkdtempSync(join(tmpdir(), "kumo-console-"));
+  const [directory, sizes] = [join(root, "cluster"), ["--confirmers", "3", "--camps", "2", "--devices", "2"]];
+  const runner = new TestNode("cluster", "");
+  addedHubs.push(runner);
+  runner.child = spawn(BINARY, ["cluster", "up", "--directory", directory, ...sizes], {
+    env: runner.env,
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  await waitUntil(() => existsSync(join(directory, "cluster.json")));
+  const nodes = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")).nodes.map((/** @type {any} */ node) =>
+    Object.assign(new TestNode(node.name, ""), {
+      site: node.site,
+      apiAddress: new URL(node.api_url).host,
+      commonArguments: ["--json", "--data-dir", node.data_dir],
+    }),
+  );
+  [hub, device] = [nodes[0], nodes[3]];
+  await startBrowser();
+  return /** @type {TestNode} */ (nodes[4]);
+}
+
+/** Cuts each of `nodes` off from all others. Without any, it heals the cluster. @param {TestNode[]} nodes */
+export function isolateNodes(...nodes) {
+  const names = nodes.map(({ name }) => name);
+  execFileSync(
+    BINARY,
+    ["cluster", names.length > 0 ? "partition" : "heal", "--directory", join(root, "cluster"), ...names],
+    { env: hub.env },
+  );
+}
+
+async function startBrowser() {
   const executablePath = process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"]).toString().trim();
   browser = await chromium.launch({ executablePath });
   page = await browser.newPage({ viewport: { width: 1024, height: 768 }, hasTouch: true, locale: "en-GB" });
+  if (process.env.CONSOLE_DIRECTORY) {
+    await page
+      .context()
+      .route(/\/console\/(style\.css|\w+\.js)$/, (route) =>
+        route.fulfill({ path: join(process.env.CONSOLE_DIRECTORY ?? "", basename(route.request().url())) }),
+      );
+  }
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => violations.push(error.message));
   consoleNodes = [device];
@@ -168,10 +212,10 @@ export async function waitUntil(condition) {
   }
 }
 
-/** Waits until both nodes have confirmed the same entries. */
-export function waitForConvergence() {
+/** Waits until the hub, the device and `otherNodes` have confirmed the same entries. @param {TestNode[]} otherNodes */
+export function waitForConvergence(...otherNodes) {
   return waitUntil(() => {
-    const statuses = [hub, device].map((node) => node.runCommand(["status"]));
+    const statuses = [hub, device, ...otherNodes].map((node) => node.runCommand(["status"]));
     const lengths = statuses.flatMap((status) => [status.length, status.confirmed_length]);
     return new Set(lengths).size === 1 && statuses.every((status) => status.own_unconfirmed_count === 0);
   });
@@ -257,7 +301,7 @@ export function waitForWrite(hasText) {
 
 /** @param {string} name */
 export async function openTab(name) {
-  await page.getByRole("link", { name }).tap();
+  await page.getByRole("link", { name }).first().tap();
   await page.locator("nav [aria-current]", { hasText: name }).waitFor();
 }
 

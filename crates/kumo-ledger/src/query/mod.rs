@@ -40,10 +40,14 @@ pub use self::policies::{
 pub use self::recount_reasons::RecountReason;
 pub use self::reservations::{filter_reservations, list_reservations};
 pub use self::shortage::describe_shortage;
-pub use self::stock::{StockItem, list_losses, list_recounts, list_stock, list_stock_with_emptied};
+pub use self::stock::{
+    StockItem, get_stock, list_expiring_stock, list_losses, list_recounts, list_stock,
+    list_stock_with_emptied, list_stored_sites,
+};
 pub use self::tasks::{get_task, list_tasks};
 pub use self::transit::{
-    ShipmentItem, ShipmentLine, filter_handoffs, list_early_receipts, list_handoffs, list_shipments,
+    ShipmentItem, ShipmentLine, filter_handoffs, get_early_receipts, get_shipments,
+    list_early_receipts, list_handoffs, list_shipments,
 };
 use crate::has_earlier_rules;
 

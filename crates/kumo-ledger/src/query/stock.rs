@@ -1,18 +1,19 @@
 //! Lists of stock and of losses.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use kumo_view::{Rows, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::policies::format_date;
+use super::policies::{get_item, get_lot};
 use super::recount_reasons::{RecountReason, list_reasons};
 use super::{
     InstanceItem, LossItem, NameFilter, Page, PageBuilder, PageRequest, QueryError, convert_page,
     decode_cursor, extend_page, frozen, has_earlier_rules, is_default, list_rows, scan_prefix,
 };
-use crate::rows::{LotRow, RecountCauses, StockRow, Table, decode_key, decode_record};
+use crate::rows::{RecountCauses, StockRow, Table, decode_key, decode_record};
 
 /// The stock of one lot at one site. The fields after `reserved` are omitted if they are false, 0 or empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -51,6 +52,18 @@ pub struct StockItem {
     /// The last day on which the lot may be used, as `YYYY-MM-DD`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub expires_on: Option<String>,
+    /// The item's name in the catalogue.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub name: Option<String>,
+    /// The item's unit in the catalogue.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unit: Option<String>,
+    /// The item's barcode in the catalogue.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub barcode: Option<String>,
+    /// Whether the item is in escrow.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub protected: bool,
     /// With `instances=true`, the value by which a count detects movements since this read.
     #[serde(default, skip_serializing_if = "is_default")]
     pub instance: Option<u64>,
@@ -153,6 +166,70 @@ pub fn list_stock(
     select_stock(rows, [site, item], request, |_, row| Ok(row.is_listed()))
 }
 
+/// Returns one row with its `instance`, also if it is empty.
+pub fn get_stock(
+    rows: &dyn Rows,
+    site: &str,
+    item: &str,
+    lot: &str,
+) -> Result<StockItem, QueryError> {
+    let mut stock = StockItem::new([site, item, lot].map(str::to_owned), &StockRow::new(0));
+    if has_earlier_rules(rows) {
+        let request = PageRequest {
+            after: None,
+            limit: usize::MAX,
+        };
+        let lots = list_stock(rows, Some(site), Some(item), request)?.items;
+        stock = lots.into_iter().find(|row| row.lot == lot).unwrap_or(stock);
+    } else {
+        if let Some(row) = read_stock_row(rows, &Table::Stock.encode_key(&stock.names()))? {
+            stock = StockItem::new([stock.site, stock.item, stock.lot], &row);
+        }
+        add_policies(rows, std::slice::from_mut(&mut stock))?;
+    }
+    stock.load_instance(rows)?;
+    Ok(stock)
+}
+
+/// Returns the sites that have a stock row, even an empty one.
+pub fn list_stored_sites(rows: &dyn Rows) -> Result<BTreeSet<String>, QueryError> {
+    let request = PageRequest {
+        after: None,
+        limit: usize::MAX,
+    };
+    let mut sites = BTreeSet::from_iter(
+        super::list_sites(rows, request)?
+            .items
+            .into_iter()
+            .map(|item| item.site),
+    );
+    let mut start = vec![Table::Stock as u8];
+    while !has_earlier_rules(rows)
+        && let Some(site) = seek_site(rows, &mut start, |_| true)?
+    {
+        sites.insert(site);
+    }
+    Ok(sites)
+}
+
+/// Lists the stock of a site and an item, if `filters` has them, whose lot expires on `last_date` or earlier.
+pub fn list_expiring_stock(
+    rows: &dyn Rows,
+    filters: [Option<&str>; 2],
+    last_date: jiff::civil::Date,
+    request: PageRequest<'_>,
+) -> Result<Page<StockItem>, QueryError> {
+    if has_earlier_rules(rows) {
+        return Ok(PageBuilder::new(request).page);
+    }
+    let last_date = last_date.to_string();
+    select_stock(rows, filters, request, |key, row| {
+        let [_, item, lot] = decode_key(key)?;
+        let expires_on = get_lot(rows, &item, &lot)?.and_then(|lot| lot.expires_on);
+        Ok(row.is_listed() && expires_on.is_some_and(|date| date <= last_date))
+    })
+}
+
 /// Lists the stock rows that have `needs_recount`. It scans the other rows that the filters match.
 pub fn list_recounts(
     rows: &dyn Rows,
@@ -209,19 +286,31 @@ fn select_stock(
             false => None,
         })
     })?;
-    let mut has_lot_rows = false;
-    scan_prefix(rows, &[Table::Lot as u8], &[], |_, _| {
-        has_lot_rows = true;
-        Ok(ControlFlow::Break(()))
-    })?;
-    for item in page.items.iter_mut().filter(|_| has_lot_rows) {
-        if let Some(value) = rows.get(&Table::Lot.encode_key(&item.names()[1..]))? {
-            let lot: LotRow = decode_record(&value).map_err(ViewError::from)?;
-            (item.held, item.expires_on) =
-                (lot.hold_count > 0, lot.expires_on.and_then(format_date));
+    add_policies(rows, &mut page.items)?;
+    Ok(page)
+}
+
+/// Sets the fields of `items` that come from their lots and from the catalogue.
+fn add_policies(rows: &dyn Rows, items: &mut [StockItem]) -> Result<(), ViewError> {
+    let has_rows = |table: Table| {
+        let mut has_row = false;
+        scan_prefix(rows, &[table as u8], &[], |_, _| {
+            has_row = true;
+            Ok(ControlFlow::Break(()))
+        })
+        .map(|()| has_row)
+    };
+    let (has_lots, has_items) = (has_rows(Table::Lot)?, has_rows(Table::Item)?);
+    for item in items {
+        if has_lots && let Some(lot) = get_lot(rows, &item.item, &item.lot)? {
+            (item.held, item.expires_on) = (lot.held, lot.expires_on);
+        }
+        if has_items && let Some(entry) = get_item(rows, &item.item)? {
+            item.protected = entry.protected;
+            (item.name, item.unit, item.barcode) = (entry.name, entry.unit, entry.barcode);
         }
     }
-    Ok(page)
+    Ok(())
 }
 
 /// Lists losses in transit by destination site, item and lot.

@@ -95,28 +95,59 @@ pub fn list_shipments(
     }
     let site = NameFilter::new(site);
     list_rows(rows, &[Table::Transit as u8], request, |key, value| {
-        let (
-            [name],
-            TransitRow {
-                mut lines, waybill, ..
-            },
-        ) = (decode_key(key)?, TransitRow::decode(value)?);
-        lines.retain(|line| line.quantity > 0 && site.matches_any([line.from, line.to]));
-        let build_line = |line: &TransitLine<'_>| ShipmentLine {
-            item: convert_text(line.item),
-            lot: convert_text(line.lot),
-            quantity: line.quantity as u64,
-        };
-        let routes =
-            lines.chunk_by(|first, second| (first.from, first.to) == (second.from, second.to));
-        Ok(Vec::from_iter(routes.map(|lines| ShipmentItem {
-            shipment: name.clone(),
-            from: convert_text(lines[0].from),
-            to: convert_text(lines[0].to),
-            lines: lines.iter().map(build_line).collect(),
-            waybill: waybill.map(convert_text),
-        })))
+        decode_shipments(key, value, |line| {
+            line.quantity > 0 && site.matches_any([line.from, line.to])
+        })
     })
+}
+
+/// Returns the open shipments named `name`: one for each route. Earlier rules have none.
+pub fn get_shipments(rows: &dyn Rows, name: &str) -> Result<Vec<ShipmentItem>, ViewError> {
+    read_shipments(rows, name, |line| line.quantity > 0)
+}
+
+/// Returns what has been received under `name` before its dispatch, for each route.
+pub fn get_early_receipts(rows: &dyn Rows, name: &str) -> Result<Vec<ShipmentItem>, ViewError> {
+    read_shipments(rows, name, |line| line.quantity < 0)
+}
+
+fn read_shipments(
+    rows: &dyn Rows,
+    name: &str,
+    is_selected: fn(&TransitLine<'_>) -> bool,
+) -> Result<Vec<ShipmentItem>, ViewError> {
+    let key = Table::Transit.encode_key(&[name.as_bytes()]);
+    let value = rows.get(&key)?.filter(|_| !has_earlier_rules(rows));
+    value.map_or(Ok(Vec::new()), |value| {
+        decode_shipments(&key, &value, is_selected)
+    })
+}
+
+fn decode_shipments(
+    key: &[u8],
+    value: &[u8],
+    is_selected: impl Fn(&TransitLine<'_>) -> bool,
+) -> Result<Vec<ShipmentItem>, ViewError> {
+    let (
+        [name],
+        TransitRow {
+            mut lines, waybill, ..
+        },
+    ) = (decode_key(key)?, TransitRow::decode(value)?);
+    lines.retain(is_selected);
+    let build_line = |line: &TransitLine<'_>| ShipmentLine {
+        item: convert_text(line.item),
+        lot: convert_text(line.lot),
+        quantity: line.quantity.unsigned_abs(),
+    };
+    let routes = lines.chunk_by(|first, second| (first.from, first.to) == (second.from, second.to));
+    Ok(Vec::from_iter(routes.map(|lines| ShipmentItem {
+        shipment: name.clone(),
+        from: convert_text(lines[0].from),
+        to: convert_text(lines[0].to),
+        lines: lines.iter().map(build_line).collect(),
+        waybill: waybill.map(convert_text),
+    })))
 }
 
 /// Lists open handoffs by name. Each line of a shipment is one.

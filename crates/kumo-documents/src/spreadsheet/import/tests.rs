@@ -6,6 +6,7 @@ const SCHEMA: Schema = Schema {
 };
 const OPTIONS: FileOptions = FileOptions {
     site: None,
+    counted_at: None,
     encoding: None,
     decimal_separator: None,
     date_order: None,

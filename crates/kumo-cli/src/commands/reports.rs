@@ -1,0 +1,180 @@
+//! `kumo site-report` and `kumo recall`.
+
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use kumo_documents::report::REPORT_COLUMNS;
+use kumo_documents::spreadsheet::CsvExport;
+use kumo_ledger::query::HoldItem;
+use reqwest::Method;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::drafts::save_operations;
+use crate::client::Client;
+use crate::output::{format_cell, format_table, print_result};
+
+const MAX_NAMED_WRITER_COUNT: usize = 20;
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct SiteReportArguments {
+    /// The site.
+    #[arg(long)]
+    site: String,
+    /// The start of the period, such as 2027-01-01T00:00:00+03:00 [default: 30 days before its end].
+    #[arg(long)]
+    from: Option<String>,
+    /// Its exclusive end [default: after every entry].
+    #[arg(long)]
+    to: Option<String>,
+    /// Print CSV for a spreadsheet.
+    #[arg(long)]
+    #[serde(skip)]
+    csv: bool,
+    /// Write an SVG chart of the items that run out first to this file.
+    #[arg(long)]
+    #[serde(skip)]
+    chart: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RecallArguments {
+    /// The item.
+    #[arg(long)]
+    item: String,
+    /// The lot.
+    #[arg(long)]
+    lot: String,
+    /// First put the lot on hold at every site. It needs an admin's node.
+    #[arg(long, conflicts_with = "release")]
+    hold: bool,
+    /// First release every hold of the lot.
+    #[arg(long)]
+    release: bool,
+}
+
+fn get_rows<'a>(report: &'a Value, field: &str) -> &'a [Value] {
+    report[field].as_array().map_or(&[], Vec::as_slice)
+}
+
+pub async fn print_site_report(
+    client: &Client,
+    arguments: SiteReportArguments,
+    is_json: bool,
+) -> Result<()> {
+    ensure!(
+        !(is_json && arguments.csv),
+        "--json and --csv exclude each other"
+    );
+    let request = client
+        .build_request(Method::GET, "/v1/reports/site")
+        .query(&arguments);
+    let report = client
+        .fetch_object(request, |report| report["items"].is_array())
+        .await?;
+    let writers = get_rows(&report, "unsynchronized_writers");
+    if !writers.is_empty() {
+        let names = Vec::from_iter(
+            writers
+                .iter()
+                .take(MAX_NAMED_WRITER_COUNT)
+                .map(|writer| format_cell(&writer["name"])),
+        );
+        eprintln!(
+            "warning: the work of {} writers may be missing, including {}",
+            writers.len(),
+            names.join(", ")
+        );
+    }
+    if let Some(path) = &arguments.chart {
+        let chart = report["chart"]
+            .as_str()
+            .context("there is no chart, because nothing was issued in the period")?;
+        std::fs::write(path, chart).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let items = get_rows(&report, "items");
+    if arguments.csv {
+        return Ok(CsvExport::new(REPORT_COLUMNS).write_rows(&mut io::stdout(), items)?);
+    }
+    Ok(print_result(
+        is_json,
+        &report,
+        format_table(REPORT_COLUMNS, items)?.trim_end(),
+    )?)
+}
+
+pub async fn print_recall(
+    client: &Client,
+    arguments: RecallArguments,
+    is_json: bool,
+) -> Result<()> {
+    let [item, lot] =
+        [&arguments.item, &arguments.lot].map(|name| kumo_documents::normalize_name(name));
+    let mut hold_names = Vec::new();
+    client
+        .visit_items("/v1/holds", &[("item", &item)], |hold: HoldItem| {
+            hold_names.extend((hold.lot == lot).then_some(hold.hold))
+        })
+        .await?;
+    let is_held = arguments.hold || !(arguments.release || hold_names.is_empty());
+    let mut operations = Vec::from_iter(
+        hold_names
+            .iter()
+            .filter(|_| arguments.release)
+            .map(|hold| json!({"type": "lot.release", "hold": hold})),
+    );
+    if arguments.hold && hold_names.is_empty() {
+        let hold = hex::encode(kumo_node::generate_random_bytes::<8>());
+        operations.push(json!({"type": "lot.hold", "hold": hold, "item": item, "lot": lot}));
+    }
+    if !operations.is_empty() {
+        save_operations(client, &operations, true, None).await?;
+    }
+    let request = client
+        .build_request(Method::GET, "/v1/reports/recall")
+        .query(&[("item", &item), ("lot", &lot)]);
+    let mut recall = client
+        .fetch_object(request, |recall| recall["stock"].is_array())
+        .await?;
+    recall["held"] = is_held.into();
+    let sections: [(_, _, &[&str]); 3] = [
+        ("In stock", "stock", &["site", "quantity", "reserved"]),
+        (
+            "In transit",
+            "in_transit",
+            &["handoff", "from", "to", "quantity"],
+        ),
+        (
+            "Issued or sent",
+            "outflows",
+            &[
+                "time",
+                "site",
+                "change",
+                "other_site",
+                "writer",
+                "operator",
+                "note",
+            ],
+        ),
+    ];
+    let mut text = format!("The lot is {}on hold.\n", if is_held { "" } else { "not " });
+    for (title, field, columns) in sections {
+        text += &format!(
+            "\n{title}:\n{}",
+            format_table(columns, get_rows(&recall, field))?
+        );
+    }
+    if recall["has_all_outflows"] == false {
+        eprintln!("warning: the list of issues is incomplete; it needs a link to a hub");
+    } else if sections
+        .iter()
+        .all(|(_, field, _)| get_rows(&recall, field).is_empty())
+    {
+        eprintln!(
+            "warning: this node has no record of the lot {lot:?} of {item:?}; check the spelling"
+        );
+    }
+    Ok(print_result(is_json, &recall, text.trim_end())?)
+}

@@ -1,0 +1,188 @@
+//! `kumo waybill`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use kumo_documents::spreadsheet::FileOptions;
+use kumo_documents::waybill::{DispatchDraft, ReceiptDraft, Waybill};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::conflicts::OperationOptions;
+use super::drafts::{fetch_draft, print_warnings};
+use super::write::read_input;
+use crate::client::Client;
+use crate::output::print_result;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum WaybillCommand {
+    /// Dispatch the lines of a file with the columns item, quantity and optionally lot, from --site.
+    Send {
+        /// The CSV or .xlsx file, or `-` for standard input.
+        #[arg(requires = "site")]
+        file: PathBuf,
+        /// The destination.
+        #[arg(long)]
+        to: String,
+        /// A label, such as the number of a paper waybill.
+        #[arg(long)]
+        waybill: Option<String>,
+        /// The code that an interrupted attempt has printed [default: a new code].
+        #[arg(long)]
+        shipment: Option<String>,
+        /// The goods have left, so no merge rejects the dispatch.
+        #[arg(long)]
+        completed: bool,
+        #[command(flatten)]
+        file_options: FileOptions,
+        #[command(flatten)]
+        options: OperationOptions,
+    },
+    /// Print the waybill of an open shipment as an HTML page with QR codes.
+    Print {
+        /// The shipment's code.
+        shipment: String,
+    },
+    /// Receive a shipment, also before its dispatch has reached this node.
+    Receive {
+        /// The text of the waybill's QR codes, or the code of an open shipment [default: standard input].
+        codes: Vec<String>,
+        /// The quantity of a line that differs, or of goods that are not on the waybill. It can be repeated.
+        #[arg(long, value_name = "ITEM[@LOT]=QUANTITY", value_parser = parse_arrival)]
+        arrived: Vec<(String, u64)>,
+        /// The missing goods will follow, so they stay in transit instead of being lost.
+        #[arg(long)]
+        partial: bool,
+        /// The site that got the goods [default: the waybill's destination].
+        #[arg(long)]
+        site: Option<String>,
+        /// Print the operation, and save nothing.
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        options: OperationOptions,
+    },
+    /// Count an early receipt whose name was mistyped as the receipt of an open shipment.
+    Match {
+        /// The name in `kumo early-receipts`.
+        receipt: String,
+        /// The name in `kumo shipments`.
+        shipment: String,
+        #[command(flatten)]
+        options: OperationOptions,
+    },
+}
+
+fn parse_arrival(text: &str) -> Result<(String, u64)> {
+    let (goods, quantity) = text
+        .rsplit_once('=')
+        .context("expected ITEM=QUANTITY or ITEM@LOT=QUANTITY")?;
+    Ok((kumo_documents::normalize_name(goods), quantity.parse()?))
+}
+
+pub async fn run_waybill_command(
+    client: &Client,
+    command: WaybillCommand,
+    is_json: bool,
+) -> Result<()> {
+    match command {
+        WaybillCommand::Send {
+            file,
+            to,
+            waybill,
+            shipment,
+            completed,
+            file_options,
+            options,
+        } => {
+            let draft: DispatchDraft =
+                fetch_draft(client, "dispatch", &file_options, read_input(&file)?).await?;
+            print_warnings(&draft.warnings);
+            let shipment = shipment.unwrap_or(draft.shipment);
+            eprintln!("The shipment's code is {shipment}. A retry needs --shipment {shipment}.");
+            let mut operation = json!({"type": "shipment.dispatch", "shipment": shipment, "from": file_options.site, "to": to, "lines": draft.lines, "completed": completed});
+            if let Some(waybill) = waybill {
+                operation["waybill"] = waybill.into();
+            }
+            options.write_operation(client, operation, is_json).await
+        }
+        WaybillCommand::Print { shipment } => {
+            let request = client.build_request(Method::GET, "/v1/waybill");
+            let waybill: Waybill = client
+                .fetch_json(request.query(&[("shipment", shipment)]))
+                .await?;
+            Ok(print_result(is_json, &json!(waybill), &waybill.html)?)
+        }
+        WaybillCommand::Receive {
+            codes,
+            arrived,
+            partial,
+            site,
+            dry_run,
+            options,
+        } => {
+            let text = if codes.is_empty() {
+                read_input(Path::new("-"))?
+            } else {
+                codes.join(" ").into()
+            };
+            let draft: ReceiptDraft = fetch_draft(client, "receipt", &(), text).await?;
+            print_warnings(&draft.warnings);
+            let mut operation = draft.operation.with_context(|| {
+                format!(
+                    "the waybill's codes {:?} are missing",
+                    draft.missing_code_numbers
+                )
+            })?;
+            let mut lines: Vec<Value> = serde_json::from_value(operation["lines"].take())?;
+            for (goods, quantity) in arrived {
+                record_arrival(&mut lines, &goods, quantity, partial)?;
+            }
+            operation["lines"] = lines.into();
+            if let Some(site) = site {
+                operation["site"] = site.into();
+            }
+            if dry_run {
+                return Ok(print_result(is_json, &operation, &operation.to_string())?);
+            }
+            options.write_operation(client, operation, is_json).await
+        }
+        WaybillCommand::Match {
+            receipt,
+            shipment,
+            options,
+        } => {
+            let operation =
+                json!({"type": "shipment.join", "shipment": shipment, "receipt": receipt});
+            options.write_operation(client, operation, is_json).await
+        }
+    }
+}
+
+/// `goods` is `ITEM` or `ITEM@LOT`.
+fn record_arrival(
+    lines: &mut Vec<Value>,
+    goods: &str,
+    quantity: u64,
+    is_partial: bool,
+) -> Result<()> {
+    let mut matches = lines.iter_mut().filter(|line| {
+        let [item, lot] = ["item", "lot"].map(|field| line[field].as_str().unwrap_or_default());
+        goods == item || goods == format!("{item}@{lot}")
+    });
+    let Some(line) = matches.next() else {
+        // Without the separator, the name is more likely a typo than other goods.
+        let (item, lot) = goods.rsplit_once('@').with_context(|| format!("the waybill has no item {goods:?}; add other goods as ITEM@LOT, or as ITEM@ without a lot"))?;
+        lines.push(json!({"item": item, "lot": lot, "expected": 0, "quantity": quantity}));
+        return Ok(());
+    };
+    ensure!(
+        matches.next().is_none(),
+        "the waybill has several lots of {goods:?}; write ITEM@LOT"
+    );
+    line["quantity"] = quantity.into();
+    if is_partial {
+        line["expected"] = line["expected"].as_u64().min(Some(quantity)).into();
+    }
+    Ok(())
+}

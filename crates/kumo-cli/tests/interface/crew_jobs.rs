@@ -1,0 +1,330 @@
+//! Waybills, stocktakes, amendments, recalls and reports through the commands.
+
+use serde_json::{Value, json};
+
+use crate::audit::list_fields;
+use crate::corrections::{build_offer, start_offline_devices};
+use crate::ledger_operations::add_fields;
+use crate::stock_repairs::shift_clock;
+use crate::support::{TestNode, build_issue, build_receive, wait_until};
+
+const SAVE_STOCKTAKE: &[&str] = &["stocktake", "import", "-", "--confirm"];
+
+fn start_depot() -> TestNode {
+    let hub = TestNode::start_with_rules(5);
+    hub.write_confirmed(&["<b>oil", "rice", "salt"].map(|item| build_receive("depot", item, 500)));
+    hub
+}
+
+fn assert_nothing_is_open_or_flagged(node: &TestNode) {
+    for path in [
+        "/v1/shipments",
+        "/v1/early-receipts",
+        "/v1/conflicts",
+        "/v1/stock?needs_recount=true",
+    ] {
+        assert_eq!(node.get_items(path), json!([]), "{path}");
+    }
+}
+
+fn amend_entry(node: &TestNode, receipt: &Value, flags: &[&str]) -> Value {
+    node.run_json(
+        &[
+            &["amend", receipt["id"].as_str().unwrap(), "--quantity"],
+            flags,
+        ]
+        .concat(),
+    )
+}
+
+#[test]
+fn an_offline_camp_receives_a_waybill_in_two_parts_and_only_once() {
+    let hub = start_depot();
+    let [mut camp] = start_offline_devices(&hub);
+    let arguments = [
+        "waybill",
+        "send",
+        "-",
+        "--site",
+        "depot",
+        "--to",
+        "camp",
+        "--waybill",
+        "WB-7",
+    ];
+    hub.run_text(&arguments, b"item,qty\n<b>oil,10\nrice,40\nsalt,5\n");
+    let shipment = hub.get_items("/v1/shipments")[0]["shipment"].take();
+    let waybill = hub.run_json(&["waybill", "print", shipment.as_str().unwrap()]);
+    let html = waybill["html"].as_str().unwrap();
+    assert!(
+        html.contains("WB-7") && html.contains("&lt;b&gt;oil") && html.contains("<svg"),
+        "{html}"
+    );
+    let receive = ["waybill", "receive", waybill["codes"][0].as_str().unwrap()];
+    camp.assert_command_fails(
+        &["waybill", "receive"],
+        &receive[2].as_bytes()[..50],
+        "incomplete or misread",
+    );
+    camp.assert_command_fails(
+        &[&receive[..], &["--arrived", "rize=1"]].concat(),
+        b"",
+        "no item \"rize\"",
+    );
+    camp.run_json(
+        &[
+            &receive[..],
+            &["--partial", "--arrived", "rice=30", "--arrived", "salt=0"],
+        ]
+        .concat(),
+    );
+    camp.run_json(&[&receive[..], &["--arrived", "salt=3"]].concat());
+    camp.assert_command_fails(&receive, b"", "has been received");
+    camp.reconnect(&hub);
+    hub.assert_command_fails(&receive, b"", "has been received");
+    assert_eq!(
+        hub.get_quantities("?site=camp"),
+        json!({"camp/<b>oil/": 10, "camp/rice/": 40, "camp/salt/": 3})
+    );
+    assert_eq!(
+        list_fields(hub.get_items("/v1/losses").as_array().unwrap(), "quantity"),
+        json!([2])
+    );
+    for path in ["/v1/shipments", "/v1/early-receipts", "/v1/conflicts"] {
+        assert_eq!(hub.get_items(path), json!([]), "{path}");
+    }
+}
+
+/// Returns the depot's sheet with `figures` in the column `counted`.
+fn fill_sheet(node: &TestNode, figures: [&str; 3]) -> String {
+    let sheet = node.run_text(&["stocktake", "sheet", "--site", "depot"], b"");
+    figures.iter().fold(sheet, |sheet, figure| {
+        sheet.replacen("500,\"\"", &format!("500,{figure}"), 1)
+    })
+}
+
+#[test]
+fn a_stocktake_keeps_later_movements_and_counts_once() {
+    let node = start_depot();
+    let sheet = fill_sheet(&node, ["500", "480", ""]) + "depot,rice,,,,,,10,\n,tea,,,,,,7,\n";
+    node.write(build_issue("depot", "rice", 100));
+    let review = node.run_text(&SAVE_STOCKTAKE[..3], sheet.as_bytes());
+    assert!(
+        review.contains("Counted lots: 3. With a variance: 2. Not counted, and unchanged: 1."),
+        "{review}"
+    );
+    assert_eq!(node.get_quantities("")["depot/rice/"], 400);
+    for _ in 0..2 {
+        node.run_text(SAVE_STOCKTAKE, sheet.as_bytes());
+        assert_eq!(
+            node.get_quantities(""),
+            json!({"depot/<b>oil/": 500, "depot/rice/": 390, "depot/salt/": 500, "depot/tea/": 7})
+        );
+    }
+    node.assert_command_fails(
+        SAVE_STOCKTAKE,
+        sheet.replace("\"rice\"", "salt").as_bytes(),
+        "row 3: the stamp belongs to another",
+    );
+}
+
+#[test]
+fn an_old_sheet_needs_the_time_of_its_count() {
+    let node = start_depot();
+    let (sheet, time) = (
+        fill_sheet(&node, ["1", "2", "3"]),
+        format!("{:.0}", jiff::Timestamp::now()),
+    );
+    shift_clock(&node, 1);
+    node.assert_command_fails(SAVE_STOCKTAKE, sheet.as_bytes(), "--counted-at");
+    for (time, fragment) in [
+        ("2001-01-01T00:00:00Z", "before the sheet"),
+        ("2099-01-01T00:00:00Z", "in the future"),
+    ] {
+        node.assert_command_fails(
+            &[SAVE_STOCKTAKE, &["--counted-at", time]].concat(),
+            sheet.as_bytes(),
+            fragment,
+        );
+    }
+    node.run_text(
+        &[SAVE_STOCKTAKE, &["--counted-at", &time]].concat(),
+        sheet.as_bytes(),
+    );
+    assert_eq!(node.get_items("/v1/stock")[0]["counted_at"], time);
+    assert_nothing_is_open_or_flagged(&node);
+}
+
+#[test]
+fn amending_a_received_dispatch_repairs_its_loss() {
+    let lines = json!([{"item": "rice", "quantity": 400}]);
+    let route = json!({"shipment": "WB-2", "from": "depot", "to": "camp"});
+    for operations in [
+        [
+            build_offer("depot", "camp", "rice", 400),
+            json!({"type": "handoff.accept", "handoff": "WB-2", "quantity": 40}),
+        ],
+        [
+            add_fields(
+                route.clone(),
+                json!({"type": "shipment.dispatch", "lines": lines}),
+            ),
+            add_fields(
+                route,
+                json!({"type": "shipment.receive", "site": "camp", "lines": [{"item": "rice", "expected": 400, "quantity": 40}]}),
+            ),
+        ],
+    ] {
+        let node = start_depot();
+        let receipts = node.write_confirmed(&operations);
+        amend_entry(&node, &receipts[0], &["40"]);
+        assert_eq!(
+            node.get_quantities("?item=rice"),
+            json!({"camp/rice/": 40, "depot/rice/": 460})
+        );
+        assert_eq!(node.get_items("/v1/losses"), json!([]));
+        assert_nothing_is_open_or_flagged(&node);
+    }
+}
+
+#[test]
+fn an_amendment_on_two_disconnected_nodes_counts_once() {
+    let hub = start_depot();
+    let receipts = hub.write_confirmed(&[add_fields(
+        build_issue("depot", "rice", 400),
+        json!({"operator": "clerk-1", "note": "school"}),
+    )]);
+    let [mut camp] = start_offline_devices(&hub);
+    shift_clock(&hub, 1);
+    for node in [&hub, &camp] {
+        amend_entry(node, &receipts[0], &["40"]);
+    }
+    camp.reconnect(&hub);
+    assert_eq!(hub.get_quantities("")["depot/rice/"], 460);
+    let card = hub.get_items("/v1/stock-card?site=depot&item=rice");
+    for field in ["time", "operator", "note"] {
+        assert_eq!(card[3][field], card[1][field]);
+    }
+    crate::corrections::correct_all_groups(&hub);
+    assert_eq!(hub.get_quantities("")["depot/rice/"], 460);
+}
+
+#[test]
+fn each_kind_of_movement_can_be_amended_repeatedly() {
+    let node = start_depot();
+    for (operation, expected) in [
+        (build_receive("depot", "rice", 90), 509),
+        (
+            json!({"type": "stock.adjust", "site": "depot", "item": "rice", "delta": -90}),
+            500,
+        ),
+        (
+            json!({"type": "stock.adjust", "site": "depot", "item": "rice", "delta": 90}),
+            509,
+        ),
+        (
+            json!({"type": "stock.move", "from": "depot", "to": "camp", "item": "rice", "quantity": 90}),
+            500,
+        ),
+        (
+            add_fields(
+                build_issue("depot", "rice", 90),
+                json!({"first_expiring": true}),
+            ),
+            491,
+        ),
+        (
+            json!({"type": "batch", "operations": [build_issue("depot", "salt", 1), build_issue("depot", "rice", 90)]}),
+            482,
+        ),
+    ] {
+        let first_amendment = amend_entry(&node, &node.write(operation), &["19", "--item", "rice"]);
+        amend_entry(&node, &first_amendment, &["9", "--item", "rice"]);
+        assert_eq!(node.get_quantities("")["depot/rice/"], expected);
+        node.assert_command_fails(
+            &[
+                "amend",
+                first_amendment["id"].as_str().unwrap(),
+                "--quantity",
+                "1",
+                "--item",
+                "rice",
+            ],
+            b"",
+            "not_found",
+        );
+    }
+    assert_eq!(node.get_quantities("")["depot/salt/"], 499);
+    assert_nothing_is_open_or_flagged(&node);
+}
+
+#[test]
+fn a_recall_holds_a_lot_and_lists_the_issues_of_emptied_sites() {
+    let node = start_depot();
+    let operations = [
+        build_receive("depot", "insulin", 100),
+        build_receive("clinic", "insulin", 4),
+        add_fields(
+            build_issue("clinic", "insulin", 4),
+            json!({"note": "ward 2"}),
+        ),
+        build_offer("depot", "camp", "insulin", 30),
+        build_issue("depot", "insulin", 7),
+    ];
+    let receipts = node
+        .write_confirmed(&operations.map(|operation| add_fields(operation, json!({"lot": "A"}))));
+    node.run_json(&["reverse", receipts[4]["id"].as_str().unwrap()]);
+    let arguments = ["recall", "--item", "insulin", "--lot", "A"];
+    let recall = node.run_json(&[&arguments[..], &["--hold"]].concat());
+    assert_eq!(
+        [
+            &recall["stock"][0]["quantity"],
+            &recall["in_transit"][0]["quantity"]
+        ],
+        [70, 30]
+    );
+    assert_eq!(
+        list_fields(recall["outflows"].as_array().unwrap(), "change"),
+        json!([-4, -30])
+    );
+    assert_eq!(recall["outflows"][0]["note"], "ward 2");
+    let issue = add_fields(build_issue("depot", "insulin", 1), json!({"lot": "A"}));
+    node.post("/v1/operations", &issue)
+        .assert_error(409, "lot_held", "hold");
+    node.run_json(&[&arguments[..], &["--release"]].concat());
+    node.write(issue);
+}
+
+#[test]
+fn a_site_report_has_days_of_cover_and_names_offline_writers() {
+    let hub = start_depot();
+    let [camp, other_camp] = start_offline_devices(&hub);
+    let [name, other_name] =
+        [&camp, &other_camp].map(|node| node.run_json(&["status"])["name"].take());
+    hub.write_confirmed(&[
+        build_issue("depot", "<b>oil", 300),
+        json!({"type": "member.set_sites", "member": other_name, "sites": ["camp"]}),
+    ]);
+    let read_report = || hub.run_json(&["site-report", "--site", "depot"]);
+    wait_until("the hub names the offline writer of the site", || {
+        list_fields(
+            read_report()["unsynchronized_writers"].as_array().unwrap(),
+            "name",
+        ) == json!([name])
+    });
+    let report = read_report();
+    assert_eq!(
+        list_fields(report["items"].as_array().unwrap(), "days_of_cover"),
+        json!([20, null, null])
+    );
+    assert!(
+        report["chart"]
+            .as_str()
+            .unwrap()
+            .contains("&lt;b&gt;oil: 20")
+    );
+    assert!(
+        hub.run_text(&["site-report", "--site", "depot", "--csv"], b"")
+            .contains(",0,500,300,0,0,200,20\n")
+    );
+}

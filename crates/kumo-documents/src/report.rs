@@ -1,0 +1,135 @@
+//! A site's report for a period: its totals with days of cover, and their chart.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use jiff::Timestamp;
+use kumo_ledger::audit::PeriodItem;
+use kumo_ledger::query;
+use kumo_view::{Rows, ViewError};
+use plotters::prelude::*;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The columns of a report as a table or a CSV file.
+pub const REPORT_COLUMNS: &[&str] = &[
+    "site",
+    "item",
+    "name",
+    "unit",
+    "opening",
+    "received",
+    "issued",
+    "lost",
+    "adjusted",
+    "closing",
+    "days_of_cover",
+];
+const SECONDS_PER_DAY: i64 = 86_400;
+const MAX_BAR_COUNT: usize = 12;
+const MAX_LABEL_LENGTH: usize = 32;
+/// A bar with less cover is red.
+const LOW_COVER_DAYS: u64 = 7;
+
+/// One item in a site's report.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ReportLine {
+    /// The balances and the changes between them.
+    #[serde(flatten)]
+    pub totals: PeriodItem,
+    /// The item's name in the catalogue.
+    pub name: Option<String>,
+    /// Its unit in the catalogue.
+    pub unit: Option<String>,
+    /// The whole days that `closing` lasts at the period's rate of `issued`. It is null if nothing was issued.
+    pub days_of_cover: Option<u64>,
+}
+
+/// Completes the `totals` of a period whose `elapsed` part is given. A part below one day counts as one.
+pub fn build_line(
+    rows: &dyn Rows,
+    totals: PeriodItem,
+    elapsed: &Range<Timestamp>,
+) -> Result<ReportLine, ViewError> {
+    let seconds = (elapsed.end.as_second() - elapsed.start.as_second()).max(SECONDS_PER_DAY);
+    let days_of_cover = (totals.issued > 0).then(|| {
+        let cover_seconds =
+            i128::from(totals.closing.max(0)) * i128::from(seconds) / i128::from(totals.issued);
+        (cover_seconds / i128::from(SECONDS_PER_DAY)).min(kumo_ledger::MAX_QUANTITY.into()) as u64
+    });
+    let (name, unit) = query::get_item(rows, &totals.item)?
+        .map(|item| (item.name, item.unit))
+        .unwrap_or_default();
+    Ok(ReportLine {
+        totals,
+        name,
+        unit,
+        days_of_cover,
+    })
+}
+
+/// Returns an SVG bar chart of the items that run out first, if any was issued.
+pub fn render_cover_chart(lines: &[ReportLine]) -> Result<Option<String>> {
+    let mut bars = Vec::from_iter(lines.iter().filter_map(|line| {
+        Some((
+            line.days_of_cover?,
+            line.name.as_ref().unwrap_or(&line.totals.item),
+        ))
+    }));
+    bars.sort();
+    bars.truncate(MAX_BAR_COUNT);
+    // The axis starts at the bottom.
+    bars.reverse();
+    let Some(&(max_days, _)) = bars.first() else {
+        return Ok(None);
+    };
+    let format_label = |value: &SegmentValue<usize>| match value {
+        SegmentValue::CenterOf(index) => {
+            bars.get(*index).map_or_else(String::new, |(days, name)| {
+                let characters = name.chars().filter(|character| !character.is_control());
+                format!(
+                    "{}: {days}",
+                    String::from_iter(characters.take(MAX_LABEL_LENGTH))
+                )
+            })
+        }
+        _ => String::new(),
+    };
+    let mut svg = String::new();
+    {
+        // A segmented range includes its end, and must not be empty.
+        let last_index = (bars.len() - 1).max(1);
+        let area = SVGBackend::with_string(&mut svg, (900, 86 + 26 * last_index as u32))
+            .into_drawing_area();
+        let mut chart = (ChartBuilder::on(&area)
+            .margin_right(20)
+            .x_label_area_size(50)
+            .y_label_area_size(320))
+        .build_cartesian_2d(
+            0..max_days.max(LOW_COVER_DAYS),
+            (0..last_index).into_segmented(),
+        )?;
+        (chart.configure_mesh().disable_y_mesh().max_light_lines(1))
+            .label_style(("sans-serif", 18))
+            .x_desc("Days of cover")
+            .y_labels(MAX_BAR_COUNT + 1)
+            .y_label_formatter(&format_label)
+            .draw()?;
+        let select_style = |_: &_, days: &u64| {
+            if *days < LOW_COVER_DAYS {
+                RGBColor(180, 35, 24)
+            } else {
+                RGBColor(11, 95, 165)
+            }
+            .filled()
+        };
+        chart.draw_series(
+            Histogram::horizontal(&chart)
+                .margin(3)
+                .style_func(select_style)
+                .data(bars.iter().map(|bar| bar.0).enumerate()),
+        )?;
+        area.present()?;
+    }
+    Ok(Some(svg))
+}

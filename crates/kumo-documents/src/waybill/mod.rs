@@ -1,0 +1,141 @@
+//! A printed waybill carries its shipment in QR codes, so that a camp can receive it before the dispatch has merged.
+
+mod code;
+mod dispatch;
+mod page;
+mod photo;
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail, ensure};
+use kumo_ledger::query::{self, ShipmentItem};
+use kumo_view::Rows;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use utoipa::ToSchema;
+
+use self::code::{ScannedWaybill, decode_waybill, encode_waybill, has_code};
+pub use self::dispatch::{DispatchDraft, draft_dispatch};
+pub use self::page::STYLE;
+pub use self::photo::{MAX_PIXEL_COUNT, read_qr_codes};
+use crate::names::normalize_name;
+
+/// The waybill of an open shipment.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Waybill {
+    /// The text of each QR code.
+    pub codes: Vec<String>,
+    /// A page for printing, with the QR codes and the lines.
+    pub html: String,
+}
+
+/// The operation that receives all that is left of a waybill.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct ReceiptDraft {
+    /// A `shipment.receive`. Change the `quantity` of each line that differs. It is null if codes are missing.
+    #[schema(value_type = Option<Object>)]
+    pub operation: Option<Value>,
+    /// The numbers, from 1, of the waybill's codes that the text lacks.
+    pub missing_code_numbers: Vec<u16>,
+    /// The label in the dispatch.
+    pub waybill: Option<String>,
+    /// The catalogue's name of the item in each line.
+    pub item_names: Vec<Option<String>>,
+    /// How the operation differs from the printed waybill.
+    pub warnings: Vec<String>,
+}
+
+fn find_open_shipment(rows: &dyn Rows, name: &str) -> Result<ShipmentItem> {
+    match <[_; 1]>::try_from(query::get_shipments(rows, &normalize_name(name))?) {
+        Ok([shipment]) => Ok(shipment),
+        Err(routes) if routes.is_empty() => bail!(
+            "this device knows no open shipment named {:?}",
+            String::from_iter(name.chars().take(40))
+        ),
+        Err(routes) => bail!(
+            "the shipment {name:?} has {} routes; receive each of its handoffs",
+            routes.len()
+        ),
+    }
+}
+
+/// Returns the waybill of the goods that are in transit under `name`.
+pub fn build_waybill(rows: &dyn Rows, name: &str) -> Result<Waybill> {
+    let shipment = find_open_shipment(rows, name)?;
+    let codes = encode_waybill(&shipment)?;
+    Ok(Waybill {
+        html: page::render_page(rows, &shipment, &codes)?,
+        codes,
+    })
+}
+
+/// Drafts the receipt of `text`: the scanned codes of a waybill, or the name of an open shipment.
+pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
+    let mut draft = ReceiptDraft::default();
+    let shipment = match has_code(text).then(|| decode_waybill(text)).transpose()? {
+        None => find_open_shipment(rows, text)?,
+        Some(ScannedWaybill::Incomplete(missing_code_numbers)) => {
+            return Ok(ReceiptDraft {
+                missing_code_numbers,
+                ..draft
+            });
+        }
+        Some(ScannedWaybill::Complete(printed)) => {
+            let remainder = find_remainder(rows, printed.clone())?;
+            if remainder.lines != printed.lines {
+                draft.warnings.push("a part of this waybill has been received or amended, so the lines show what is still expected".to_owned());
+            }
+            remainder
+        }
+    };
+    let mut lines = Vec::new();
+    for line in &shipment.lines {
+        draft
+            .item_names
+            .push(query::get_item(rows, &line.item)?.and_then(|item| item.name));
+        lines.push(json!({"item": line.item, "lot": line.lot, "expected": line.quantity, "quantity": line.quantity}));
+    }
+    let ShipmentItem {
+        shipment,
+        from,
+        to,
+        waybill,
+        ..
+    } = shipment;
+    let operation = json!({"type": "shipment.receive", "shipment": shipment, "from": from, "to": to, "site": to, "lines": lines});
+    Ok(ReceiptDraft {
+        operation: Some(operation),
+        waybill,
+        ..draft
+    })
+}
+
+/// A view with the dispatch knows better than the paper. Any other subtracts its early receipts. If a view has both the
+/// dispatch and all receipts, the precheck refuses the operation.
+fn find_remainder(rows: &dyn Rows, mut printed: ShipmentItem) -> Result<ShipmentItem> {
+    let route = (&printed.from, &printed.to);
+    let open_shipments = query::get_shipments(rows, &printed.shipment)?;
+    if let Some(shipment) = open_shipments
+        .into_iter()
+        .find(|shipment| (&shipment.from, &shipment.to) == route)
+    {
+        return Ok(shipment);
+    }
+    let receipts = query::get_early_receipts(rows, &printed.shipment)?;
+    let received_quantities: HashMap<_, _> = (receipts.iter())
+        .filter(|receipt| (&receipt.from, &receipt.to) == route)
+        .flat_map(|receipt| &receipt.lines)
+        .map(|line| ((&*line.item, &*line.lot), line.quantity))
+        .collect();
+    for line in &mut printed.lines {
+        let received_quantity = received_quantities.get(&(&*line.item, &*line.lot)).copied();
+        line.quantity = line.quantity.saturating_sub(received_quantity.unwrap_or(0));
+    }
+    printed.lines.retain(|line| line.quantity > 0);
+    ensure!(
+        !printed.lines.is_empty(),
+        "the shipment {:?} has been received; amend or reverse that entry if it is wrong",
+        printed.shipment
+    );
+    Ok(printed)
+}

@@ -1,0 +1,284 @@
+// The page of expiring lots and of recalls.
+
+/** @import {Handoff, Reservation, Stock} from "./api.js" */
+/** @import {CardLine} from "./history.js" */
+/** @import {PageRenderer} from "./pages.js" */
+import { getAllItems, getJson } from "./api.js";
+import { getCurrentNode } from "./attempts.js";
+import {
+  addDetail,
+  createActions,
+  createButton,
+  createElement,
+  createFigure,
+  createTable,
+  createWarning,
+} from "./dom.js";
+import { createField, InputError, ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, readFields } from "./fields.js";
+import { openListDialog } from "./history.js";
+import { listOwnSites, resolveItem } from "./names.js";
+import { canAdminister } from "./signin.js";
+import {
+  describeFailure,
+  describeItem,
+  describeNotes,
+  describeOperation,
+  describeProduct,
+  describeTime,
+  formatUtcDate,
+  isolateName,
+} from "./text.js";
+import { readBothViews } from "./views.js";
+import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
+
+/** @typedef {{stock: Stock[], in_transit: Handoff[], outflows: (CardLine & {site: string})[], has_all_outflows: boolean}} Recall */
+
+const SHARE_PREFIX = "share-";
+const HORIZONS_IN_DAYS = [30, 90, 180, 365];
+let horizonInDays = 90;
+
+/** Returns the unexpired lots without a hold by their expiry, each with the quantity that this device may take. @param {string} site @param {string} item */
+async function listUsableLots(site, item) {
+  /** @type {Stock[]} */
+  const rows = await getAllItems("/v1/stock", { site, item });
+  const shares = await listShares(rows);
+  return rows
+    .map((row) => ({
+      ...row,
+      expires_on: row.expires_on ?? "9999",
+      quantity: findShare(row, shares)?.quantity ?? row.quantity - row.reserved,
+    }))
+    .filter((row) => row.quantity > 0 && !row.held && row.expires_on >= formatUtcDate())
+    .sort((first, second) => first.expires_on.localeCompare(second.expires_on));
+}
+
+/** Returns this member's shares, if `rows` has a protected item. @param {Stock[]} rows @returns {Promise<Reservation[]>} */
+export async function listShares(rows) {
+  const name = getCurrentNode()?.name;
+  if (!name || !rows.some((row) => row.protected)) return [];
+  const reservations = await getAllItems("/v1/reservations", { search: name });
+  return reservations.filter(({ reservation, holder }) => holder === name && reservation.startsWith(SHARE_PREFIX));
+}
+
+/** @param {Stock} stock @param {Reservation[]} shares */
+export function findShare({ site, item, lot }, shares) {
+  return shares.find((share) => share.site === site && share.item === item && share.lot === lot);
+}
+
+/** Returns a question if the site has a usable lot that expires before that of `stock`. @param {Stock} stock */
+export async function checkExpiryOrder({ site, item, expires_on: expiresOn }) {
+  if (!expiresOn) return undefined;
+  const earliest = (await listUsableLots(site, item)).find((lot) => lot.expires_on < expiresOn);
+  return (
+    earliest &&
+    `Lot ${isolateName(earliest.lot)} expires earlier, on ${earliest.expires_on}. Use that lot first if you can.`
+  );
+}
+
+/**
+ * Divides `quantity` among the usable lots that expire first. The clerk must see the lots before the write, so the
+ * form names them instead of setting `first_expiring`. The node's precheck has the last word on each.
+ *
+ * @param {string} site @param {string} item @param {number} quantity
+ */
+export async function proposeLots(site, item, quantity) {
+  let remainingQuantity = quantity;
+  const lots = (await listUsableLots(site, item)).map((stock) => {
+    const takenQuantity = Math.min(remainingQuantity, stock.quantity);
+    remainingQuantity -= takenQuantity;
+    return { item, lot: stock.lot, quantity: takenQuantity };
+  });
+  if (remainingQuantity > 0)
+    throw new InputError(
+      `only ${quantity - remainingQuantity} are usable on this device; to record more, use Issue in the lot's row`,
+    );
+  return lots.filter((lot) => lot.quantity > 0);
+}
+
+/** @param {Recall} recall */
+function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows: hasAllOutflows }) {
+  const locations = [
+    ...stock.map(({ site, quantity }) => [site, quantity.toLocaleString()]),
+    ...handoffs.map(({ handoff, from, to, quantity }) => [
+      `In transit from ${isolateName(from)} to ${isolateName(to)}, waybill ${isolateName(handoff)}`,
+      quantity.toLocaleString(),
+    ]),
+  ];
+  const recipients = outflows.map((line) => [
+    line.site,
+    addDetail(line.other_site ? `Sent to ${isolateName(line.other_site)}` : "Issued", describeNotes(line)),
+    (-line.change).toLocaleString(),
+    line.writer,
+    describeTime(line.time),
+  ]);
+  return [
+    createElement("h3", {}, "Where it is"),
+    createTable(
+      ["Location", "Quantity"],
+      locations.map((cells, key) => ({ key, cells })),
+      "No site has this lot.",
+    ),
+    createElement("h3", {}, "Who got it"),
+    createElement("p", { role: "alert" }, hasAllOutflows ? "" : "This list is incomplete: it needs a link to a hub."),
+    createTable(
+      ["Site", "Recipient", "Quantity", "Device", "Time"],
+      recipients.map((cells, key) => ({ key, cells })),
+      hasAllOutflows ? "Nothing was issued or sent." : "",
+    ),
+  ];
+}
+
+/** @param {boolean} isAdmin @param {{item?: string, lot?: string}} selection */
+function openRecall(isAdmin, selection) {
+  return openListDialog("Trace or recall a lot", "", async (container, signal) => {
+    const fields = [
+      { ...ITEM_FIELD, value: selection.item },
+      { ...LOT_FIELD, value: selection.lot },
+    ];
+    const form = createElement(
+      "form",
+      { className: "fields" },
+      ...fields.map(createField),
+      createElement("button", {}, "Trace"),
+    );
+    const showRecall = async () => {
+      const result = createElement("div", {}, "Searching…");
+      container.lastElementChild?.replaceWith(result);
+      try {
+        const { item: text, lot = "" } = readFields(form, fields);
+        const item = await resolveItem(text);
+        const [recall, holds] = await Promise.all([
+          getJson("/v1/reports/recall", { item, lot }, signal),
+          getAllItems("/v1/holds", { item }),
+        ]);
+        const holdButton = createOperationButton(
+          "Hold at every site",
+          { type: "lot.hold", item, lot },
+          {
+            title: `Hold ${describeItem({ item, lot })}. An offline device learns of it at its next merge.`,
+            fields: [NOTE_FIELD],
+            generatedField: "hold",
+            className: "primary",
+            onSaved: showRecall,
+          },
+        );
+        const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
+        result.replaceChildren(
+          createElement("p", {}, holds.some((hold) => hold.lot === lot) ? createWarning("on hold") : action),
+          ...renderRecall(recall),
+        );
+      } catch (error) {
+        result.replaceChildren(
+          createElement("p", { role: "alert" }, `The lot is not traced: ${describeFailure(error)}.`),
+        );
+      }
+    };
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      showRecall();
+    };
+    container.append(form, createElement("div"));
+    if (selection.item) showRecall();
+  });
+}
+
+/** @param {Stock} stock @param {string[]} ownSites */
+function createDisposeButton({ site, item, lot, quantity }, ownSites) {
+  return createWriteButton("Dispose", {
+    title: `Dispose of ${describeItem({ item, lot })} at ${isolateName(site)}`,
+    fields: [{ ...QUANTITY_FIELD, value: quantity }, NOTE_FIELD],
+    buildRequest: (values) => {
+      const body = {
+        type: "stock.adjust",
+        site,
+        item,
+        lot,
+        delta: -values.quantity,
+        reason: "expired",
+        note: values.note,
+        completed: ownSites.includes(site),
+      };
+      return { path: "/v1/operations", body, description: describeOperation(body) };
+    },
+  });
+}
+
+/** @param {boolean} isAdmin */
+async function renderHolds(isAdmin) {
+  const rows = (await getAllItems("/v1/holds")).map((row) => {
+    const releaseButton = createOperationButton(
+      "Release",
+      { type: "lot.release", hold: row.hold },
+      { title: `Release ${describeItem(row)}`, fields: [NOTE_FIELD] },
+    );
+    return {
+      key: row.hold,
+      cells: [
+        describeItem(row),
+        createActions(
+          createButton("Trace", () => openRecall(isAdmin, row)),
+          isAdmin ? releaseButton : "",
+        ),
+      ],
+    };
+  });
+  return rows.length > 0 ? [createTable(["On hold at every site", ""], rows, "")] : [];
+}
+
+/** @param {number} dayCount */
+function createHorizonButton(dayCount) {
+  const selectHorizon = () => {
+    horizonInDays = dayCount;
+    refreshPage();
+  };
+  return Object.assign(createButton(`${dayCount} days`, selectHorizon), {
+    ariaPressed: String(dayCount === horizonInDays),
+  });
+}
+
+/** @type {PageRenderer} */
+export async function renderLots(query, status) {
+  const [isAdmin, ownSites] = [canAdminister(status), await listOwnSites(status)];
+  const { rows, next } = await readBothViews(
+    "/v1/stock",
+    { ...query, expires_by: formatUtcDate(horizonInDays) },
+    (/** @type {Stock} */ row) => [row.site, row.item, row.lot],
+  );
+  const tableRows = rows.map(({ key, value, latest, confirmed }) => {
+    const isExpired = (value.expires_on ?? "") < formatUtcDate();
+    const cells = [
+      value.site,
+      addDetail(describeItem(value), describeProduct({ ...value, expires_on: null })),
+      createElement("div", {}, `${value.expires_on} `, isExpired ? createWarning("expired") : ""),
+      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+      createActions(
+        createButton("Trace", () => openRecall(isAdmin, value)),
+        latest?.quantity && isExpired ? createDisposeButton(latest, ownSites) : "",
+      ),
+    ];
+    return { key, cells };
+  });
+  const expiryButton = createOperationButton(
+    "Set an expiry date",
+    { type: "lot.set" },
+    {
+      title: "Set the expiry date of a lot at every site",
+      fields: [
+        ITEM_FIELD,
+        { ...LOT_FIELD, isOptional: false },
+        { name: "expires_on", label: "Expires on", type: "date" },
+      ],
+    },
+  );
+  const elements = [
+    createActions(
+      createButton("Trace or recall a lot", () => openRecall(isAdmin, {}), "primary"),
+      isAdmin ? expiryButton : "",
+    ),
+    ...(await renderHolds(isAdmin)),
+    createElement("h2", {}, "Expired, or expiring within"),
+    createActions(...HORIZONS_IN_DAYS.map(createHorizonButton)),
+    createTable(["Site", "Item", "Expires on", "On hand", ""], tableRows, "No expiring stock matches."),
+  ];
+  return { elements, next };
+}

@@ -1,0 +1,183 @@
+// The dialog that receives a waybill from its QR codes, or a shipment that the device knows.
+
+/** @import {Operation} from "./api.js" */
+import { postDraft } from "./api.js";
+import { createButton, createElement } from "./dom.js";
+import { InputError, NOTE_FIELD, TIME_FIELD } from "./fields.js";
+import { isKnownName } from "./names.js";
+import { QuantitySheet } from "./sheet.js";
+import { describeFailure, describeItem, describeOperation, isolateName } from "./text.js";
+import { checkEarlyReceipts, listHandoffs } from "./waybills.js";
+import { createWriteButton } from "./writes.js";
+
+/** @typedef {{operation: Operation | null, missing_code_numbers: number[], waybill: string | null, item_names: (string | null)[], warnings: string[]}} ReceiptDraft */
+
+/** The sizes at which a photograph is tried. The node takes at most 2^22 pixels. */
+const PHOTO_PIXEL_COUNTS = [2e6, 4e6, 1e6, 3e6];
+/** Matches text that ends with a whole code, for a scanner that sends no Enter. */
+const WHOLE_CODE_PATTERN = /^\s*KUMO1.*9\s*$/is;
+
+/** Returns the text of the QR codes in `photo`. @param {Blob} photo */
+async function readPhoto(photo) {
+  const image = await createImageBitmap(photo).catch(() => Promise.reject(new InputError("the file is no image")));
+  for (const pixelCount of PHOTO_PIXEL_COUNTS) {
+    const scale = Math.sqrt(pixelCount / (image.width * image.height));
+    const [width, height] = [image.width, image.height].map((side) => Math.ceil(side * scale));
+    const context = /** @type {CanvasRenderingContext2D} */ (
+      createElement("canvas", { width, height }).getContext("2d")
+    );
+    context.imageSmoothingQuality = "high";
+    context.drawImage(image, 0, 0, width, height);
+    const { data } = context.getImageData(0, 0, width, height);
+    const greenChannel = new Uint8Array(width * height).map((_, index) => data[4 * index + 1]);
+    const { codes } = await postDraft("qr-codes", greenChannel, { width });
+    if (codes.length > 0) return codes.join(" ");
+  }
+  throw new InputError(
+    "the photograph has no readable code; take it straight on, with the code filling half of the picture",
+  );
+}
+
+class ReceiptEditor {
+  #sheet = new QuantitySheet({
+    headings: ["Expected", "Arrived"],
+    describeDifference: (difference) =>
+      difference ? `${Math.abs(difference).toLocaleString()} ${difference < 0 ? "short" : "too many"}` : "",
+    allowsNewLines: true,
+  });
+  #codeInput = createElement("input", { name: "code", autofocus: true, autocomplete: "off", spellcheck: false });
+  #photoInput = createElement("input", { type: "file", accept: "image/*", hidden: true });
+  #partialInput = createElement("input", { type: "checkbox" });
+  #scanner = createElement(
+    "div",
+    { className: "fields" },
+    createElement("label", {}, "Scan or paste the waybill's code", this.#codeInput),
+    createButton("Use the camera", () => this.#photoInput.click()),
+    this.#photoInput,
+  );
+  #status = createElement("p", { role: "status" });
+  #content = createElement(
+    "div",
+    { hidden: true },
+    createElement(
+      "label",
+      { className: "choice" },
+      this.#partialInput,
+      "The missing goods will follow. Otherwise they count as lost.",
+    ),
+    this.#sheet.element,
+  );
+  elements = [this.#scanner, this.#status, this.#content];
+  /** The codes that the node has accepted so far. */
+  #codes = "";
+  /** Scans are read one at a time, since each adds to the earlier ones. */
+  #lastScan = Promise.resolve();
+  /** @type {Operation | null} */
+  #operation = null;
+
+  /** @param {string} [shipment] */
+  constructor(shipment) {
+    const takeText = () => {
+      const text = this.#codeInput.value.trim();
+      this.#codeInput.value = "";
+      if (text) this.#queueScan(async () => text);
+    };
+    this.#codeInput.oninput = () => WHOLE_CODE_PATTERN.test(this.#codeInput.value) && takeText();
+    this.#codeInput.onkeydown = ({ key }) => {
+      if (key === "Enter") takeText();
+    };
+    this.#photoInput.setAttribute("capture", "environment");
+    this.#photoInput.onchange = () => {
+      for (const photo of this.#photoInput.files ?? []) this.#queueScan(() => readPhoto(photo));
+      this.#photoInput.value = "";
+    };
+    if (shipment) this.#queueScan(async () => shipment);
+  }
+
+  /** @param {() => Promise<string>} readText */
+  #queueScan(readText) {
+    this.#status.textContent = "Reading…";
+    this.#lastScan = this.#lastScan
+      .then(async () => {
+        const codes = `${this.#codes} ${await readText()}`;
+        this.#showDraft(await postDraft("receipt", codes));
+        this.#codes = codes;
+      })
+      .catch((error) => {
+        this.#status.replaceChildren(createElement("span", { role: "alert" }, `Not read: ${describeFailure(error)}.`));
+      });
+  }
+
+  /** @param {ReceiptDraft} draft */
+  #showDraft({ operation, missing_code_numbers: missingNumbers, waybill, item_names: names, warnings }) {
+    this.#operation = operation;
+    if (!operation)
+      return this.#status.replaceChildren(`The waybill has more codes. Scan number ${missingNumbers.join(", ")}.`);
+    const [label, from, to] = [waybill ?? operation.shipment, operation.from, operation.to].map((name) =>
+      isolateName(name),
+    );
+    this.#status.replaceChildren(
+      createElement("strong", {}, `Waybill ${label}, from ${from} to ${to}. `),
+      ...warnings.map((warning) => `Note: ${warning}.`),
+    );
+    this.#sheet.setLines(
+      names.map((name, index) => {
+        const { item, lot, expected } = operation.lines[index];
+        return { item, lot, name, reference: expected, text: String(expected) };
+      }),
+    );
+    this.#scanner.hidden = true;
+    this.#content.hidden = false;
+  }
+
+  readValues() {
+    if (!this.#operation) throw new InputError("scan the waybill first");
+    const emptyLine = this.#sheet.lines.find(({ text, reference }) => text === "" && reference > 0);
+    if (emptyLine) throw new InputError(`${describeItem(emptyLine)} has no quantity; enter 0 if nothing arrived`);
+    const lines = this.#sheet
+      .readQuantities()
+      .map(({ item, lot, reference, quantity }) => ({
+        item,
+        lot,
+        expected: this.#partialInput.checked ? Math.min(reference, quantity) : reference,
+        quantity,
+      }))
+      .filter(({ expected, quantity }) => expected > 0 || quantity > 0);
+    if (lines.length === 0) throw new InputError("nothing has arrived");
+    return { ...this.#operation, lines };
+  }
+}
+
+/** Returns a question if `receipt` is probably a mistake. @param {any} receipt @param {string[]} ownSites */
+async function checkReceipt(receipt, ownSites) {
+  const isOtherSite = ownSites.some((site) => isKnownName("site", site)) && !ownSites.includes(receipt.to);
+  const excessLine = receipt.lines.find(
+    (/** @type {any} */ { expected, quantity }) => expected > 0 && quantity > 2 * expected,
+  );
+  const questions = [
+    isOtherSite && `The goods will be added to ${isolateName(receipt.to)}, which is not this device's site.`,
+    excessLine &&
+      `${excessLine.quantity} × ${describeItem(excessLine)} is far more than the ${excessLine.expected} that were sent.`,
+    await checkEarlyReceipts(...listHandoffs(receipt)),
+  ];
+  return questions.filter(Boolean).join(" ") || undefined;
+}
+
+/** @param {string} label @param {string[]} ownSites @param {string} [shipment] Without it, the dialog asks for the codes. */
+export function createReceiveButton(label, ownSites, shipment) {
+  return createWriteButton(
+    label,
+    {
+      title: "Receive a waybill",
+      fields: [NOTE_FIELD, TIME_FIELD],
+      createEditor: () => new ReceiptEditor(shipment),
+      buildRequest: (body) => ({
+        path: "/v1/operations",
+        body,
+        description: describeOperation(/** @type {Operation} */ (body)),
+      }),
+      findWarning: (receipt) => checkReceipt(receipt, ownSites),
+    },
+    shipment ? "" : "primary",
+  );
+}

@@ -1,0 +1,189 @@
+// A table of lots with one quantity field each, for a dispatch, a receipt or a stocktake.
+
+import { addDetail, createButton, createElement } from "./dom.js";
+import { createField, InputError, ITEM_FIELD, LOT_FIELD } from "./fields.js";
+import { isPlausibleName, resolveItem } from "./names.js";
+import { describeFailure, describeItem, describeProduct, isolateName, parseQuantity } from "./text.js";
+
+/**
+ * @typedef {object} SheetLine
+ * @property {string} item
+ * @property {string} lot
+ * @property {string} text The content of the quantity field.
+ * @property {number} reference The quantity in the ledger or on the waybill.
+ * @property {string | null} [name]
+ * @property {string | null} [unit]
+ * @property {string | null} [barcode]
+ * @property {string | null} [expires_on]
+ * @property {boolean} [held]
+ * @property {string} [stamp]
+ * @property {string} [countedAt]
+ * @typedef {object} SheetOptions
+ * @property {[string, string]} headings Those of the reference and of the field.
+ * @property {(difference: number) => string} describeDifference
+ * @property {boolean} [allowsNewLines]
+ * @property {(line: SheetLine) => void} [onInput]
+ */
+
+const PAGE_LINE_COUNT = 200;
+/** A shorter barcode could be a quantity. */
+const MIN_BARCODE_LENGTH = 8;
+
+/** @param {string} text */
+function foldText(text) {
+  return text
+    .normalize("NFKD")
+    .replace(/\p{Diacritic}/gu, "")
+    .toLowerCase();
+}
+
+export class QuantitySheet {
+  #search = createElement("input", { type: "search", name: "sheet_search", autocomplete: "off" });
+  #body = createElement("tbody");
+  #summary = createElement("p", { role: "status" });
+  #moreButton = createButton("Show more lines", () => this.#showLines(this.#body.childElementCount + PAGE_LINE_COUNT));
+  /** @type {SheetLine[]} */
+  lines = [];
+  #options;
+
+  /** @param {SheetOptions} options */
+  constructor(options) {
+    this.#options = options;
+    const headings = ["Item", ...options.headings, ""].map((heading) => createElement("th", {}, heading));
+    this.element = createElement(
+      "div",
+      { className: "sheet" },
+      createElement("label", {}, "Find or scan an item", this.#search),
+      this.#summary,
+      createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...headings)), this.#body),
+      this.#moreButton,
+      options.allowsNewLines ? this.#createLineForm() : "",
+    );
+    this.#search.oninput = () => this.#showLines();
+    this.element.onkeydown = (event) => this.#handleEnter(event);
+  }
+
+  /** @param {SheetLine[]} lines */
+  setLines(lines) {
+    this.lines = lines;
+    this.#showLines();
+  }
+
+  /** Returns the lines whose field is not empty. */
+  readQuantities() {
+    return this.lines
+      .filter(({ text }) => text !== "")
+      .map((line) => {
+        const quantity = parseQuantity(line.text);
+        if (!Number.isSafeInteger(quantity))
+          throw new InputError(`“${isolateName(line.text)}” for ${describeItem(line)} is not a whole number`);
+        return { ...line, quantity };
+      });
+  }
+
+  #showLines(lineCount = PAGE_LINE_COUNT) {
+    const text = this.#search.value.trim();
+    const words = foldText(text).split(/\s+/);
+    const isMatch = (/** @type {SheetLine} */ { item, lot, name, barcode }) => {
+      const lineText = foldText([item, lot, name, barcode].join(" "));
+      return words.every((word) => lineText.includes(word));
+    };
+    const scannedLines = this.lines.filter(({ barcode }) => barcode === text);
+    const lines = scannedLines.length > 0 ? scannedLines : this.lines.filter(isMatch);
+    this.#body.replaceChildren(...lines.slice(0, lineCount).map((line) => this.#createRow(line)));
+    this.#moreButton.hidden = lines.length <= lineCount;
+    this.#updateSummary();
+  }
+
+  #updateSummary() {
+    const filledCount = this.lines.filter(({ text }) => text !== "").length;
+    const remark = this.lines.length > 0 && this.#body.childElementCount === 0 ? " No line matches the search." : "";
+    this.#summary.textContent = `${filledCount.toLocaleString()} of ${this.lines.length.toLocaleString()} lines have a quantity.${remark}`;
+  }
+
+  /** @param {SheetLine} line */
+  #createRow(line) {
+    const ariaLabel = `${this.#options.headings[1]}: ${describeItem(line)}`;
+    const input = createElement("input", { value: line.text, inputMode: "numeric", autocomplete: "off", ariaLabel });
+    const [reference, remark] = [createElement("span"), createElement("td")];
+    const updateRemark = () => {
+      reference.textContent = line.reference.toLocaleString();
+      const difference = parseQuantity(line.text) - line.reference;
+      remark.textContent =
+        line.text && (Number.isNaN(difference) ? "not a whole number" : this.#options.describeDifference(difference));
+    };
+    input.onfocus = () => input.select();
+    input.oninput = () => {
+      line.text = input.value.trim();
+      this.#options.onInput?.(line);
+      updateRemark();
+      this.#updateSummary();
+    };
+    updateRemark();
+    const cells = [addDetail(describeItem(line), describeProduct(line)), reference, input];
+    const row = createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)), remark);
+    row.addEventListener("focusin", () => {
+      input.defaultValue = input.value;
+    });
+    return row;
+  }
+
+  /** A scanner ends its input with Enter, which therefore moves the focus instead of saving. @param {KeyboardEvent} event */
+  #handleEnter(event) {
+    let input = event.target;
+    if (event.key !== "Enter" || !(input instanceof HTMLInputElement)) return;
+    event.preventDefault();
+    if (this.#body.contains(input) && this.#moveBarcodeToSearch(input)) input = this.#search;
+    /** @type {EventTarget[]} */
+    const inputs = [...this.element.querySelectorAll("input")];
+    const nextInput = /** @type {HTMLInputElement | undefined} */ (
+      inputs[inputs.indexOf(/** @type {EventTarget} */ (input)) + 1]
+    );
+    if (nextInput && nextInput.name !== "new_item") return nextInput.focus();
+    if (input !== this.#search) this.#search.value = "";
+    this.#search.select();
+    this.#search.focus();
+    this.#showLines();
+  }
+
+  /** Returns whether a barcode was scanned into the quantity field `input`. @param {HTMLInputElement} input */
+  #moveBarcodeToSearch(input) {
+    const barcode = this.lines.find(
+      (line) => line.barcode && line.barcode.length >= MIN_BARCODE_LENGTH && input.value.endsWith(line.barcode),
+    )?.barcode;
+    if (!barcode) return false;
+    input.value = input.value.slice(0, -barcode.length) || input.defaultValue;
+    input.dispatchEvent(new Event("input"));
+    this.#search.value = barcode;
+    this.#showLines();
+    return true;
+  }
+
+  #createLineForm() {
+    const labels = [
+      { ...ITEM_FIELD, name: "new_item", label: "Item that is not listed", isOptional: true },
+      { ...LOT_FIELD, name: "new_lot" },
+    ].map(createField);
+    const [itemInput, lotInput] = labels.map((label) => /** @type {HTMLInputElement} */ (label.control));
+    const alert = createElement("p", { role: "alert" });
+    const addLine = async () => {
+      const [item, lot] = [await resolveItem(itemInput.value.trim()), lotInput.value.trim()];
+      if (!this.lines.some((line) => line.item === item) && !(item && (await isPlausibleName("item", item))))
+        throw new InputError(`this device knows no item named “${isolateName(item)}”`);
+      const line = this.lines.find((other) => other.item === item && other.lot === lot) ?? {
+        item,
+        lot,
+        text: "",
+        reference: 0,
+      };
+      for (const input of [itemInput, lotInput, this.#search]) input.value = "";
+      this.setLines([line, ...this.lines.filter((other) => other !== line)]);
+      this.#body.querySelector("input")?.focus();
+      return "";
+    };
+    const button = createButton("Add the line", async () => {
+      alert.textContent = await addLine().catch((error) => `Not added: ${describeFailure(error)}.`);
+    });
+    return createElement("div", { className: "fields" }, ...labels, button, alert);
+  }
+}

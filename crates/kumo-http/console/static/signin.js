@@ -1,0 +1,94 @@
+// A clerk's sign-in with a PIN.
+
+/** @import {Status} from "./api.js" */
+import { deleteResource, getClerk, getJson, postJson, saveClerk } from "./api.js";
+import { createActions, createButton, createDialog, createElement, getElement, readForm } from "./dom.js";
+import { patchChildren } from "./redraw.js";
+import { describeFailure, isolateName } from "./text.js";
+
+/** @typedef {{name: string, scope: "owner" | "read" | "shared" | "clerk"}} Account */
+
+/** From the last response. @type {{items: Account[], current?: Account}} */
+let accounts = { items: [] };
+
+function listClerks() {
+  return accounts.items.filter(({ scope }) => scope === "clerk");
+}
+
+export function getAccounts() {
+  return accounts;
+}
+
+/** Whether the console may write policies. @param {Status} status */
+export function canAdminister(status) {
+  return status.roles.includes("admin") && accounts.current?.scope === "owner";
+}
+
+/** Reads the accounts, and updates the button in the header. */
+export async function refreshAccounts() {
+  const { items, current } = await getJson("/v1/accounts");
+  accounts = { items, current };
+  const clerk = getClerk();
+  const button = clerk
+    ? createButton(`Sign out ${isolateName(clerk.name)}`, signOut)
+    : createButton("Sign in", openSignIn);
+  patchChildren(getElement("clerk"), clerk || listClerks().length > 0 ? [button] : []);
+}
+
+async function signOut() {
+  // A session that the node does not end now expires by itself.
+  if (getClerk()?.token) await deleteResource("/v1/session").catch(() => {});
+  saveClerk(null);
+  await refreshAccounts().catch(() => {});
+}
+
+/** Resolves to whether a clerk has signed in. @returns {Promise<boolean>} */
+function openSignIn() {
+  const options = listClerks().map(({ name }) =>
+    createElement("option", { value: name, selected: name === getClerk()?.name }, name),
+  );
+  const [nameInput, alert] = [
+    createElement("select", { name: "clerk" }, ...options),
+    createElement("p", { role: "alert" }),
+  ];
+  const pinInput = createElement("input", {
+    name: "pin",
+    type: "password",
+    inputMode: "numeric",
+    required: true,
+    autocomplete: "off",
+  });
+  const form = createElement(
+    "form",
+    {},
+    createElement("h2", {}, "Sign in"),
+    createElement("label", {}, "Clerk", nameInput),
+    createElement("label", {}, "PIN", pinInput),
+    alert,
+    createActions(
+      createElement("button", { className: "primary" }, "Continue"),
+      createButton("Cancel", () => dialog.close()),
+    ),
+  );
+  const dialog = createDialog(form);
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    try {
+      saveClerk(await postJson("/v1/session", { name: nameInput.value, pin: readForm(form).pin }));
+      await refreshAccounts();
+      dialog.close("signed-in");
+    } catch (error) {
+      alert.textContent = `Not signed in: ${describeFailure(error)}.`;
+      pinInput.value = "";
+    }
+  };
+  dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue !== "")));
+}
+
+/** Asks for a PIN on a shared device, or after a session has ended. Resolves to whether the write may go on. */
+export async function requireSignIn() {
+  const clerk = getClerk();
+  const needsPin = clerk ? !clerk.token : accounts.current?.scope === "shared";
+  return !needsPin || openSignIn();
+}

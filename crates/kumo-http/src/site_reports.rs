@@ -1,0 +1,279 @@
+//! Reads that combine several searches of history: a site's report, a recall, and the draft of an amendment.
+
+use std::collections::BTreeSet;
+
+use axum::body::Body;
+use axum::extract::State;
+use jiff::{SignedDuration, Timestamp};
+use kumo_chain::Role;
+use kumo_documents::amendment::{Amendment, AmendmentDraft, AmendmentRequest};
+use kumo_documents::collect_items;
+use kumo_documents::report::{self, REPORT_COLUMNS, ReportLine};
+use kumo_ledger::audit::{CardLine, CardSearch, PeriodSearch};
+use kumo_ledger::names::clean_name;
+use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
+use kumo_node::{Node, NodeError};
+use kumo_view::{ViewError, ViewReader};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::audit::read_page;
+use crate::error::{ApiError, ApiResult};
+use crate::fleet::FleetItem;
+use crate::imports::convert_document_error;
+use crate::lengths::Lengths;
+use crate::limits::{MAX_JSON_BYTES, MAX_PAGE_LIMIT};
+use crate::read::{Cost, WithLengths, respond_from_view};
+use crate::request::{Parameters, ReadQuery, deserialize_from_text, parse_json};
+use crate::state::ApiState;
+
+const DEFAULT_REPORT_DURATION: SignedDuration = SignedDuration::from_hours(30 * 24);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SiteReportQuery {
+    site: String,
+    /// The start of the period, in RFC 3339. The default is 30 days before its end.
+    #[serde(default, deserialize_with = "deserialize_from_text")]
+    #[param(value_type = Option<String>)]
+    from: Option<Timestamp>,
+    /// Its exclusive end. The default includes every entry.
+    #[serde(default, deserialize_with = "deserialize_from_text")]
+    #[param(value_type = Option<String>)]
+    to: Option<Timestamp>,
+    /// With `true`, the response is a CSV file of the items.
+    #[serde(default)]
+    csv: bool,
+}
+
+/// The report of one site for a period.
+#[derive(Serialize, ToSchema)]
+pub struct SiteReport {
+    items: Vec<ReportLine>,
+    /// An SVG chart of the items that run out first. It is null if nothing was issued.
+    chart: Option<String>,
+    /// The writers that may change the site's stock, and that this node has not been in contact with since the period's end.
+    unsynchronized_writers: Vec<FleetItem>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RecallQuery {
+    item: String,
+    /// The lot, which may be empty.
+    #[serde(default)]
+    lot: String,
+}
+
+/// Where a lot is, and who got it.
+#[derive(Default, Serialize, ToSchema)]
+pub struct Recall {
+    stock: Vec<StockItem>,
+    in_transit: Vec<HandoffItem>,
+    /// The issues, moves and dispatches of the lot that are not reversed.
+    outflows: Vec<RecallOutflow>,
+    /// False if `outflows` lacks some, because this device has pruned its history and no hub answered.
+    has_all_outflows: bool,
+}
+
+/// A line of the stock card of `site`.
+#[derive(Serialize, ToSchema)]
+pub struct RecallOutflow {
+    site: String,
+    #[serde(flatten)]
+    line: CardLine,
+}
+
+/// Returns a site's totals for a period, with days of cover and the writers whose work may be missing.
+#[utoipa::path(get, path = "/v1/reports/site", params(SiteReportQuery, ReadQuery),
+    responses((status = 200, description = "The report", body = inline(WithLengths<SiteReport>))))]
+pub async fn get_site_report(
+    State(state): State<ApiState>,
+    Parameters { read, route, .. }: Parameters<SiteReportQuery>,
+) -> ApiResult {
+    let (now, site) = (state.read_time()?, clean_name(&route.site).into_owned());
+    let end = route.to.map_or(now, |to| to.min(now));
+    let start = route
+        .from
+        .unwrap_or_else(|| end.checked_sub(DEFAULT_REPORT_DURATION).unwrap_or(end));
+    if let Some(to) = route.to.filter(|&to| start > to) {
+        return Err(ApiError::bad_request(format!(
+            "parameter `from` is {start}, which is after `to`, {to}"
+        )));
+    }
+    let times_ms = start.as_millisecond()..route.to.map_or(i64::MAX, |time| time.as_millisecond());
+    let (reader, mut totals, mut cursor) =
+        (read.open_view(&state).await?, Vec::new(), None::<String>);
+    loop {
+        let request = PageRequest {
+            after: cursor.as_deref(),
+            limit: MAX_PAGE_LIMIT,
+        };
+        let page = read_page(
+            &state.node,
+            &reader,
+            PeriodSearch::new(Some(site.clone()), times_ms.clone(), request)?,
+        )
+        .await?;
+        totals.extend(page.items);
+        cursor = page.next;
+        if cursor.is_none() {
+            break;
+        }
+    }
+    let (fleet, own_key) = (state.node.list_fleet().await?, state.node.public_key());
+    Cost::Heavy
+        .run(move || {
+            let lines = totals
+                .into_iter()
+                .map(|totals| report::build_line(&reader, totals, &(start..end)));
+            let items = lines.collect::<Result<Vec<_>, _>>()?;
+            if route.csv {
+                return Lengths::from(&reader).respond_with_csv(REPORT_COLUMNS, &items);
+            }
+            let rights = collect_items(|request| query::list_site_rights(&reader, request))?;
+            let excluded_names = BTreeSet::from_iter(
+                rights
+                    .into_iter()
+                    .filter(|rights| !rights.sites.contains(&site))
+                    .map(|rights| rights.member),
+            );
+            let mut writers = Vec::from_iter(fleet.iter().filter(|state| {
+                let is_synchronized = (state.is_connected
+                    || state.last_contact_ms >= Some(end.as_millisecond()))
+                    && !state.merge.is_active();
+                state.member.roles.contains(Role::Writer)
+                    && state.member.key != own_key
+                    && !excluded_names.contains(&state.member.name)
+                    && !is_synchronized
+            }));
+            writers.sort_by_key(|state| state.profile.site.as_ref() != Some(&site));
+            let chart = report::render_cover_chart(&items).map_err(ApiError::internal)?;
+            Lengths::from(&reader).respond(SiteReport {
+                items,
+                chart,
+                unsynchronized_writers: writers.into_iter().map(FleetItem::from).collect(),
+            })
+        })
+        .await
+}
+
+/// Lists where a lot is, and who got it from the listed sites and from those that they exchanged it with.
+#[utoipa::path(get, path = "/v1/reports/recall", params(RecallQuery, ReadQuery),
+    responses((status = 200, description = "The report", body = inline(WithLengths<Recall>))))]
+pub async fn get_recall(
+    State(state): State<ApiState>,
+    Parameters { read, route, .. }: Parameters<RecallQuery>,
+) -> ApiResult {
+    let reader = read.open_view(&state).await?;
+    let names = [route.item, route.lot].map(|name| clean_name(&name).into_owned());
+    let ([item, lot], rows) = (names.clone(), reader.clone());
+    let (mut recall, sites) = Cost::Heavy
+        .run(move || {
+            let [item, lot] = &names;
+            let mut stock =
+                collect_items(|request| query::list_stock(&rows, None, Some(item), request))?;
+            let mut in_transit =
+                collect_items(|request| query::filter_handoffs(&rows, None, Some(item), request))?;
+            stock.retain(|row| row.lot == *lot);
+            in_transit.retain(|row| row.lot == *lot);
+            Ok((
+                Recall {
+                    stock,
+                    in_transit,
+                    ..Recall::default()
+                },
+                query::list_stored_sites(&rows)?,
+            ))
+        })
+        .await?;
+    let (mut pending_sites, mut known_sites) = (sites.clone(), sites);
+    while let Some(site) = pending_sites.pop_first() {
+        let card = match read_card(&state.node, &reader, [site.clone(), item.clone()]).await {
+            Err(NodeError::View(ViewError::Pruned(_))) => {
+                return Lengths::from(&reader).respond(recall);
+            }
+            card => card?,
+        };
+        let reversed_ids =
+            BTreeSet::from_iter(card.iter().filter_map(|line| line.reverses.clone()));
+        for line in card.into_iter().filter(|line| line.lot == lot) {
+            pending_sites.extend(
+                line.other_site
+                    .clone()
+                    .filter(|site| known_sites.insert(site.clone())),
+            );
+            let is_outflow = [
+                "stock.issue",
+                "stock.move",
+                "shipment.dispatch",
+                "handoff.offer",
+            ]
+            .contains(&&*line.operation_type);
+            if is_outflow && line.change < 0 && !reversed_ids.contains(&line.origin.id) {
+                recall.outflows.push(RecallOutflow {
+                    site: site.clone(),
+                    line,
+                });
+            }
+        }
+    }
+    Lengths::from(&reader).respond(Recall {
+        has_all_outflows: true,
+        ..recall
+    })
+}
+
+/// Returns the batch that replaces one quantity of an entry. Nothing is saved.
+#[utoipa::path(post, path = "/v1/drafts/amendment", request_body = AmendmentRequest,
+    responses((status = 200, description = "The draft", body = inline(WithLengths<AmendmentDraft>))))]
+pub async fn draft_amendment(
+    State(state): State<ApiState>,
+    parameters: ApiResult<Parameters>,
+    body: Body,
+) -> ApiResult {
+    let request: AmendmentRequest =
+        parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
+    let reader = parameters?.read.open_view(&state).await?;
+    let (rows, quantity) = (reader.clone(), request.quantity);
+    let load_amendment = move || {
+        let mut amendment = Amendment::load(&rows, &request)?;
+        Ok((amendment.find_receipt_card(&rows)?, amendment))
+    };
+    let (card_names, amendment) = Cost::Heavy
+        .run(move || load_amendment().map_err(convert_document_error))
+        .await?;
+    let card = match card_names {
+        Some(names) => read_card(&state.node, &reader, names).await?,
+        None => Vec::new(),
+    };
+    respond_from_view(reader, Cost::Heavy, move |reader| {
+        amendment
+            .build_draft(reader, quantity, &card)
+            .map_err(convert_document_error)
+    })
+    .await
+}
+
+async fn read_card(
+    node: &Node,
+    reader: &ViewReader,
+    [site, item]: [String; 2],
+) -> Result<Vec<CardLine>, NodeError> {
+    let mut lines = Vec::new();
+    loop {
+        let search = CardSearch {
+            site: site.clone(),
+            item: item.clone(),
+            skipped_count: lines.len() as u64,
+            limit: MAX_PAGE_LIMIT,
+        };
+        let page = node.search_history(reader, search).await?;
+        lines.extend(page.items);
+        if page.next.is_none() {
+            return Ok(lines);
+        }
+    }
+}

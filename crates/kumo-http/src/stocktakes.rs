@@ -1,0 +1,110 @@
+//! Stocktake sheets, and drafts of their counts.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header;
+use jiff::Timestamp;
+use kumo_documents::spreadsheet::{CsvExport, FileOptions};
+use kumo_documents::stocktake::{self, SHEET_COLUMNS, SheetLine, StocktakeDraft};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use crate::error::{ApiError, ApiResult};
+use crate::imports::convert_document_error;
+use crate::lengths::Lengths;
+use crate::limits::MAX_FILE_BYTES;
+use crate::read::{Cost, WithLengths, respond_from_view};
+use crate::request::{Parameters, ReadQuery};
+use crate::state::ApiState;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SheetQuery {
+    site: String,
+    /// With `true`, the response is a CSV file with an empty column `counted`.
+    #[serde(default)]
+    csv: bool,
+}
+
+/// The stock of one site.
+#[derive(Serialize, utoipa::ToSchema)]
+pub struct StocktakeSheet {
+    items: Vec<SheetLine>,
+    /// The node's clock, in RFC 3339.
+    time: String,
+}
+
+impl ApiState {
+    /// Returns the time that the node would stamp on an entry.
+    pub fn read_time(&self) -> ApiResult<Timestamp> {
+        Timestamp::from_millisecond(self.node.read_wall_clock_ms()).map_err(ApiError::internal)
+    }
+}
+
+impl Lengths {
+    /// Returns the `columns` of `items` as a CSV file, with the lengths in the headers.
+    pub(crate) fn respond_with_csv(
+        self,
+        columns: &'static [&'static str],
+        items: &[impl Serialize],
+    ) -> ApiResult {
+        let (mut export, mut bytes) = (CsvExport::new(columns), Vec::new());
+        export
+            .write_rows(&mut bytes, &[])
+            .map_err(ApiError::internal)?;
+        for chunk in items.chunks(crate::limits::DEFAULT_PAGE_LIMIT) {
+            let rows = Vec::from_iter(chunk.iter().map(|item| serde_json::json!(item)));
+            export
+                .write_rows(&mut bytes, &rows)
+                .map_err(ApiError::internal)?;
+        }
+        Ok(self.attach(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], bytes)))
+    }
+}
+
+/// Lists all stock of a site as a sheet for a stocktake.
+#[utoipa::path(get, path = "/v1/stocktake-sheet", params(SheetQuery, ReadQuery),
+    responses((status = 200, description = "The whole sheet", body = inline(WithLengths<StocktakeSheet>))))]
+pub async fn get_stocktake_sheet(
+    State(state): State<ApiState>,
+    Parameters { read, route, .. }: Parameters<SheetQuery>,
+) -> ApiResult {
+    let (now, reader) = (state.read_time()?, read.open_view(&state).await?);
+    Cost::Heavy
+        .run(move || {
+            let items = stocktake::build_sheet(&reader, &route.site, now)
+                .map_err(convert_document_error)?;
+            match route.csv {
+                true => Lengths::from(&reader).respond_with_csv(SHEET_COLUMNS, &items),
+                false => Lengths::from(&reader).respond(StocktakeSheet {
+                    items,
+                    time: now.to_string(),
+                }),
+            }
+        })
+        .await
+}
+
+/// Returns the counts and variances of a filled sheet, which is a CSV file or an .xlsx workbook. Nothing is saved.
+#[utoipa::path(post, path = "/v1/drafts/stocktake", params(FileOptions), request_body(content_type = "application/octet-stream"),
+    responses((status = 200, description = "The draft", body = inline(WithLengths<StocktakeDraft>))))]
+pub async fn draft_stocktake(
+    State(state): State<ApiState>,
+    parameters: ApiResult<Parameters<FileOptions>>,
+    body: Body,
+) -> ApiResult {
+    let bytes = state.bodies.read_body(body, MAX_FILE_BYTES).await?;
+    let (
+        Parameters {
+            read,
+            route: options,
+            ..
+        },
+        now,
+    ) = (parameters?, state.read_time()?);
+    respond_from_view(read.open_view(&state).await?, Cost::Heavy, move |rows| {
+        stocktake::draft_stocktake(rows, &bytes, &options, now).map_err(convert_document_error)
+    })
+    .await
+}
