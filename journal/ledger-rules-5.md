@@ -44,6 +44,13 @@ them. In that profile, the ledger's own `apply` and `declare_keys` have about th
 row has more integers, and every operation decodes to one general movement. Rules 2 spend more in the engine, on their
 other rows. I did not optimize further.
 
+With digest sets and rejected dispatches, at a load average near 100 on 32 cores, the least, median and most CPU times were:
+
+| Workload | Rules 2, ms | Rules 5, ms | Ratio of medians |
+| --- | --- | --- | --- |
+| 500 items, 20 runs under `perf` | 367, 590, 734 | 360, 559, 666 | 0.95 |
+| Standard, 15 runs | 495, 641, 805 | 500, 661, 822 | 1.03 |
+
 ## Receipt counters
 
 A closed shipment costs 4 bytes for two periods: 3 for its sorted 40-bit hash, and 1 for a digest of its goods. I looked

@@ -18,6 +18,9 @@ receipt of a name that was never used. So a free-form name can only be refused w
 **A node generates the name.** A code names one trip, so a second receipt of a closed code is a repetition whatever its quantity. It has
 its period, so the receiver knows whether its view still has every receipt of that trip. If not, and the code is not in transit, it is refused.
 
+In the entry codec, a process's own consecutive codes take 0.86 bytes each, and codes from 1,200 senders 5.84. A random 128-bit name takes
+16.15. `budgets.rs` measures that on 6,000 operations that have only a name.
+
 **A free-form early receipt flags both sites until its dispatch arrives,** unless the view has every receipt that was ever written. This
 reuses the mark of a return, and costs one recorded field in such a receipt. A dispatch or a reversal ends the flag without a recount.
 

@@ -74,3 +74,47 @@ fn the_standard_snapshot_fits_into_12_megabytes_at_any_age() {
     );
     assert!(totals[2] <= totals[1] + totals[1] / 10, "{totals:?}");
 }
+
+/// Returns the upload bytes per operation of 30 logs with 200 operations that have only a name.
+/// `generate_name` gets the index of the log.
+fn measure_name_bytes(mut generate_name: impl FnMut(usize) -> String) -> f64 {
+    let slices = Vec::from_iter((0..30).map(|log_index| {
+        let mut builder = kumo_log::EntriesBuilder::default();
+        for _ in 0..200 {
+            let operation =
+                serde_json::json!({"type": "handoff.cancel", "handoff": generate_name(log_index)});
+            let bytes = &kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap();
+            let payload = kumo_log::Payload::Operation {
+                bytes,
+                writer_applied: true,
+                request: None,
+            };
+            builder.push(&kumo_log::EntryFields {
+                timestamp_ms: 0,
+                checkpoint_count: 0,
+                heads: &[],
+                payload,
+            });
+        }
+        kumo_log::Slice {
+            log: kumo_log::LogId([log_index as u8; 16]),
+            start: 0,
+            entries: builder.finish(),
+        }
+    }));
+    EntryEncoder::new(DATABASE).encode_slices(&slices).len() as f64 / 6000.0
+}
+
+#[test]
+fn shipment_codes_take_at_most_half_the_bytes_of_uuids() {
+    use rand::{RngExt, SeedableRng};
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let generators =
+        Vec::from_iter((0..1200).map(|_| kumo_ledger::ShipmentCodeGenerator::new(random.random())));
+    let own_bytes = measure_name_bytes(|log_index| generators[log_index].generate_code(3));
+    let received_bytes =
+        measure_name_bytes(|_| generators[random.random_range(0..1200)].generate_code(3));
+    let uuid_bytes = measure_name_bytes(|_| format!("{:032x}", random.random::<u128>()));
+    println!("own {own_bytes:.2}, received {received_bytes:.2}, UUID {uuid_bytes:.2}");
+    assert!(own_bytes < 4.0 && received_bytes < uuid_bytes / 2.0);
+}

@@ -11,7 +11,7 @@ use crate::operation::{
     decode_operations,
 };
 use crate::reason::NOT_FOUND;
-use crate::rows::{DecisionRow, RecountCauses, StockKey};
+use crate::rows::{DecisionRow, RecountCauses, StockKey, Table};
 use crate::{MAX_LIST_LENGTH, tag};
 
 /// Beyond this size, an entry embeds no more conflicts. It leaves room for the other fields of 1,000 decisions.
@@ -148,6 +148,14 @@ impl Preparer<'_> {
                 .is_some_and(|target| self.leaves_shortfall(target))
         {
             observed.recount_causes |= RecountCauses::SHORTFALL;
+        }
+        if let (DecisionKind::Reverse, Some(target)) = (decision.kind, &decision.target) {
+            for Posting { key, .. } in list_postings(&target.operations) {
+                if self.executor.find_stock(key).balance >= 0 {
+                    self.reversed_keys
+                        .insert(Table::Stock.encode_key(&key.names()));
+                }
+            }
         }
         observed.counter = self
             .find_decision_row(decision)

@@ -37,6 +37,7 @@ pub(crate) fn prepare_entry(
         view,
         output: Vec::with_capacity(2 * bytes.len()),
         repeated_outflows: decision::list_repeated_outflows(&operations),
+        reversed_keys: BTreeSet::new(),
         bytes,
     };
     let mut type_value = context.period() as u64 + 1;
@@ -67,6 +68,8 @@ struct Preparer<'a> {
     output: Vec<u8>,
     /// See [`decision::list_repeated_outflows`].
     repeated_outflows: BTreeSet<StockKey<'a>>,
+    /// The rows that the entry's reversals have changed, and that had no shortfall before.
+    reversed_keys: BTreeSet<Vec<u8>>,
     /// The client's entry.
     bytes: &'a [u8],
 }
@@ -168,7 +171,13 @@ impl Preparer<'_> {
                 }
             }
             // The inflow would hide the shortfall, although the missing goods may be others.
-            if row.balance < 0 && sites[1] == Some(key.site) && !counts.is_before_count {
+            if row.balance < 0
+                && sites[1] == Some(key.site)
+                && !counts.is_before_count
+                && !self
+                    .reversed_keys
+                    .contains(&Table::Stock.encode_key(&key.names()))
+            {
                 observed.recount_causes |= RecountCauses::SHORTFALL;
             }
             Ok(())

@@ -65,13 +65,6 @@ impl Preparer<'_> {
     ) {
         let row = TransitRow::decode(value).unwrap_or_default();
         if let MovementKind::Receipt(shipment) = movement.kind {
-            if movement
-                .lines
-                .iter()
-                .any(|line| line.quantity > line.expected)
-            {
-                observed.recount_causes |= RecountCauses::EXCESS_GOODS;
-            }
             let is_in_transit = self.executor.is_in_transit(slot, movement);
             if !is_in_transit {
                 self.check_early_receipt(shipment, &row, observed);
@@ -180,7 +173,11 @@ impl Preparer<'_> {
             !earlier.is_rejected && (is_whole || !repeats_received)
         });
         if !is_new {
-            observed.recount_causes |= RecountCauses::REPEATED_RECEIPT;
+            // Without digests, the earlier receipts are reversed, unless two had equal goods.
+            observed.recount_causes |= match earlier.digests == 0 && !earlier.is_rejected {
+                true => RecountCauses::STRAY_RECEIPT,
+                false => RecountCauses::REPEATED_RECEIPT,
+            };
         }
         if covering_row.is_none() && (repeats_expected || repeats_received) {
             self.reject_repeated_receipt(shipment.name);

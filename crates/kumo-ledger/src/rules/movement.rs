@@ -70,6 +70,10 @@ impl Executor<'_> {
         if posting.may_rely_on_lost_count(self.writer_period) {
             causes |= RecountCauses::UNCERTAIN_TIME;
         }
+        // The writer records a shortfall for the whole operation, but only an inflow into that row hides it.
+        if posting.nominal_delta < 0 || (row.balance >= 0 && movement.lines.len() > 1) {
+            causes -= RecountCauses::SHORTFALL;
+        }
         row.add_causes(causes, self.context.id);
         row.reports.current += 1;
         if self.is_rejected() {

@@ -13,9 +13,8 @@ use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow};
 use crate::{MAX_TRANSIT_ROW_BYTES, tag};
 
 /// The causes that put the rows at both ends of a shipment in doubt.
-const ROUTE_CAUSES: RecountCauses = RecountCauses::REPEATED_RECEIPT
-    .union(RecountCauses::POSSIBLE_RETRY)
-    .union(RecountCauses::EXCESS_GOODS);
+const ROUTE_CAUSES: RecountCauses =
+    RecountCauses::REPEATED_RECEIPT.union(RecountCauses::POSSIBLE_RETRY);
 
 /// Returns the [digests](ReceiptRow::digests) of the expected and of the received goods of `receipt`.
 /// They do not depend on the order of its lines.
@@ -51,6 +50,13 @@ impl Executor<'_> {
                 self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
             let [expected_digest, received_digest] = compute_digests(movement);
             let receipt_count = self.count_receipt(slot, expected_digest | received_digest);
+            for (posting, line) in movement.transit_postings().zip(movement.lines.iter()) {
+                if line.quantity > line.expected {
+                    for key in posting.stock_keys() {
+                        self.flag_stock(key, RecountCauses::EXCESS_GOODS);
+                    }
+                }
+            }
             // The writer could not rule out a repetition. The dispatch does, whenever it is ordered.
             if causes.contains(RecountCauses::STRAY_RECEIPT) {
                 causes -= RecountCauses::STRAY_RECEIPT;

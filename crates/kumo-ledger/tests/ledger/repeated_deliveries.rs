@@ -69,3 +69,17 @@ fn repetition_of_a_forgotten_delivery_flags_both_sites() {
         assert_eq!(view.get_exact_balances(), [736, 264]);
     }
 }
+
+#[test]
+fn acceptance_of_version_1_that_ends_a_later_trip_of_its_name_flags_both_sites() {
+    let mut view = View::with_version(1).with_stock(100);
+    view.write("ana", build_handoff("offer", "WB-17", 20));
+    let acceptance = view.write_offline("cy", build_handoff_end("accept", "WB-17"));
+    view.write("bo", build_handoff_end("accept", "WB-17"));
+    view.raise_rules();
+    view.write("ana", build_handoff("offer", "WB-17", 30));
+    view.merge(&acceptance);
+    for site in ["north", "south"] {
+        assert_eq!(view.get_state(site).1, RecountCauses::REPEATED_RECEIPT);
+    }
+}

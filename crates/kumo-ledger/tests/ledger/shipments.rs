@@ -236,3 +236,57 @@ fn acceptance_that_is_saved_before_its_offer_is_visible_counts_and_flags() {
         (40, RecountCauses::REPEATED_RECEIPT)
     );
 }
+
+/// Builds a receipt of `quantity` of rice and 5 of soap, of which 40 and 5 were expected.
+fn build_receipt_with_soap(quantity: u64) -> serde_json::Value {
+    let mut receipt = build_receipt(40, quantity);
+    receipt["lines"]
+        .as_array_mut()
+        .unwrap()
+        .push(json!({"item": "soap", "expected": 5, "quantity": 5}));
+    receipt
+}
+
+#[test]
+fn excess_or_shortfall_of_one_line_flags_no_other_line() {
+    let mut view = View::new();
+    view.force(
+        "bo",
+        build_stock(
+            "issue",
+            json!({"site": "south", "quantity": 1, "completed": true}),
+        ),
+    );
+    view.write("bo", build_receipt_with_soap(45));
+    assert_eq!(
+        view.get_state("south"),
+        (44, RecountCauses::EXCESS_GOODS | RecountCauses::SHORTFALL)
+    );
+    assert_eq!(view.get_state("north").1, RecountCauses::EXCESS_GOODS);
+    for site in ["north", "south"] {
+        assert!(!view.get_row([site, "soap", ""]).needs_recount());
+    }
+}
+
+#[test]
+fn amended_receipt_needs_no_recount_although_its_goods_were_issued() {
+    for is_early in [false, true] {
+        let mut view = View::new().with_stock(100);
+        let offer = view.write_offline("ana", build_handoff("offer", "S-1", 40));
+        (!is_early).then(|| view.merge(&offer));
+        let receipt = view.write("bo", build_receipt(40, 40));
+        view.write(
+            "bo",
+            build_stock("issue", json!({"site": "south", "quantity": 10})),
+        );
+        view.write(
+            "bo",
+            build_batch([
+                build_decision("entry.reverse", &receipt),
+                build_receipt(40, 38),
+            ]),
+        );
+        is_early.then(|| view.merge(&offer));
+        assert_eq!(view.get_exact_balances(), [60, 28]);
+    }
+}
