@@ -29,6 +29,9 @@ A fixed reserve of 4 MiB was wrong. Once rules 5 had shrunk the reproduction's s
 stored no chunk at all. Chunks now leave as much free as they take, up to 4 MiB. A share of the disk's capacity was rejected, since a large
 disk that other files have nearly filled would again refuse a small snapshot.
 
+The installation then took the reserve: the view is three times the size of its chunks, and left 53 kB free. It now stops at the reserve too,
+unless the node has no usable view. Such a disk is too small for both, and local writes come first.
+
 ## A leader with a full disk blocked a healthy majority
 
 The leader resigned only after it had refused a peer's batch. With downloads paused it requested none, so it refused none, and

@@ -27,6 +27,8 @@ use crate::{
 const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
 /// How often the view's progress is checked while a fast-forward waits for it.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The directory of the installed rows, for error messages.
+const VIEW_PATH: &str = "view";
 
 /// The view's worker sets it, and then notifies its listener.
 type SharedResult = Arc<OnceLock<Result<(), ViewError>>>;
@@ -135,6 +137,7 @@ impl Installation {
                 is_last: *index + 1 == snapshot.manifest.row_chunks.len(),
                 read_rows: Box::new(move |sink| {
                     store.read_chunk(&hash)?.visit_rows(sink)?;
+                    store.check_reserve(VIEW_PATH, 0)?;
                     Ok(store.sync_chunk(&hash)?)
                 }),
             }));
@@ -266,12 +269,19 @@ impl Installation {
         };
         let result = Arc::new(OnceLock::new());
         self.running = Some((snapshot.clone(), result.clone()));
-        let store = catalog.store().clone();
+        let mut store = catalog.store().clone();
+        if !self.is_view_usable() {
+            // Local writes need a view first.
+            store.set_reserved_bytes(0);
+        }
         self.view.install_snapshot(SnapshotImport {
             point,
             read_rows: Box::new(move |sink| {
                 let mut hashes = snapshot.manifest.row_chunks.iter();
-                hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
+                hashes.try_for_each(|hash| {
+                    store.read_chunk(hash)?.visit_rows(&mut *sink)?;
+                    Ok(store.check_reserve(VIEW_PATH, 0)?)
+                })
             }),
             keeps_outcomes: !candidates.has_doubtful_outcomes(),
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),

@@ -78,7 +78,7 @@ pub struct SnapshotConfig {
     pub retained_entry_count: u64,
     /// When a peer is told to fast-forward.
     pub replay_limits: ReplayLimits,
-    /// Chunks leave as much disk space free for local writes as they take, up to this.
+    /// Chunks and their installation leave as much disk space free for local writes as the chunks take, up to this.
     pub reserved_bytes: u64,
 }
 

@@ -118,3 +118,24 @@ fn a_small_snapshot_is_downloaded_to_a_disk_that_is_smaller_than_the_reserve() -
     assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn an_installation_leaves_space_for_local_writes() -> TestResult {
+    let mut config = create_config(1);
+    config.snapshots.reserved_bytes = 3 << 20;
+    let mut cluster = start_with_lagging_device(config)?;
+    cluster.heal_network();
+    for is_downloading in [true, false] {
+        cluster.run_until(TIMEOUT, |cluster| {
+            get_status(cluster, DEVICE).snapshot_download.is_some() == is_downloading
+        })?;
+    }
+    // The simulated view store takes no disk space.
+    cluster.set_free_bytes(DEVICE, Some(2 << 20));
+    run_seconds(&mut cluster, 30)?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
+    assert!(get_status(&cluster, DEVICE).snapshot_length > 0);
+    save_operations(&mut cluster, DEVICE, &[PUT])?;
+    cluster.set_free_bytes(DEVICE, None);
+    finish_scenario(&mut cluster)
+}

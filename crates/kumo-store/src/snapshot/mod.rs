@@ -151,10 +151,7 @@ impl SnapshotStore {
     pub fn write_compressed(&self, hash: &Hash, bytes: &[u8]) -> Result<(), StoreError> {
         let mut frames = FrameBuffer::new(0);
         frames.push_frame(CHUNK_FRAME, &[bytes])?;
-        if !(self.has_space(bytes.len() as u64)).context("measure", DIRECTORY)? {
-            return Err(std::io::Error::from(std::io::ErrorKind::StorageFull))
-                .context("write", &format_path(hash));
-        }
+        self.check_reserve(&format_path(hash), bytes.len() as u64)?;
         let create_file = || FrameFile::create(&*self.file_system, &format_path(hash));
         let file = match create_file() {
             Err(error) if error.is_not_found() => {
@@ -167,15 +164,21 @@ impl SnapshotStore {
         result.or_else(|error| self.remove_chunk(hash).and(Err(error)))
     }
 
-    /// Whether a chunk of `byte_count` bytes leaves the [reserve](Self::set_reserved_bytes) free.
-    fn has_space(&self, byte_count: u64) -> std::io::Result<bool> {
-        let free_bytes = self.file_system.get_free_bytes()?;
+    /// Fails as if the disk were full, unless `byte_count` more bytes at `path` leave the
+    /// [reserve](Self::set_reserved_bytes) free.
+    pub fn check_reserve(&self, path: &str, byte_count: u64) -> Result<(), StoreError> {
+        let free_bytes = (self.file_system.get_free_bytes()).context("measure", DIRECTORY)?;
         if free_bytes >= byte_count + self.reserved_bytes {
-            return Ok(true);
+            return Ok(());
         }
-        let entries = self.file_system.list_directory(DIRECTORY)?;
+        let entries = (self.file_system.list_directory(DIRECTORY)).context("list", DIRECTORY)?;
         let stored_bytes: u64 = entries.iter().map(|entry| entry.length).sum();
-        Ok(free_bytes >= 2 * byte_count + stored_bytes)
+        match free_bytes >= 2 * byte_count + stored_bytes {
+            true => Ok(()),
+            false => {
+                Err(std::io::Error::from(std::io::ErrorKind::StorageFull)).context("write", path)
+            }
+        }
     }
 
     /// Reads a chunk as it is sent to a peer. A damaged one is removed.
