@@ -425,9 +425,12 @@ impl SnapshotManager {
             RowsDecoded {
                 stream_id,
                 byte_count,
-            } => self
-                .uploader
-                .handle_row_acknowledgment(link, stream_id, byte_count),
+            } => self.uploader.handle_row_acknowledgment(
+                context.env.now(),
+                link,
+                stream_id,
+                byte_count,
+            ),
             Signature(signature) => self.certification.handle_manifest_signature(
                 &context.storage,
                 &context.env,

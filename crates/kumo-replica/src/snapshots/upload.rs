@@ -184,7 +184,7 @@ impl Uploader {
         {
             self.uploads.add_requested(link, vec![hash]);
         }
-        if let Some(mut job) =
+        while let Some(mut job) =
             sender.poll_job(|link| peers.get(link).is_some_and(Peer::has_bulk_capacity))
         {
             env.start_urgent_job(move || SnapshotJobOutput::EncodedRows(job.run(), job).into());
@@ -216,9 +216,15 @@ impl Uploader {
         is_allowed
     }
 
-    pub fn handle_row_acknowledgment(&mut self, link: LinkId, stream_id: u32, byte_count: u64) {
+    pub fn handle_row_acknowledgment(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        stream_id: u32,
+        byte_count: u64,
+    ) {
         self.row_sender
-            .handle_acknowledgment(link, stream_id, byte_count);
+            .handle_acknowledgment(now, link, stream_id, byte_count);
     }
 
     /// Treats `request` as one for plain chunks, and moves its row chunks to a stream if the link is slow.
@@ -259,9 +265,13 @@ impl Uploader {
             .find(|base| is_stored_at(base, request.base_count))
             .cloned();
         let has_base = base.is_some();
-        let chunks = self
-            .row_sender
-            .start_stream(link, catalog.store(), &request, snapshot, base);
+        let chunks = self.row_sender.start_stream(
+            env.now(),
+            link,
+            catalog.store(),
+            &request,
+            (snapshot, base),
+        );
         if !chunks.is_empty() {
             let (chunk_count, base_count) = (chunks.len(), request.base_count);
             tracing::info!(chunk_count, base_count, has_base, "sending a row stream");

@@ -30,9 +30,9 @@ pub type SharedSnapshot = Arc<CertifiedSnapshot>;
 
 /// The most hashes in one request.
 pub const MAX_REQUESTED_CHUNKS: usize = 4096;
-/// The most row streams of a supplier. Each has a model of about 30 MB, and one core encodes for about this many
+/// The most row streams of a supplier. Each has a model of about 30 MB, and three cores encode for about this many
 /// 2 Mbit/s links. Further peers get plain chunks.
-pub const MAX_ROW_STREAM_COUNT: usize = 3;
+pub const MAX_ROW_STREAM_COUNT: usize = 8;
 
 /// Queues `message` for `link`.
 pub fn send_message(peers: &mut Peers, link: LinkId, message: SnapshotMessage) {

@@ -1,6 +1,9 @@
 //! The row streams that a node sends: how many there are, and which one is encoded next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use kumo_log::Hash;
 use kumo_store::{StoreError, snapshot::SnapshotStore};
@@ -11,13 +14,20 @@ use kumo_sync::{
 
 use super::{WINDOW_BYTES, count_window_bytes, encoder::StreamEncoder};
 
-/// The streams to this node's peers. One job runs at a time, so they take one core at most.
+/// The most jobs that run at once. It leaves one of a node's urgent threads for confirmation.
+pub(super) const MAX_JOB_COUNT: usize = 3;
+/// From this many bytes per second, a link's idle time is filled with plain chunks. A slower link may have
+/// seconds of data in the transport's buffers while its queue is empty.
+const MIN_PLAIN_CHUNK_RATE: f64 = 300_000.0;
+
+/// The streams to this node's peers.
 #[derive(Default)]
 pub(in crate::snapshots) struct RowSender {
     streams: BTreeMap<LinkId, Stream>,
     /// The link of the last job. The streams take turns.
     last_link: Option<LinkId>,
-    is_job_running: bool,
+    /// The links that have a running job, possibly of an earlier stream.
+    busy_links: BTreeSet<LinkId>,
 }
 
 struct Stream {
@@ -31,6 +41,9 @@ struct Stream {
     encoder: Option<Box<StreamEncoder>>,
     sent_bytes: u64,
     acknowledged_bytes: u64,
+    started_at: Duration,
+    /// Whether the acknowledged bytes have reached [`MIN_PLAIN_CHUNK_RATE`].
+    is_link_fast: bool,
 }
 
 impl Stream {
@@ -38,10 +51,9 @@ impl Stream {
         self.sent_bytes.saturating_sub(self.acknowledged_bytes) >= WINDOW_BYTES
     }
 
-    /// Whether an empty send queue shows that the link is faster than the decoder or the encoder. The first
-    /// bytes only fill the transport's buffers, and unchanged rows of a base give no bytes at any speed.
+    /// Whether an empty send queue shows that the link is faster than the decoder or the encoder.
     fn is_limited_by_codec(&self) -> bool {
-        self.is_window_full() || (self.base.is_none() && self.sent_bytes >= WINDOW_BYTES)
+        self.is_window_full() || self.is_link_fast
     }
 }
 
@@ -64,11 +76,11 @@ impl RowSender {
     /// [`MAX_ROW_STREAM_COUNT`] streams. Returns the chunks that it will carry.
     pub fn start_stream(
         &mut self,
+        now: Duration,
         link: LinkId,
         store: &SnapshotStore,
         request: &RowRequest,
-        snapshot: SharedSnapshot,
-        base: Option<SharedSnapshot>,
+        (snapshot, base): (SharedSnapshot, Option<SharedSnapshot>),
     ) -> Vec<Hash> {
         let mut chunks = snapshot.manifest.row_chunks.clone();
         chunks.retain(|hash| request.hashes.contains(hash));
@@ -88,6 +100,8 @@ impl RowSender {
             encoder: Some(Box::new(encoder)),
             sent_bytes: 0,
             acknowledged_bytes: 0,
+            started_at: now,
+            is_link_fast: false,
         };
         self.streams.insert(link, stream);
         chunks
@@ -116,35 +130,45 @@ impl RowSender {
     }
 
     /// Records that the peer of `link` has decoded `byte_count` bytes of the stream `stream_id`.
-    pub fn handle_acknowledgment(&mut self, link: LinkId, stream_id: u32, byte_count: u64) {
+    pub fn handle_acknowledgment(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        stream_id: u32,
+        byte_count: u64,
+    ) {
         if let Some(stream) = (self.streams.get_mut(&link)).filter(|stream| stream.id == stream_id)
         {
             stream.acknowledged_bytes = byte_count.min(stream.sent_bytes);
+            let min_bytes = MIN_PLAIN_CHUNK_RATE * (now - stream.started_at).as_secs_f64();
+            stream.is_link_fast |= stream.acknowledged_bytes as f64 > min_bytes;
         }
     }
 
-    /// Takes the last chunk from a stream whose link is idle because the codec is slower than it. Sent plain,
+    /// Takes the next chunk from a stream whose link is idle because the codec is slower than it. Sent plain,
     /// that chunk uses the spare capacity and needs no decoding.
     pub fn poll_plain_chunk(&mut self, is_idle: impl Fn(LinkId) -> bool) -> Option<(LinkId, Hash)> {
         let (link, stream) = self.streams.iter_mut().find(|(link, stream)| {
             stream.is_limited_by_codec() && stream.chunks.len() > 1 && is_idle(**link)
         })?;
-        Some((*link, stream.chunks.pop_back()?))
+        Some((*link, stream.chunks.remove(1)?))
     }
 
     /// The next job, for a link that `has_capacity`. Pass it to [`Self::finish_job`] after it has run.
     pub fn poll_job(&mut self, has_capacity: impl Fn(LinkId) -> bool) -> Option<EncodingJob> {
-        if self.is_job_running {
+        if self.busy_links.len() >= MAX_JOB_COUNT {
             return None;
         }
         let streams = self.streams.iter_mut();
-        let ready =
-            streams.filter(|(link, stream)| !stream.is_window_full() && has_capacity(**link));
+        let ready = streams.filter(|(link, stream)| {
+            !self.busy_links.contains(link) && !stream.is_window_full() && has_capacity(**link)
+        });
         let (&link, stream) = ready.min_by_key(|(link, _)| Some(**link) <= self.last_link)?;
-        (self.is_job_running, self.last_link) = (true, Some(link));
+        self.busy_links.insert(link);
+        self.last_link = Some(link);
         Some(EncodingJob {
             link,
-            encoder: stream.encoder.take().expect("no job is running"),
+            encoder: stream.encoder.take().expect("link has no running job"),
             chunk: stream.chunks[0],
             first_row: stream.next_row,
         })
@@ -152,8 +176,7 @@ impl RowSender {
 
     /// Records that `job` gave `piece`, or failed. Returns false if its stream has ended meanwhile.
     pub fn finish_job(&mut self, job: EncodingJob, piece: Option<&RowPiece>) -> bool {
-        assert!(self.is_job_running, "a job finished twice");
-        self.is_job_running = false;
+        assert!(self.busy_links.remove(&job.link), "a job finished twice");
         // A stream that has its encoder is a later one.
         let stream = self.streams.get_mut(&job.link);
         let Some(stream) = stream.filter(|stream| stream.encoder.is_none()) else {

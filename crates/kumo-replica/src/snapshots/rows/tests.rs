@@ -1,9 +1,12 @@
+use std::time::Duration;
+
 use kumo_log::Hash;
 use kumo_sync::{snapshot::MAX_ROW_STREAM_COUNT, topology::LinkId};
 
 use super::{
     fixture::{LINK, Rows, Transfer, generate_rows},
     receiver::WindowExceeded,
+    sender::MAX_JOB_COUNT,
     *,
 };
 
@@ -113,7 +116,7 @@ fn an_invalid_piece_stores_nothing_and_the_next_request_depends_on_less() {
 }
 
 #[test]
-fn a_slow_decoder_stops_the_stream_and_gets_the_last_chunks_plain() {
+fn a_slow_decoder_stops_the_stream_and_gets_the_next_chunk_plain() {
     let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 2_000, 1_000));
     transfer.send_request(LINK);
     assert_eq!(transfer.sender.poll_plain_chunk(|_| true), None);
@@ -135,19 +138,35 @@ fn a_slow_decoder_stops_the_stream_and_gets_the_last_chunks_plain() {
 }
 
 #[test]
-fn streams_are_limited_and_take_turns_at_one_job() {
+fn only_a_link_that_has_been_fast_gets_plain_chunks_while_it_waits_for_the_encoder() {
+    for (elapsed_ms, is_fast) in [(200, true), (1_000, false)] {
+        let mut transfer = Transfer::new(&generate_rows(1, 8, 8), &generate_rows(2, 800, 1_000));
+        transfer.send_request(LINK);
+        transfer.deliver_piece().unwrap();
+        assert_eq!(transfer.sender.poll_plain_chunk(|_| true), None);
+        transfer.now = Duration::from_millis(elapsed_ms);
+        transfer.decode_pieces().unwrap();
+        assert_eq!(transfer.sender.poll_plain_chunk(|_| false), None);
+        let expected = is_fast.then_some((LINK, transfer.list_missing()[1]));
+        assert_eq!(transfer.sender.poll_plain_chunk(|_| true), expected);
+    }
+}
+
+#[test]
+fn streams_are_limited_and_take_turns_at_parallel_jobs() {
     let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 8, 8));
     let links: Vec<_> = (0..10)
         .map(LinkId)
         .filter(|link| transfer.send_request(*link))
         .collect();
     assert_eq!(links.len(), MAX_ROW_STREAM_COUNT);
-    for expected in links.repeat(2) {
-        let mut job = transfer.sender.poll_job(|_| true).unwrap();
-        assert_eq!(job.link, expected);
-        assert!(transfer.sender.poll_job(|_| true).is_none());
-        let piece = job.run().unwrap();
-        assert!(transfer.sender.finish_job(job, Some(&piece)));
+    for expected in links.repeat(MAX_JOB_COUNT).chunks(MAX_JOB_COUNT) {
+        let jobs = Vec::from_iter(std::iter::from_fn(|| transfer.sender.poll_job(|_| true)));
+        assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.link)), expected);
+        for mut job in jobs {
+            let piece = job.run().unwrap();
+            assert!(transfer.sender.finish_job(job, Some(&piece)));
+        }
     }
     let job = transfer.sender.poll_job(|_| true).unwrap();
     transfer.sender.retain_streams(|_| false);
