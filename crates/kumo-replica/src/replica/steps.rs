@@ -187,7 +187,10 @@ impl Replica {
                     &self.member_updates,
                 );
                 self.replicator.set_paused_subscribers(links);
-                while let Some((link, checkpoint_count)) = self.snapshots.poll_sent_snapshot() {
+                while let Some((link, checkpoint_count)) = self
+                    .snapshots
+                    .poll_sent_snapshot(&context.storage, self.replicator.exchange())
+                {
                     self.replicator.skip_checkpoints(link, checkpoint_count);
                 }
             }

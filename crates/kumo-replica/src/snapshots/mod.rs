@@ -24,7 +24,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use kumo_store::{Storage, StoreError};
 use kumo_sync::{
-    replication::{Access, Peers, Subscriptions},
+    replication::{Access, EntryExchange, Peers, Subscriptions},
     snapshot::{ReplayLimits, RowPiece, SharedSnapshot, SnapshotMessage, Supply},
     topology::LinkId,
 };
@@ -213,8 +213,13 @@ impl SnapshotManager {
     }
 
     /// See [`Uploader::poll_sent_snapshot`].
-    pub fn poll_sent_snapshot(&mut self) -> Option<(LinkId, u64)> {
-        self.uploader.poll_sent_snapshot()
+    pub fn poll_sent_snapshot(
+        &mut self,
+        storage: &ChainStorage,
+        exchange: &EntryExchange,
+    ) -> Option<(LinkId, u64)> {
+        self.uploader
+            .poll_sent_snapshot(storage, exchange, &self.catalog)
     }
 
     /// The number of times that this process skipped checkpoints.

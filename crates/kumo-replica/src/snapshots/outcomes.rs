@@ -34,6 +34,8 @@ use crate::{
 const PAGE_ENTRIES: u64 = 1024;
 const MAX_REQUEST_ENTRIES: u64 = 128 * PAGE_ENTRIES;
 const MAX_REQUEST_RANGES: usize = 1024;
+/// The decompressed size of a response in which each entry is a range of its own.
+const MAX_RESPONSE_CONTENT_BYTES: usize = 40 * MAX_REQUEST_ENTRIES as usize;
 /// The most pages that one job checks, so that other jobs get their turn.
 const MAX_SCANNED_PAGES: usize = 4096;
 /// The most requests of peers that wait for a job. Further ones are dropped, and repeated.
@@ -359,7 +361,8 @@ impl OutcomeRepair {
         if outcomes.is_empty() && context.storage.is_confirmer(&context.env.key()) {
             self.defer_requested_ranges();
         }
-        self.import_outcomes(&context.env, outcomes);
+        let content = zstd::bulk::decompress(outcomes, MAX_RESPONSE_CONTENT_BYTES);
+        self.import_outcomes(&context.env, &content.unwrap_or_default());
     }
 
     /// Moves the ranges of the last request to the end. Each other one is then requested once without a delay.
@@ -554,7 +557,7 @@ fn find_missing_pages(
     )
 }
 
-/// Encodes each part of `ranges` that `view` has: its first entry
+/// Encodes and compresses each part of `ranges` that `view` has, if there is any: its first entry
 /// and its length, then the position difference and the outcome of each entry.
 fn encode_outcomes(view: &ViewReader, ranges: &[LogRange]) -> Vec<u8> {
     let mut output = Vec::new();
@@ -577,7 +580,10 @@ fn encode_outcomes(view: &ViewReader, ranges: &[LogRange]) -> Vec<u8> {
             start = start.saturating_add(count + 1);
         }
     }
-    output
+    match output.is_empty() {
+        true => output,
+        false => zstd::bulk::compress(&output, zstd::DEFAULT_COMPRESSION_LEVEL).unwrap_or_default(),
+    }
 }
 
 fn decode_outcomes(input: &mut &[u8]) -> Result<(EntryId, Vec<ConfirmedOutcome>), DecodeError> {

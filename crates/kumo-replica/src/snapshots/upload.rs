@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kumo_log::{Hash, PublicKey, codec};
 use kumo_store::StoreError;
 use kumo_sync::{
-    replication::{Access, Message, Peer, Peers, Subscriptions},
+    replication::{Access, EntryExchange, Message, Peer, Peers, Subscriptions},
     snapshot::{
         BaseReport, Bases, Inventory, MAX_REQUESTED_CHUNKS, ReplayLimits, RowPiece, RowRequest,
         SharedSnapshot, SnapshotMessage, Uploads, send_message,
@@ -43,8 +43,8 @@ pub(crate) struct Uploader {
     uploads: Uploads,
     row_sender: RowSender,
     bases: Bases,
-    /// For each slow link with an open `RowRequest`, the checkpoint count of its snapshot.
-    requested_counts: BTreeMap<LinkId, u64>,
+    /// For each slow link with an open `RowRequest`, its snapshot.
+    requested_snapshots: BTreeMap<LinkId, SharedSnapshot>,
 }
 
 impl Uploader {
@@ -58,7 +58,7 @@ impl Uploader {
             uploads: Uploads::default(),
             row_sender: RowSender::default(),
             bases: bases.unwrap_or_default(),
-            requested_counts: BTreeMap::new(),
+            requested_snapshots: BTreeMap::new(),
         }
     }
 
@@ -73,16 +73,35 @@ impl Uploader {
     pub fn remove_link(&mut self, link: LinkId) {
         self.uploads.remove_link(link);
         self.row_sender.stop_stream(link);
-        self.requested_counts.remove(&link);
+        self.requested_snapshots.remove(&link);
     }
 
-    /// Takes a slow link whose requested chunks have all been queued, with their snapshot's checkpoint count.
-    pub fn poll_sent_snapshot(&mut self) -> Option<(LinkId, u64)> {
-        let is_sent = |link: &LinkId, _: &mut u64| {
-            !self.uploads.has_request(*link) && !self.row_sender.has_stream(*link)
-        };
-        let mut sent = self.requested_counts.extract_if(.., is_sent);
-        sent.find(|(link, _)| self.uploads.is_replay_paused(*link))
+    /// Takes a slow link whose requested chunks have all been queued, with their snapshot's checkpoint count, unless
+    /// its peer gets a newer snapshot instead of the checkpoints from there.
+    pub fn poll_sent_snapshot(
+        &mut self,
+        storage: &ChainStorage,
+        exchange: &EntryExchange,
+        catalog: &Catalog,
+    ) -> Option<(LinkId, u64)> {
+        loop {
+            let is_sent = |link: &LinkId, _: &mut SharedSnapshot| {
+                !self.uploads.has_request(*link) && !self.row_sender.has_stream(*link)
+            };
+            let (link, sent) = self.requested_snapshots.extract_if(.., is_sent).next()?;
+            if !self.uploads.is_replay_paused(link) {
+                continue;
+            }
+            let stored_count =
+                exchange.count_awaited_entries(link, |log| storage.chain().get_log_length(log));
+            let has_next_snapshot = catalog.get_intact().is_some_and(|newer| {
+                let replay_bytes = estimate_replay_bytes(storage, &sent, newer, stored_count);
+                (self.uploads).recommend_next_snapshot(link, newer, replay_bytes, self.limits)
+            });
+            if !has_next_snapshot {
+                return Some((link, get_count(&sent)));
+            }
+        }
     }
 
     /// Keeps a replaced snapshot for the peers that still download it.
@@ -202,7 +221,7 @@ impl Uploader {
         disclosable: &[SharedSnapshot],
     ) -> bool {
         self.row_sender.stop_stream(link);
-        self.requested_counts.remove(&link);
+        self.requested_snapshots.remove(&link);
         let chunks: BTreeSet<_> = disclosable
             .iter()
             .flat_map(|snapshot| snapshot.manifest.iter_chunks())
@@ -258,7 +277,7 @@ impl Uploader {
             return;
         };
         if request.hashes.len() < MAX_REQUESTED_CHUNKS {
-            self.requested_counts.insert(link, request.checkpoint_count);
+            self.requested_snapshots.insert(link, snapshot.clone());
         }
         let base = (self.bases.retained().iter())
             .chain(disclosable)
@@ -361,4 +380,18 @@ impl Uploader {
             member_updates.get_access(chain, key) == Access::Member
         });
     }
+}
+
+/// The size of the checkpoints from `start` to `end` for a peer that has `stored_count` of the entries after `start`.
+fn estimate_replay_bytes(
+    storage: &ChainStorage,
+    start: &SharedSnapshot,
+    end: &SharedSnapshot,
+    stored_count: u64,
+) -> u64 {
+    let entry_count =
+        (storage.chain().confirmed_length()).saturating_sub(start.manifest.confirmed_length);
+    let missing_share = entry_count.saturating_sub(stored_count) as f64 / entry_count.max(1) as f64;
+    let byte_count = (storage.history()).estimate_byte_count(get_count(start)..get_count(end));
+    (byte_count as f64 * missing_share) as u64
 }

@@ -139,3 +139,22 @@ fn an_installation_leaves_space_for_local_writes() -> TestResult {
     cluster.set_free_bytes(DEVICE, None);
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_burst_of_writes_during_a_download_arrives_as_a_second_snapshot() -> TestResult {
+    let (mut config, delay) = (create_config(1), Duration::from_millis(100));
+    (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
+    config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
+    let mut cluster = start_with_lagging_device(config)?;
+    download_and_restart(&mut cluster, 0, 2)?;
+    replace_rows(&mut cluster)?;
+    cluster.set_lane_rate(Some(250_000));
+    cluster.heal_network();
+    let expected_count = cluster.chain().checkpoint_count();
+    cluster.run_until(Duration::from_secs(120), |cluster| {
+        get_status(cluster, DEVICE).checkpoint_count >= expected_count
+    })?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 2);
+    cluster.set_lane_rate(None);
+    finish_scenario(&mut cluster)
+}

@@ -24,6 +24,8 @@ const MAX_RETAINED_COUNT: usize = 8;
 /// For a peer that can get only the changed rows, a snapshot counts as its size divided by this. Those rows take
 /// fewer bytes than their checkpoints, but both ends read every row.
 const ROW_STREAM_DIVISOR: u64 = 8;
+/// The same for a snapshot that directly follows another, and so costs a second installation.
+const NEXT_SNAPSHOT_DIVISOR: u64 = 4;
 
 /// How much larger than a snapshot the checkpoints that it replaces must be, for a fast-forward.
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +82,8 @@ struct Upload {
     /// The snapshot that the peer downloads, or was first told to. Its chunks are kept meanwhile.
     lease: Option<SharedSnapshot>,
     is_streaming: bool,
+    /// Until the peer has this checkpoint count, it gets snapshots instead of checkpoints.
+    min_replayed_count: u64,
     requested: Vec<Hash>,
 }
 
@@ -101,6 +105,25 @@ impl Uploads {
     /// The snapshot that the peer of `link` was last offered.
     pub fn get_offer(&self, link: LinkId) -> Option<&(SharedSnapshot, Supply)> {
         self.links.get(&link)?.offer.as_ref()
+    }
+
+    /// Decides whether the peer of `link`, which has been sent a whole snapshot, gets `newer` next, with the first as
+    /// its base. Otherwise it gets the checkpoints between the two, which take `replay_bytes`.
+    pub fn recommend_next_snapshot(
+        &mut self,
+        link: LinkId,
+        newer: &SharedSnapshot,
+        replay_bytes: u64,
+        limits: ReplayLimits,
+    ) -> bool {
+        let min_bytes =
+            (newer.byte_count / NEXT_SNAPSHOT_DIVISOR).saturating_add(limits.margin_bytes);
+        let is_recommended = replay_bytes > min_bytes;
+        if is_recommended {
+            self.links.entry(link).or_default().min_replayed_count =
+                newer.manifest.checkpoint_count;
+        }
+        is_recommended
     }
 
     /// The snapshots that peers may be downloading.
@@ -333,7 +356,11 @@ impl Upload {
         };
         let is_recommended = is_ahead(&snapshot)
             && estimate_bytes(peer_count..snapshot.manifest.checkpoint_count).is_none_or(
-                |replay_bytes| replay_bytes > max_replay_bytes || prefers_rows(replay_bytes),
+                |replay_bytes| {
+                    peer_count < self.min_replayed_count
+                        || replay_bytes > max_replay_bytes
+                        || prefers_rows(replay_bytes)
+                },
             );
         Some((
             snapshot,
