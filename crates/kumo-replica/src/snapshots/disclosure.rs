@@ -40,7 +40,7 @@ pub(crate) fn list_disclosable(
     ];
     let mut seen_counts = BTreeSet::new();
     (known.into_iter().flatten())
-        .chain(uploads.iter_leases())
+        .chain(uploader.iter_retained())
         .filter(|snapshot| version.covers(snapshot) && seen_counts.insert(get_count(snapshot)))
         .cloned()
         .collect()

@@ -254,8 +254,9 @@ impl SnapshotManager {
         self.certification
             .advance(context, &mut self.catalog, &mut self.candidates);
         self.candidates.select_copy_target(&self.catalog);
+        let next_snapshot = (self.downloader.stored_target()).or(self.candidates.get_buildable());
         self.uploader
-            .advance_bases(context, member_updates, &self.catalog, &self.candidates);
+            .advance_bases(context, member_updates, &self.catalog, next_snapshot);
         self.is_round_due = context.env.is_due(self.catalog.retry_at());
         self.migration
             .advance(context, &self.catalog, &mut self.candidates);

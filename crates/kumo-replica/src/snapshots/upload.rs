@@ -26,8 +26,7 @@ use super::{
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
     snapshots::{
-        SnapshotJobOutput, candidates::Candidates, catalog::Catalog, member_updates::MemberUpdates,
-        outcomes::has_hub_route,
+        SnapshotJobOutput, catalog::Catalog, member_updates::MemberUpdates, outcomes::has_hub_route,
     },
 };
 
@@ -342,13 +341,13 @@ impl Uploader {
         }
     }
 
-    /// A device reports its snapshots, and a confirmer keeps the reported ones.
+    /// A device reports its stored snapshot and `next_snapshot`, and a confirmer keeps the reported ones.
     pub fn advance_bases(
         &mut self,
         context: &mut Context,
         member_updates: &MemberUpdates,
         catalog: &Catalog,
-        candidates: &Candidates,
+        next_snapshot: Option<&SharedSnapshot>,
     ) {
         if !context.storage.is_confirmer(&context.env.key()) {
             if !self.bases.retained().is_empty() {
@@ -357,7 +356,7 @@ impl Uploader {
             }
             let stored_count = catalog.get_intact_count();
             let report = BaseReport {
-                next_count: candidates.get_buildable().map_or(stored_count, get_count),
+                next_count: next_snapshot.map_or(stored_count, get_count),
                 stored_count,
             };
             self.bases.record_report(context.env.key(), report, None);

@@ -69,6 +69,20 @@ fn a_download_continues_after_a_restart_although_a_newer_snapshot_exists() -> Te
 }
 
 #[test]
+fn a_download_continues_after_an_hour_in_which_every_hub_has_restarted() -> TestResult {
+    let mut cluster = start_with_lagging_device(create_config(1))?;
+    let target_length = download_and_restart(&mut cluster, 0, 2)?;
+    replace_rows(&mut cluster)?;
+    for hub in 0..3 {
+        restart_node(&mut cluster, hub, false)?;
+        write_history(&mut cluster, 1)?;
+    }
+    run_seconds(&mut cluster, 3600)?;
+    assert_eq!(download_and_restart(&mut cluster, 0, 3)?, target_length);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn the_chunks_of_a_download_that_no_hub_continues_are_removed() -> TestResult {
     let mut cluster = start_with_lagging_device(create_config(1))?;
     let count_files = |cluster: &Cluster| {
@@ -78,8 +92,9 @@ fn the_chunks_of_a_download_that_no_hub_continues_are_removed() -> TestResult {
     let first_length = download_and_restart(&mut cluster, 0, 3)?;
     let first_count = count_files(&cluster);
     replace_rows(&mut cluster)?;
-    // A hub keeps a replaced snapshot only until it restarts.
     for hub in 0..3 {
+        let file_system = cluster.get_storage(hub).unwrap().file_system();
+        file_system.remove_file("snapshot/bases").unwrap();
         restart_node(&mut cluster, hub, false)?;
         write_history(&mut cluster, 1)?;
     }

@@ -26,7 +26,7 @@ const MAX_MESSAGE_REPORTS: usize = 4096;
 /// The snapshots of one device, by checkpoint count. 0 stands for none. A greater report is a later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BaseReport {
-    /// The one that it will store without any peer, unless it restarts first.
+    /// The one that it is downloading, or else the one that it will build unless it restarts first.
     pub next_count: u64,
     /// The one that it stores.
     pub stored_count: u64,
