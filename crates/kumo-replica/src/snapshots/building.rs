@@ -25,6 +25,9 @@ use crate::{
 /// about 15 times what a row costs. The measured time would grow with the machine's load, and differ
 /// between hubs.
 const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_micros(3);
+/// A few changes rewrite every chunk. A device therefore stores only this many snapshots per
+/// [view interval](Candidates::get_view_interval), so that it writes a constant number of bytes per entry.
+const COPIES_PER_VIEW_INTERVAL: u64 = 4;
 
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
 pub(crate) struct Build {
@@ -95,7 +98,7 @@ impl Builder {
         &mut self,
         storage: &ChainStorage,
         catalog: &mut Catalog,
-        candidates: &Candidates,
+        candidates: &mut Candidates,
         env: &mut Environment,
         demand: Demand,
     ) {
@@ -109,7 +112,7 @@ impl Builder {
             return catalog.commit_snapshot(storage, env, target);
         }
         let certified = certified.filter(|target| {
-            self.is_copy_due(storage, catalog, candidates, env, demand, &target.manifest)
+            self.poll_copy(storage, catalog, candidates, env, demand, &target.manifest)
         });
         let checkpoint_count = certified
             .as_ref()
@@ -127,12 +130,12 @@ impl Builder {
     }
 
     /// Whether to build the certified `manifest` now. A device delays that, because a later candidate
-    /// often replaces it, but cannot wait forever: a capture keeps memory and files alive.
-    fn is_copy_due(
+    /// often replaces it. A capture keeps memory and files alive, so after the delay it is built or released.
+    fn poll_copy(
         &self,
         storage: &ChainStorage,
         catalog: &Catalog,
-        candidates: &Candidates,
+        candidates: &mut Candidates,
         env: &mut Environment,
         demand: Demand,
         manifest: &Manifest,
@@ -144,20 +147,31 @@ impl Builder {
         let unpruned_length = (catalog.newest().map_or(manifest, |newest| &newest.manifest))
             .confirmed_length
             .saturating_sub(catalog.get_committed_length());
-        let max_unpruned_length = 2 * candidates.get_view_interval(catalog.row_count());
+        let view_interval = candidates.get_view_interval(catalog.row_count());
         let idle_at =
             candidate.captured_at + self.config.device_delay.mul_f64(candidate.delay_factor);
         if demand.has_fast_forward_target {
             // The download replaces this copy.
             return demand.is_view_incomplete || storage.is_confirmer(&env.key());
         }
-        storage.is_confirmer(&env.key())
+        let is_needed = storage.is_confirmer(&env.key())
             || demand.needs_base
-            || unpruned_length >= max_unpruned_length
+            || unpruned_length >= 2 * view_interval
             || catalog.is_committed_damaged()
             || demand.is_view_incomplete
-            || demand.has_unstored_request
-            || env.is_due(idle_at)
+            || demand.has_unstored_request;
+        if is_needed || !env.is_due(idle_at) {
+            return is_needed;
+        }
+        let copy_interval = view_interval / COPIES_PER_VIEW_INTERVAL;
+        let is_due = catalog.committed().is_none_or(|committed| {
+            manifest.confirmed_length / copy_interval
+                > committed.manifest.confirmed_length / copy_interval
+        });
+        if !is_due {
+            env.drop_in_job(candidates.remove_candidate(candidate.capture.point));
+        }
+        is_due
     }
 
     /// The candidate that a confirmer builds next, in order to sign it.

@@ -187,8 +187,11 @@ impl Candidates {
             .filter(|target| self.find(get_count(target)).is_some())
     }
 
-    pub fn remove_candidate(&mut self, point: ConfirmedPoint) {
-        self.list.retain(|other| other.capture.point != point);
+    pub fn remove_candidate(&mut self, point: ConfirmedPoint) -> Option<Candidate> {
+        (self
+            .list
+            .extract_if(.., |other| other.capture.point == point))
+        .next()
     }
 
     /// Discards the captures of a view that is computed again.

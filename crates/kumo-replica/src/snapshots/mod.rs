@@ -282,7 +282,7 @@ impl SnapshotManager {
         self.builder.advance(
             &context.storage,
             &mut self.catalog,
-            &self.candidates,
+            &mut self.candidates,
             &mut context.env,
             demand,
         );

@@ -6,7 +6,7 @@ use kumo_log::Hash;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
 use kumo_store::snapshot::SnapshotStore;
 
-use crate::snapshots::{count_fast_forwards, create_config, write_history};
+use crate::snapshots::{INTERVAL, count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
 const DEVICE: NodeId = 3;
@@ -154,4 +154,26 @@ fn a_device_catches_up_with_an_idle_database_after_a_hub_has_refused_a_damaged_c
         finish_scenario(&mut cluster)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_device_with_a_large_view_stores_only_every_eighth_snapshot() -> TestResult {
+    let mut config = create_config(1);
+    config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
+    config.snapshots.device_delay = Duration::from_secs(2);
+    let mut cluster = start_cluster_with(config)?;
+    let puts =
+        (0..24 * INTERVAL).map(|key| format!(r#"{{"type":"kv.put","key":"k{key}","value":1}}"#));
+    save_operations(&mut cluster, 0, &Vec::from_iter(puts))?;
+    let mut lengths = [Vec::new(), Vec::new()];
+    for _ in 0..20 {
+        write_history(&mut cluster, INTERVAL / 4)?;
+        run_seconds(&mut cluster, 5)?;
+        for (lengths, node) in lengths.iter_mut().zip([0, DEVICE]) {
+            lengths.push(get_status(&cluster, node).snapshot_length);
+            lengths.dedup();
+        }
+    }
+    assert_eq!(lengths.map(|lengths| lengths.len()), [20, 3]);
+    finish_scenario(&mut cluster)
 }
