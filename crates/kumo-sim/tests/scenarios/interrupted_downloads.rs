@@ -140,10 +140,12 @@ fn an_installation_leaves_space_for_local_writes() -> TestResult {
     config.snapshots.reserved_bytes = 3 << 20;
     let mut cluster = start_with_lagging_device(config)?;
     cluster.heal_network();
-    for is_downloading in [true, false] {
-        cluster.run_until(TIMEOUT, |cluster| {
-            get_status(cluster, DEVICE).snapshot_download.is_some() == is_downloading
-        })?;
+    cluster.set_lane_rate(Some(2_000_000));
+    let is_downloading =
+        |cluster: &Cluster| get_status(cluster, DEVICE).snapshot_download.is_some();
+    cluster.run_until(TIMEOUT, is_downloading)?;
+    while is_downloading(&cluster) {
+        cluster.run_for(Duration::from_micros(200))?;
     }
     // The simulated view store takes no disk space.
     cluster.set_free_bytes(DEVICE, Some(2 << 20));

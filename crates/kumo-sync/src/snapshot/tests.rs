@@ -133,7 +133,7 @@ fn a_snapshot_is_recommended_only_if_replay_is_larger_by_the_margin() {
 fn devices_with_a_base_get_a_snapshot_for_a_shorter_replay_while_streams_are_available() {
     for (checkpoint_count, expected_count) in [(32, 0), (33, MAX_ROW_STREAM_COUNT)] {
         let (mut supplier, base) = (Supplier::default(), create_snapshot(10));
-        for index in 0..5 {
+        for index in 0..MAX_ROW_STREAM_COUNT as u64 + 2 {
             add_peer(
                 &mut supplier.peers,
                 LinkId(index),
