@@ -1,4 +1,5 @@
 //! Codes a key as its first byte, which usually selects a table, and components that zero bytes separate.
+//! A short binary key, such as a hash, is a number instead, coded as its difference from the previous key.
 
 use kumo_log::DecodeError;
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,10 +64,36 @@ pub struct KeyModel {
     components: [Component; MAX_COMPONENT_COUNT],
     /// Two bits each for the indexes of the last component and the first new one, then a bit for a new table.
     header: u32,
+    /// Whether the key was coded as a number. The other fields then describe the last one that was not.
+    is_number: bool,
 }
 
 impl KeyModel {
     pub fn code_key(&mut self, model: &mut Model, key: &[u8]) -> Result<&[u8], DecodeError> {
+        let length = self.key.len();
+        let is_number =
+            key.len() == length && key > &self.key[..] && (self.is_number || !key.is_ascii());
+        let context = [Domain::Key.hash_member(2), self.table];
+        self.is_number = length <= size_of::<u64>()
+            && model
+                .predictor
+                .code_flag(context, is_number && key[0] == self.key[0]);
+        if !self.is_number {
+            return self.code_components(model, key);
+        }
+        model.reserve_output(length as u64)?;
+        let to_number =
+            |key: &[u8]| (key.iter()).fold(0, |number, &byte| number << 8 | u64::from(byte));
+        let previous = to_number(&self.key);
+        let context = [Domain::Key.hash_member(3), self.table];
+        let difference =
+            (model.predictor).code_count(context, to_number(key).wrapping_sub(previous));
+        let bytes = previous.wrapping_add(difference).to_be_bytes();
+        self.key.copy_from_slice(&bytes[bytes.len() - length..]);
+        Ok(&self.key)
+    }
+
+    fn code_components(&mut self, model: &mut Model, key: &[u8]) -> Result<&[u8], DecodeError> {
         let (table, rest) = split_table(key);
         let (mut inputs, mut last_index) = ([&[][..]; MAX_COMPONENT_COUNT], 0);
         for (index, component) in rest

@@ -1,5 +1,6 @@
 //! Codes sorted rows as their difference from base rows that both sides have.
 
+mod identifiers;
 mod keys;
 mod layout;
 mod values;

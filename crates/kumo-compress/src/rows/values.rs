@@ -3,6 +3,7 @@
 use kumo_log::DecodeError;
 use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag, write_varint};
 
+use super::identifiers::{RecurrenceFilter, code_identifier};
 use super::keys::KeyFeatures;
 use super::layout::{
     BaseIntegers, INTEGER, LayoutCache, MAX_SEGMENT_COUNT, MIN_RECORD_INTEGERS, STRING,
@@ -28,6 +29,8 @@ struct IntegerColumn {
     previous_numbers: [u64; 2],
     /// By [`Relation`]: the moving sum of the bits that a difference from the reference saves.
     difference_gains: [i32; 3],
+    /// The moving sum of the bits that coding the integers as identifiers saves.
+    identifier_gain: i32,
 }
 
 #[derive(Default)]
@@ -61,6 +64,7 @@ struct RowState {
 #[derive(Default)]
 pub struct ValueModel {
     layouts: LayoutCache,
+    recent_integers: RecurrenceFilter,
     input_layout: Vec<u8>,
     layout: Vec<u8>,
     layout_hash: u64,
@@ -108,15 +112,16 @@ impl ValueModel {
                 } else {
                     index
                 };
-                let integer = implied_integer.unwrap_or_else(|| {
-                    self.code_integer(
+                let integer = match implied_integer {
+                    Some(integer) => integer,
+                    None => self.code_integer(
                         model,
                         &row,
                         position,
                         base.map(|base| base.integer),
                         segment.integer,
-                    )
-                });
+                    )?,
+                };
                 write_varint(&mut self.value, integer);
                 model.reserve_output((self.value.len() - start) as u64)?;
                 if integer < 1 << 12 {
@@ -217,7 +222,7 @@ impl ValueModel {
         Ok(())
     }
 
-    /// Codes `integer`, or its difference from a reference if that has been shorter.
+    /// Codes `integer`, its difference from a reference or its id, whichever has been shortest.
     fn code_integer(
         &mut self,
         model: &mut Model,
@@ -225,7 +230,7 @@ impl ValueModel {
         position: usize,
         base: Option<u64>,
         integer: u64,
-    ) -> u64 {
+    ) -> Result<u64, DecodeError> {
         let state = &mut self.integers[position];
         let reference = base.unwrap_or(state.previous);
         let compute_difference =
@@ -247,31 +252,39 @@ impl ValueModel {
         let [first, second] = state.previous_numbers.map(count_bits);
         let recent = hash_parts([row.format, first, base.map_or(second, count_bits)]);
 
-        let number = if is_difference {
-            compute_difference(integer)
+        let compute_number = |integer| match is_difference {
+            true => compute_difference(integer),
+            false => integer,
+        };
+        let integer = if state.identifier_gain > 1 << 8 {
+            let column = hash_parts([Domain::Segment.hash_member(3), table, position as u64]);
+            code_identifier(model, column, row.features, integer)?
         } else {
-            integer
+            let (predictor, number) = (&mut model.predictor, compute_number(integer));
+            let number = match suffix {
+                0 => predictor
+                    .code_magnitude(&Contexts::new(class, [row.format, recent], []), number),
+                _ => predictor.code_magnitude(
+                    &Contexts::new(class, [row.format, recent, suffix, prefix], []),
+                    number,
+                ),
+            };
+            match is_difference {
+                true => reference.wrapping_add(decode_zigzag(number) as u64),
+                false => number,
+            }
         };
-        let number = match suffix {
-            0 => model
-                .predictor
-                .code_magnitude(&Contexts::new(class, [row.format, recent], []), number),
-            _ => model.predictor.code_magnitude(
-                &Contexts::new(class, [row.format, recent, suffix, prefix], []),
-                number,
-            ),
-        };
-        let integer = if is_difference {
-            reference.wrapping_add(decode_zigzag(number) as u64)
-        } else {
-            number
-        };
+        let number = compute_number(integer);
+        state.identifier_gain += self
+            .recent_integers
+            .estimate_gain(integer, count_bits(number))
+            - state.identifier_gain / 256;
         *gain += count_bits(integer) as i32
             - count_bits(compute_difference(integer)) as i32
             - *gain / 256;
         state.previous = integer;
         state.previous_numbers = [number, state.previous_numbers[0]];
-        integer
+        Ok(integer)
     }
 
     /// Codes `string`, stores it as the previous one at `position`, and returns its hash.

@@ -133,3 +133,33 @@ fn another_format_version_is_reported() {
     };
     assert_eq!(RowDecoder::new().decode_piece(&[], &[1, 0]), Err(error));
 }
+
+/// Returns the bits per row of one piece with `rows`, which must round-trip.
+fn measure_row_bits(rows: &RowMap) -> f64 {
+    let bytes = RowEncoder::new().encode_piece(&[], &list_rows(rows));
+    let decoded = RowDecoder::new().decode_piece(&[], &bytes).unwrap();
+    assert!(decoded.iter().eq(list_rows(rows)));
+    8.0 * bytes.len() as f64 / rows.len() as f64
+}
+
+#[test]
+fn sorted_hashes_take_their_entropy() {
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    let generate_row = |_| ([&b"R"[..], &random.random::<[u8; 5]>()].concat(), vec![1]);
+    let bit_count = measure_row_bits(&(0..1 << 14).map(generate_row).collect());
+    let entropy = 40.0 - 14.0 + std::f64::consts::LOG2_E;
+    assert!(bit_count < entropy + 0.2, "{bit_count}");
+}
+
+#[test]
+fn a_large_integer_with_few_distinct_values_takes_few_bits() {
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    let identifiers: [u32; 32] = random.random();
+    let generate_row = |index: u32| {
+        let identifier = u64::from(identifiers[random.random_range(0..identifiers.len())]);
+        let value = kumo_log::codec::encode(&(identifier << 4 | random.random_range(0..2)));
+        (format!("s{index:06}").into_bytes(), value)
+    };
+    let bit_count = measure_row_bits(&(0..10_000).map(generate_row).collect());
+    assert!(bit_count < 8.0, "{bit_count}");
+}

@@ -1,6 +1,6 @@
 //! Both ends of a row stream, for tests and the fuzz target.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use kumo_chain::{CertifiedSnapshot, Manifest};
 use kumo_log::Hash;
@@ -74,7 +74,6 @@ pub struct Transfer {
     pub sender: RowSender,
     pub receiver: RowReceiver,
     pub sent_pieces: Vec<RowPiece>,
-    pub now: Duration,
 }
 
 impl Transfer {
@@ -89,7 +88,6 @@ impl Transfer {
             sender: RowSender::default(),
             receiver: RowReceiver::default(),
             sent_pieces: Vec::new(),
-            now: Duration::ZERO,
         }
     }
 
@@ -111,7 +109,7 @@ impl Transfer {
         let snapshot = self.snapshot.clone();
         !(self
             .sender
-            .start_stream(self.now, link, &self.hub_store, request, (snapshot, base)))
+            .start_stream(link, &self.hub_store, request, snapshot, base))
         .is_empty()
     }
 
@@ -153,7 +151,7 @@ impl Transfer {
             },
         )) = self.receiver.poll_acknowledgment()
         {
-            (self.sender).handle_acknowledgment(self.now, link, stream_id, byte_count);
+            (self.sender).handle_acknowledgment(link, stream_id, byte_count);
         }
         Ok(true)
     }
