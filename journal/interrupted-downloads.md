@@ -13,8 +13,8 @@ but the manifest of the target was not, so each process began the newest snapsho
 | A manifest file beside the chunks | Needs two syncs on the core thread, or a job, before the first request. |
 | A record in the write-ahead log | Chosen. It joins the next group commit, and delays no request. |
 
-A hub still keeps a replaced snapshot for only 30 minutes after its last request, and not across its own restart. After a longer
-interruption the device starts the newest one, with the chunks that both share.
+A hub kept a replaced snapshot for only 30 minutes after its last request, and not across its own restart. A longer timeout would still have
+failed at another hub. The device now names its target in its [base report](snapshot-rows.md#which-base), which every hub already stores.
 
 ## Abandoned chunks filled the disk
 

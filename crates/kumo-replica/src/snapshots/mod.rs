@@ -56,7 +56,7 @@ use crate::{
         installation::Installation,
         member_updates::MemberUpdates,
         migration::{Migration, MigrationJobOutput},
-        outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest},
+        outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest, has_hub_route},
         pruning::{Pruning, discard_damaged_history},
         upload::Uploader,
     },
@@ -431,12 +431,9 @@ impl SnapshotManager {
             RowsDecoded {
                 stream_id,
                 byte_count,
-            } => self.uploader.handle_row_acknowledgment(
-                context.env.now(),
-                link,
-                stream_id,
-                byte_count,
-            ),
+            } => self
+                .uploader
+                .handle_row_acknowledgment(link, stream_id, byte_count),
             Signature(signature) => self.certification.handle_manifest_signature(
                 &context.storage,
                 &context.env,
@@ -557,6 +554,7 @@ impl SnapshotManager {
                 .uploads()
                 .has_unstored_request(self.catalog.stored_chunks()),
             is_view_incomplete: self.view.get_status().needs_snapshot,
+            is_offline: !has_hub_route(storage, peers),
         }
     }
 

@@ -20,7 +20,7 @@ use kumo_sync::{
 
 use super::{
     get_count,
-    rows::{EncodingJob, RowSender},
+    rows::{EncodingJob, IdleLink, RowSender},
 };
 
 use crate::{
@@ -197,9 +197,14 @@ impl Uploader {
         let sender = &mut self.row_sender;
         let is_member = |peer: &Peer| peer.access == Access::Member;
         sender.retain_streams(|link| peers.get(link).is_some_and(is_member));
-        if let Some((link, hash)) =
-            sender.poll_plain_chunk(|link| peers.get(link).is_some_and(Peer::is_drained))
-        {
+        let find_idle_link = |link| {
+            let estimate = peers.get(link).filter(|peer| peer.is_drained())?.estimate;
+            Some(IdleLink {
+                round_trip: estimate.round_trip().unwrap_or(Duration::MAX),
+                send_rate: estimate.send_rate(),
+            })
+        };
+        if let Some((link, hash)) = sender.poll_plain_chunk(find_idle_link) {
             self.uploads.add_requested(link, vec![hash]);
         }
         while let Some(mut job) =
@@ -234,15 +239,9 @@ impl Uploader {
         is_allowed
     }
 
-    pub fn handle_row_acknowledgment(
-        &mut self,
-        now: Duration,
-        link: LinkId,
-        stream_id: u32,
-        byte_count: u64,
-    ) {
+    pub fn handle_row_acknowledgment(&mut self, link: LinkId, stream_id: u32, byte_count: u64) {
         self.row_sender
-            .handle_acknowledgment(now, link, stream_id, byte_count);
+            .handle_acknowledgment(link, stream_id, byte_count);
     }
 
     /// Treats `request` as one for plain chunks, and moves its row chunks to a stream if the link is slow.
@@ -283,13 +282,9 @@ impl Uploader {
             .find(|base| is_stored_at(base, request.base_count))
             .cloned();
         let has_base = base.is_some();
-        let chunks = self.row_sender.start_stream(
-            env.now(),
-            link,
-            catalog.store(),
-            &request,
-            (snapshot, base),
-        );
+        let chunks = self
+            .row_sender
+            .start_stream(link, catalog.store(), &request, snapshot, base);
         if !chunks.is_empty() {
             let (chunk_count, base_count) = (chunks.len(), request.base_count);
             tracing::info!(chunk_count, base_count, has_base, "sending a row stream");

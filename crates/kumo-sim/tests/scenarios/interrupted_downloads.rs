@@ -69,7 +69,7 @@ fn a_download_continues_after_a_restart_although_a_newer_snapshot_exists() -> Te
 }
 
 #[test]
-fn a_download_continues_after_an_hour_in_which_every_hub_has_restarted() -> TestResult {
+fn a_download_continues_after_every_hub_has_restarted() -> TestResult {
     let mut cluster = start_with_lagging_device(create_config(1))?;
     let target_length = download_and_restart(&mut cluster, 0, 2)?;
     replace_rows(&mut cluster)?;
@@ -77,7 +77,6 @@ fn a_download_continues_after_an_hour_in_which_every_hub_has_restarted() -> Test
         restart_node(&mut cluster, hub, false)?;
         write_history(&mut cluster, 1)?;
     }
-    run_seconds(&mut cluster, 3600)?;
     assert_eq!(download_and_restart(&mut cluster, 0, 3)?, target_length);
     finish_scenario(&mut cluster)
 }

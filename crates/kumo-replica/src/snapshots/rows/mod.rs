@@ -19,7 +19,7 @@ use kumo_sync::snapshot::RowPiece;
 
 pub(super) use self::{
     receiver::{DecodingJob, RowReceiver},
-    sender::{EncodingJob, RowSender},
+    sender::{EncodingJob, IdleLink, RowSender},
 };
 
 /// A sender encodes no further piece while this many bytes are not known to be decoded.

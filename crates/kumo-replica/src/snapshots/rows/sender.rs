@@ -18,7 +18,9 @@ use super::{WINDOW_BYTES, count_window_bytes, encoder::StreamEncoder};
 pub(super) const MAX_JOB_COUNT: usize = 3;
 /// From this many bytes per second, a link's idle time is filled with plain chunks. A slower link may have
 /// seconds of data in the transport's buffers while its queue is empty.
-const MIN_PLAIN_CHUNK_RATE: f64 = 300_000.0;
+const MIN_PLAIN_CHUNK_RATE: u64 = 300_000;
+/// A link with a shorter round trip is no geostationary one, and is assumed to have that rate until it is measured.
+const MAX_FAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// The streams to this node's peers.
 #[derive(Default)]
@@ -41,9 +43,6 @@ struct Stream {
     encoder: Option<Box<StreamEncoder>>,
     sent_bytes: u64,
     acknowledged_bytes: u64,
-    started_at: Duration,
-    /// Whether the acknowledged bytes have reached [`MIN_PLAIN_CHUNK_RATE`].
-    is_link_fast: bool,
 }
 
 impl Stream {
@@ -51,10 +50,24 @@ impl Stream {
         self.sent_bytes.saturating_sub(self.acknowledged_bytes) >= WINDOW_BYTES
     }
 
-    /// Whether an empty send queue shows that the link is faster than the decoder or the encoder.
-    fn is_limited_by_codec(&self) -> bool {
-        self.is_window_full() || self.is_link_fast
+    /// Whether the empty send queue of `link` shows that it is faster than the decoder or the encoder. The bytes
+    /// before the first acknowledgment only fill the transport's buffers.
+    fn is_limited_by_codec(&self, link: IdleLink) -> bool {
+        let is_fast = match link.send_rate {
+            Some(rate) => rate >= MIN_PLAIN_CHUNK_RATE,
+            None => {
+                link.round_trip < MAX_FAST_ROUND_TRIP || self.acknowledged_bytes >= WINDOW_BYTES
+            }
+        };
+        self.is_window_full() || (is_fast && self.acknowledged_bytes > 0)
     }
+}
+
+/// The measurements of a link whose send queue is empty.
+#[derive(Clone, Copy, Default)]
+pub(in crate::snapshots) struct IdleLink {
+    pub round_trip: Duration,
+    pub send_rate: Option<u64>,
 }
 
 /// The encoding of one piece.
@@ -76,11 +89,11 @@ impl RowSender {
     /// [`MAX_ROW_STREAM_COUNT`] streams. Returns the chunks that it will carry.
     pub fn start_stream(
         &mut self,
-        now: Duration,
         link: LinkId,
         store: &SnapshotStore,
         request: &RowRequest,
-        (snapshot, base): (SharedSnapshot, Option<SharedSnapshot>),
+        snapshot: SharedSnapshot,
+        base: Option<SharedSnapshot>,
     ) -> Vec<Hash> {
         let mut chunks = snapshot.manifest.row_chunks.clone();
         chunks.retain(|hash| request.hashes.contains(hash));
@@ -100,8 +113,6 @@ impl RowSender {
             encoder: Some(Box::new(encoder)),
             sent_bytes: 0,
             acknowledged_bytes: 0,
-            started_at: now,
-            is_link_fast: false,
         };
         self.streams.insert(link, stream);
         chunks
@@ -130,26 +141,22 @@ impl RowSender {
     }
 
     /// Records that the peer of `link` has decoded `byte_count` bytes of the stream `stream_id`.
-    pub fn handle_acknowledgment(
-        &mut self,
-        now: Duration,
-        link: LinkId,
-        stream_id: u32,
-        byte_count: u64,
-    ) {
+    pub fn handle_acknowledgment(&mut self, link: LinkId, stream_id: u32, byte_count: u64) {
         if let Some(stream) = (self.streams.get_mut(&link)).filter(|stream| stream.id == stream_id)
         {
             stream.acknowledged_bytes = byte_count.min(stream.sent_bytes);
-            let min_bytes = MIN_PLAIN_CHUNK_RATE * (now - stream.started_at).as_secs_f64();
-            stream.is_link_fast |= stream.acknowledged_bytes as f64 > min_bytes;
         }
     }
 
     /// Takes the next chunk from a stream whose link is idle because the codec is slower than it. Sent plain,
     /// that chunk uses the spare capacity and needs no decoding.
-    pub fn poll_plain_chunk(&mut self, is_idle: impl Fn(LinkId) -> bool) -> Option<(LinkId, Hash)> {
+    pub fn poll_plain_chunk(
+        &mut self,
+        find_idle_link: impl Fn(LinkId) -> Option<IdleLink>,
+    ) -> Option<(LinkId, Hash)> {
         let (link, stream) = self.streams.iter_mut().find(|(link, stream)| {
-            stream.is_limited_by_codec() && stream.chunks.len() > 1 && is_idle(**link)
+            stream.chunks.len() > 1
+                && find_idle_link(**link).is_some_and(|link| stream.is_limited_by_codec(link))
         })?;
         Some((*link, stream.chunks.remove(1)?))
     }

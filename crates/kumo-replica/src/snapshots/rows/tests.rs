@@ -10,6 +10,11 @@ use super::{
     *,
 };
 
+const SLOW_LINK: IdleLink = IdleLink {
+    round_trip: Duration::from_millis(600),
+    send_rate: Some(250_000),
+};
+
 fn measure_transfer(base_rows: &Rows, rows: &Rows) -> u64 {
     let mut transfer = Transfer::new(base_rows, rows);
     assert!(transfer.send_request(LINK));
@@ -119,7 +124,7 @@ fn an_invalid_piece_stores_nothing_and_the_next_request_depends_on_less() {
 fn a_slow_decoder_stops_the_stream_and_gets_the_next_chunk_plain() {
     let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 2_000, 1_000));
     transfer.send_request(LINK);
-    assert_eq!(transfer.sender.poll_plain_chunk(|_| true), None);
+    assert_eq!(transfer.sender.poll_plain_chunk(|_| Some(SLOW_LINK)), None);
     while transfer.deliver_piece().is_some() {}
     let excess_piece = transfer.sent_pieces[0].clone();
     assert_eq!(
@@ -128,9 +133,9 @@ fn a_slow_decoder_stops_the_stream_and_gets_the_next_chunk_plain() {
     );
 
     let last_chunk = transfer.list_missing().pop().unwrap();
-    assert_eq!(transfer.sender.poll_plain_chunk(|_| false), None);
+    assert_eq!(transfer.sender.poll_plain_chunk(|_| None), None);
     assert_eq!(
-        transfer.sender.poll_plain_chunk(|_| true),
+        transfer.sender.poll_plain_chunk(|_| Some(SLOW_LINK)),
         Some((LINK, last_chunk))
     );
     transfer.finish_stream();
@@ -138,17 +143,28 @@ fn a_slow_decoder_stops_the_stream_and_gets_the_next_chunk_plain() {
 }
 
 #[test]
-fn only_a_link_that_has_been_fast_gets_plain_chunks_while_it_waits_for_the_encoder() {
-    for (elapsed_ms, is_fast) in [(200, true), (1_000, false)] {
+fn only_a_link_that_may_be_fast_gets_plain_chunks_while_it_waits_for_the_encoder() {
+    for (round_trip_ms, send_rate, is_fast) in [
+        (40, None, true),
+        (40, Some(30_000), false),
+        (600, None, false),
+        (600, Some(1 << 20), true),
+    ] {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let find_idle_link = |_| {
+            Some(IdleLink {
+                round_trip,
+                send_rate,
+            })
+        };
         let mut transfer = Transfer::new(&generate_rows(1, 8, 8), &generate_rows(2, 800, 1_000));
         transfer.send_request(LINK);
         transfer.deliver_piece().unwrap();
-        assert_eq!(transfer.sender.poll_plain_chunk(|_| true), None);
-        transfer.now = Duration::from_millis(elapsed_ms);
+        assert_eq!(transfer.sender.poll_plain_chunk(find_idle_link), None);
         transfer.decode_pieces().unwrap();
-        assert_eq!(transfer.sender.poll_plain_chunk(|_| false), None);
+        assert_eq!(transfer.sender.poll_plain_chunk(|_| None), None);
         let expected = is_fast.then_some((LINK, transfer.list_missing()[1]));
-        assert_eq!(transfer.sender.poll_plain_chunk(|_| true), expected);
+        assert_eq!(transfer.sender.poll_plain_chunk(find_idle_link), expected);
     }
 }
 
