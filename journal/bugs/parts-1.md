@@ -6,8 +6,9 @@
   which the index has, so nothing is loaded. `can_divide_from` decides both whether to order writes early and whether to divide.
 - **Test.** `a_write_with_a_slow_clock_does_not_wait_for_a_merge_of_few_large_entries`.
 - **Cost.** More publications, only while writes are ordered before a merge.
-- **Not covered.** Size underestimates a small operation on a very large row. Measured time would not, but the worker gets one
-  clock reading per step. `known_issue_a_write_with_a_slow_clock_waits_for_small_operations_on_a_large_row` shows it.
-  A target with staged writes is still not divided, but those writes sort last whatever the clock says, so they do not make the
+- **Large rows.** Size underestimated a small operation on a very large row. A merge is divided only after it has been executed once,
+  so a part now also shrinks with the mean size of the values that its entries used. The test is
+  `a_write_with_a_slow_clock_does_not_wait_for_small_operations_on_a_large_row`.
+- **Staged writes.** A target with staged writes is still not divided, but those writes sort last whatever the clock says, so they do not make the
   worker execute the merge again: `a_staged_write_with_a_slow_clock_does_not_wait_for_a_merge` passes. It does not measure
   the reordering after the missing entries arrive.

@@ -122,6 +122,15 @@ impl Receipt {
     }
 }
 
+/// The lengths that every read reports.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct ViewLengths {
+    /// Entries in the confirmed prefix.
+    pub confirmed_length: u64,
+    /// Entries in the whole order.
+    pub length: u64,
+}
+
 /// The hashes and lengths of one view.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub struct Digest {
@@ -383,9 +392,19 @@ impl NodeClient {
         Ok(self.fetch_json::<Page<T>>(request).await?.items)
     }
 
-    /// Long-polls until the confirmed view has `min_length` entries, and returns its digest.
+    /// Long-polls until the confirmed view has `min_length` entries, and returns its lengths.
     /// Transient errors are retried without limit, so the caller needs a timeout.
-    pub async fn wait_for_confirmed_length(&self, min_length: u64) -> ClientResult<Digest> {
+    pub async fn wait_for_confirmed_length(&self, min_length: u64) -> ClientResult<ViewLengths> {
+        let path =
+            format!("/v1/kv?prefix=~&limit=1&view=confirmed&min_confirmed_length={min_length}");
+        self.poll_until(&path, |lengths: &ViewLengths| {
+            lengths.confirmed_length >= min_length
+        })
+        .await
+    }
+
+    /// Like [`wait_for_confirmed_length`](Self::wait_for_confirmed_length), but the node also hashes every row.
+    pub async fn wait_for_confirmed_digest(&self, min_length: u64) -> ClientResult<Digest> {
         let path = format!("/v1/digest?view=confirmed&min_confirmed_length={min_length}");
         self.poll_until(&path, |digest: &Digest| {
             digest.confirmed_length >= min_length

@@ -142,44 +142,27 @@ pub async fn list_checkpoints(
 struct Digest {
     /// Equal in views with the same order.
     order_hash: String,
-    /// Equal in views with the same rows.
+    /// Equal exactly in views with the same rows.
     view_hash: String,
-    /// With `strong=true`, a hash of the rows that no writer can make collide.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    rows_hash: Option<Hash>,
     /// Equal on nodes that hold the same entries and checkpoints.
     #[schema(value_type = String)]
     heads_hash: Hash,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct DigestQuery {
-    /// Adds `rows_hash`, which reads every row.
-    #[serde(default)]
-    strong: bool,
-}
-
 /// Returns the hashes of the whole view.
-#[utoipa::path(get, path = "/v1/digest", params(DigestQuery, ReadQuery),
+#[utoipa::path(get, path = "/v1/digest", params(ReadQuery),
     responses((status = 200, description = "The hashes", body = inline(WithLengths<Digest>))))]
-pub async fn get_digest(
-    State(state): State<ApiState>,
-    parameters: Parameters<DigestQuery>,
-) -> ApiResult {
-    let is_strong = parameters.route.strong;
+pub async fn get_digest(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
     respond_from_view(
         parameters.read.open_view(&state).await?,
-        Cost::heavy_if(is_strong),
+        Cost::Heavy,
         move |reader| {
             let digest = reader.digest();
             Ok(Digest {
                 order_hash: digest.order_hash.to_string(),
-                view_hash: digest.view_hash.to_string(),
-                rows_hash: (is_strong.then(|| kumo_view::Digest::compute_rows_hash(reader)))
-                    .transpose()?,
+                view_hash: kumo_ledger::format_view_hash(reader, digest, || {
+                    reader.compute_rows_hash()
+                })?,
                 heads_hash: match (
                     reader.compute_heads_hash()?,
                     reader.find_effective_revocation(),

@@ -206,6 +206,14 @@ impl Application for Ledger {
         result.ok().map(|()| hash)
     }
 
+    fn tolerates_duplicate(&self, bytes: &[u8], rules_version: u32) -> bool {
+        crate::retries::tolerates_duplicate(bytes, rules_version)
+    }
+
+    fn hash_untagged_operation(&self, bytes: &[u8], rules_version: u32) -> Option<u64> {
+        crate::retries::hash_untagged_operation(bytes, rules_version)
+    }
+
     fn plan_automatic_writes(
         &self,
         rows: &dyn Rows,

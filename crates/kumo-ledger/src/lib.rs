@@ -25,10 +25,12 @@ mod prepare;
 pub mod query;
 pub mod reason;
 pub mod reconcile;
+mod retries;
 pub mod rows;
 mod rules;
 mod shipment_code;
 pub mod tag;
+mod view_hash;
 
 pub use application::{
     DEFAULT_RULES_VERSION, Ledger, RULES_VERSION, get_required_rules_version, has_earlier_rules,
@@ -43,6 +45,7 @@ pub use kumo_schema::limits::*;
 pub use outdated::list_outdated_writers;
 pub use rules::{Executor, StockEffect};
 pub use shipment_code::ShipmentCodeGenerator;
+pub use view_hash::format_view_hash;
 
 /// The largest row of the lines that are in transit under one name.
 pub const MAX_TRANSIT_ROW_BYTES: usize = 512 << 10;

@@ -52,6 +52,8 @@ pub enum Request {
         /// Its checkpoint count.
         checkpoint_count: u64,
     },
+    /// Any key of which the writer's view had an earlier attempt. Views reject it after they have forgotten that key too.
+    Duplicate,
 }
 
 impl Request {
@@ -86,7 +88,7 @@ pub struct RequestFields {
 
 impl RequestFields {
     /// The number of forms.
-    pub(crate) const FORM_COUNT: u8 = 6;
+    pub(crate) const FORM_COUNT: u8 = 7;
 
     /// Empty fields of the form that entries of `kind` have, if they have a request.
     #[inline(always)]
@@ -107,7 +109,7 @@ impl RequestFields {
     /// The number of low bytes of `id` that the form uses.
     #[inline(always)]
     pub fn id_length(&self) -> usize {
-        [0, 6, 4, 6, 0, 6][usize::from(self.form % Self::FORM_COUNT)]
+        [0, 6, 4, 6, 0, 6, 0][usize::from(self.form % Self::FORM_COUNT)]
     }
 
     /// Appends the canonical bytes to `output`.
@@ -162,6 +164,7 @@ impl From<Request> for RequestFields {
                 index,
                 checkpoint_count,
             } => (5, [index, checkpoint_count], series),
+            Request::Duplicate => (6, [0, 0], 0),
         };
         Self { form, counters, id }
     }
@@ -189,6 +192,7 @@ impl From<RequestFields> for Request {
                 index: counters[0],
                 checkpoint_count: counters[1],
             },
+            6 => Self::Duplicate,
             _ => Self::LongTag {
                 tag: id,
                 observed_count: counters[0],

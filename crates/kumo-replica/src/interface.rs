@@ -329,7 +329,7 @@ pub enum RequestError {
     },
     /// The write may be a retry of an attempt that neither this node nor the view has a record of.
     #[error(
-        "the idempotency key is too old to tell whether its write was saved; check the history, and repeat a missing write with a new key"
+        "this node cannot tell whether a write with this idempotency key was saved; check the history, and repeat a missing write with a newly issued key"
     )]
     RetryUndecidable {
         /// The entries that may include that attempt.

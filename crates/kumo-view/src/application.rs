@@ -148,6 +148,19 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Whether [`apply`](Self::apply) gets `operation` although it [may be a duplicate](Context::may_be_duplicate),
+    /// because repeating it is harmless or is flagged. Otherwise it is rejected as [`Reason::RETRY_UNDECIDABLE`].
+    fn tolerates_duplicate(&self, _operation: &[u8], _rules_version: u32) -> bool {
+        false
+    }
+
+    /// Hashes `operation` so that its prepared form has the same hash. Returns `None` if `rules_version` attaches
+    /// requests. Entries of releases before 0.3.0 otherwise have no request, so a wiped node compares a retry with
+    /// those by this hash. Only that node asks, so this is no part of the rules.
+    fn hash_untagged_operation(&self, operation: &[u8], _rules_version: u32) -> Option<u64> {
+        (self.hash_client_fields(operation)).or_else(|| Some(xxhash_rust::xxh3::xxh3_64(operation)))
+    }
+
     /// Returns the operations that the node of `writer` saves by itself, given its latest `rows` and its wall clock.
     /// Every writer's node asks about once a second while its view changes, so this is no part of the rules.
     fn plan_automatic_writes(
@@ -286,7 +299,8 @@ pub struct Context<'a> {
     pub timestamp_ms: i64,
     /// The number of checkpoints in the writer's view.
     pub checkpoint_count: u64,
-    /// Whether the entry may be a retry of a request that the view no longer remembers.
+    /// Whether the entry may be a retry of a request that the view no longer remembers. See
+    /// [`Application::tolerates_duplicate`].
     pub may_be_duplicate: bool,
 }
 

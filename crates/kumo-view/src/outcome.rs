@@ -22,6 +22,9 @@ impl Reason {
     pub const TOO_LARGE: Self = Self::from_parts(7, "too_large");
     /// An admin has given up the operation as destroyed. The entry is its placeholder, or a copy that turned up later.
     pub const WAIVED: Self = Self::from_parts(8, "waived");
+    /// The operation may be a retry of one that the view has forgotten, and its application does not
+    /// [tolerate](Application::tolerates_duplicate) that.
+    pub const RETRY_UNDECIDABLE: Self = Self::from_parts(9, "retry_undecidable");
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
 
@@ -114,6 +117,7 @@ impl OutcomeCode {
             Reason::DUPLICATE,
             Reason::TOO_LARGE,
             Reason::WAIVED,
+            Reason::RETRY_UNDECIDABLE,
         ];
         let mut reasons = built_in.iter().chain(application.reasons());
         let reason = reasons.find(|reason| reason.code == self.0).copied();

@@ -154,6 +154,22 @@ impl ViewReader {
         Ok(self.published.tail.compute_heads_hash()?)
     }
 
+    /// See [`Digest::compute_rows_hash`]. The rows are read again only if the view has changed since the last call.
+    pub fn compute_rows_hash(&self) -> Result<Hash, ViewError> {
+        let (kind, entries_hash) =
+            match self.length() == self.confirmed_length() || self.kind == ViewKind::Confirmed {
+                true => (ViewKind::Confirmed, self.chain().last_hash()),
+                false => (ViewKind::Latest, self.compute_heads_hash()?),
+            };
+        let digest = kumo_log::codec::encode(&self.digest());
+        let identity = Hash::compute("kumo view identity 1", &[&entries_hash.0, &digest]);
+        let mut cached = self.shared.rows_hashes[kind as usize].lock();
+        if cached[0] != identity {
+            *cached = [identity, Digest::compute_rows_hash(self)?];
+        }
+        Ok(cached[1])
+    }
+
     /// The heads that a new log's first entry would have.
     pub fn compute_heads(&self) -> Vec<kumo_log::Head> {
         self.published.tail.compute_heads(None)

@@ -128,8 +128,9 @@ impl<'a> Replay<'a> {
             ..*context
         };
         let duplicate = (attempt == Attempt::Duplicate).then_some(Reason::DUPLICATE);
+        let rejection = attempt.find_rejection(self.application, operation, context);
         let (outcome, is_conflict) =
-            self.execute_operation(context, operation, writer_applied, attempt.rejection());
+            self.execute_operation(context, operation, writer_applied, rejection);
         let is_counted = outcome.is_applied() || is_conflict || duplicate.is_some();
         let mut transaction = BufferedTransaction::new(context, &self.rows, &keys);
         (transaction.keys, transaction.may_write_requests) = (resolved_keys, true);

@@ -26,6 +26,8 @@ pub(crate) const MAX_OPERATION_VALUE_BYTES: usize = 128 << 20;
 pub struct Evaluation {
     /// The bytes to sign instead of the operation, if the application added to it.
     pub prepared: Option<Vec<u8>>,
+    /// The request to sign, which is [`Request::Duplicate`] if the view has an earlier attempt.
+    pub request: Option<Request>,
     /// The outcome that the writer sees.
     pub outcome: Outcome,
     /// Why a precheck refuses the operation, if the application says so.
@@ -93,6 +95,11 @@ impl<'a> WriteGuard<'a> {
     /// The state after the published view's checkpoints.
     pub fn chain(&self) -> &kumo_chain::ChainState {
         self.published.chain()
+    }
+
+    /// The latest view before the write.
+    pub fn view(&self) -> &ViewReader {
+        &self.readers[0]
     }
 
     /// The writer of the new entries.
@@ -303,7 +310,7 @@ impl<'a> WriteGuard<'a> {
     fn execute_operation(
         &mut self,
         operation: &[u8],
-        request: Option<Request>,
+        mut request: Option<Request>,
     ) -> Result<Evaluation, ViewError> {
         if self.executor.table.value_bytes() > MAX_TABLE_VALUE_BYTES {
             self.clear_table();
@@ -345,14 +352,14 @@ impl<'a> WriteGuard<'a> {
             self.load_slots(prepared, request)?;
         }
         let operation = prepared.as_deref().unwrap_or(operation);
-        let payload = wrap_operation(operation, request);
-        let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
-        let code = self.executor.execute_entry(
-            &Context::from_entry(id, writer, &fields),
-            payload,
-            declared,
-            &self.rows,
-        )?;
+        let mut code = self.execute_entry(id, &fields, wrap_operation(operation, request))?;
+        if request.is_some() && code == OutcomeCode::from_reason(Reason::DUPLICATE) {
+            // The record of the earlier attempt may expire before this entry is confirmed.
+            self.executor.roll_back();
+            request = Some(Request::Duplicate);
+            self.load_slots(operation, request)?;
+            code = self.execute_entry(id, &fields, wrap_operation(operation, request))?;
+        }
         if self.executor.table.value_bytes() > max_bytes
             || code == OutcomeCode::from_reason(Reason::TOO_LARGE)
         {
@@ -366,9 +373,21 @@ impl<'a> WriteGuard<'a> {
         let outcome = code.decode(&*self.shared.application);
         Ok(Evaluation {
             prepared: prepared.or(normalized),
+            request,
             refusal,
             outcome,
         })
+    }
+
+    /// Executes `payload`, whose slots are loaded.
+    fn execute_entry(
+        &mut self,
+        id: EntryId,
+        fields: &EntryFields<'_>,
+        payload: Payload<'_>,
+    ) -> Result<OutcomeCode, ViewError> {
+        let context = Context::from_entry(id, &self.writer, fields);
+        (self.executor).execute_entry(&context, payload, self.declared.iter_slots(0), &self.rows)
     }
 
     fn load_slots(&mut self, operation: &[u8], request: Option<Request>) -> Result<(), ViewError> {

@@ -6,6 +6,7 @@ use kumo_node::{DataDirectory, Node, NodeOptions, Settings};
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use crate::formats::{copy_fixture, get_fixture_path};
 use crate::support::{Response, TestNode, build_receive, copy_directory, send_request, wait_until};
 
 fn start_pair(rules_version: &str, arguments: &[&str]) -> (TestNode, TestNode) {
@@ -167,8 +168,7 @@ fn an_offline_retry_after_a_restore_counts_once_after_the_merge() {
     post_both(&device);
     device.reconnect(&hub);
     assert_eq!(count_attempts(&hub), 4);
-    let hashes = [&hub, &device]
-        .map(|node| node.get("/v1/digest?strong=true").expect_ok()["rows_hash"].take());
+    let hashes = [&hub, &device].map(|node| node.get("/v1/digest").expect_ok()["view_hash"].take());
     assert!(hashes[0].is_string() && hashes[0] == hashes[1]);
     assert_rice(&hub, 20);
 }
@@ -228,4 +228,103 @@ fn a_retry_across_the_raise_to_rules_5_counts_once() {
     hub.run_json(&["bundle", "import", bundle_path]);
     wait_until("the hub has every attempt", || count_attempts(&hub) == 4);
     assert_rice(&hub, 20);
+}
+
+fn build_addition() -> Value {
+    json!({"type": "kv.transact", "conditions": [], "mutations": [{"key": "counter", "add": 1}]})
+}
+
+fn start_period(hub: &TestNode) {
+    hub.write_confirmed(&vec![build_receive("north", "salt", 1); 1000]);
+}
+
+#[test]
+fn a_duplicate_stays_one_if_its_key_expires_before_its_confirmation() {
+    let (hub, mut device) = start_pair("5", &["--period-entries", "1000"]);
+    let requests = [build_receive("north", "rice", 10), build_addition()]
+        .map(|operation| (issue_key(&device, &operation), operation));
+    for (key, operation) in &requests {
+        post_with_key(&device, key, operation).expect_ok();
+    }
+    device.wait_for_same_view(&hub);
+    start_period(&hub);
+    wipe_node(&mut device, &hub);
+    device.disconnect();
+    for (key, operation) in &requests {
+        assert_eq!(
+            post_with_key(&device, key, operation).expect_ok()["reason"],
+            "duplicate"
+        );
+    }
+    start_period(&hub);
+    device.reconnect(&hub);
+    assert_eq!(hub.get("/v1/kv/counter").expect_ok()["value"], 1);
+    assert_rice(&hub, 10);
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}
+
+#[test]
+fn an_addition_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
+    let (hub, mut device) = start_pair("5", &["--period-entries", "1000"]);
+    let (data_path, backup_path) = (
+        device.data_directory().join("data"),
+        device.get_path("backup"),
+    );
+    assert!(device.terminate());
+    copy_directory(&data_path, &backup_path);
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_for_same_view(&hub);
+    let key = issue_key(&device, &build_addition());
+    post_with_key(&device, &key, &build_addition()).expect_ok();
+    device.wait_for_same_view(&hub);
+
+    assert!(device.terminate());
+    std::fs::remove_dir_all(&data_path).unwrap();
+    copy_directory(&backup_path, &data_path);
+    device.start(&[]);
+    device.wait_until_ready();
+    post_with_key(&device, &key, &build_addition()).expect_ok();
+    start_period(&hub);
+    start_period(&hub);
+    device.reconnect(&hub);
+    assert_eq!(hub.get("/v1/kv/counter").expect_ok()["value"], 1);
+    assert_eq!(
+        hub.get_items("/v1/conflicts")[0]["reason"],
+        "retry_undecidable"
+    );
+}
+
+#[test]
+fn only_a_wiped_node_refuses_a_write_that_equals_one_of_an_earlier_release() {
+    let [mut hub, mut tablet] = ["hub", "tablet"].map(|name| copy_fixture(&get_fixture_path(name)));
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.run_json(&["confirmer", "trust-disk"]);
+    tablet.start(&["--peer", &hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    // Release 0.1.0 saved this with the key `first`.
+    let operation = json!({"type": "stock.issue", "site": "north", "item": "item-0", "quantity": 2, "reservation": "r1"});
+    let first = post_with_key(&tablet, "first", &operation).expect_ok();
+    assert_ne!(
+        post_with_key(&tablet, "second", &operation).expect_ok()["id"],
+        first["id"]
+    );
+    tablet.wait_for_same_view(&hub);
+
+    wipe_node(&mut tablet, &hub);
+    let response = post_with_key(&tablet, "first", &operation);
+    response.assert_error(409, "retry_undecidable", "check the history");
+    let (log, _) = first["id"].as_str().unwrap().split_once(':').unwrap();
+    assert_eq!(
+        response.body["error"]["candidates"],
+        json!([{"log": log, "first_index": 0, "end_index": 1}])
+    );
+    assert_eq!(
+        post_with_key(&tablet, "second", &operation).expect_ok()["reason"],
+        "duplicate"
+    );
+    assert_eq!(
+        post_with_key(&tablet, "third", &build_addition()).expect_ok()["outcome"],
+        "applied"
+    );
 }

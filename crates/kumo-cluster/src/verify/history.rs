@@ -259,7 +259,7 @@ impl HistoryChecker {
                 bail!("the saved operation {log}:{index} is not in the order");
             }
         }
-        let replay_hash = self.model.replay.compute_digest().view_hash.to_string();
+        let replay_hash = format_replay_hash(&self.model.replay)?;
         ensure!(
             *view_hash == replay_hash,
             "view_hash is {view_hash}, but a plain replay gives {replay_hash}"
@@ -273,6 +273,14 @@ impl HistoryChecker {
             reconciled_line_count: self.reconciled_line_count,
         })
     }
+}
+
+fn format_replay_hash(
+    replay: &kumo_view::reference::Replay<'_>,
+) -> Result<String, kumo_view::ViewError> {
+    kumo_ledger::format_view_hash(replay, replay.compute_digest(), || {
+        kumo_view::Digest::compute_rows_hash(replay)
+    })
 }
 
 #[cfg(test)]
@@ -341,7 +349,7 @@ mod tests {
 
     #[test]
     fn correct_history_passes_and_each_fault_is_detected() {
-        let empty_hash = Replay::new(&Ledger).compute_digest().view_hash.to_string();
+        let empty_hash = format_replay_hash(&Replay::new(&Ledger)).unwrap();
         assert_eq!(check_history(|_| {}, &empty_hash).unwrap(), 1);
         assert!(
             check_history(|_| {}, "00")

@@ -112,7 +112,7 @@ pub async fn compare_node_digests(
     let mut length = 0;
     loop {
         let read_both_views = move |client: NodeClient| async move {
-            let confirmed = client.wait_for_confirmed_length(length).await?;
+            let confirmed = client.wait_for_confirmed_digest(length).await?;
             Ok([
                 confirmed,
                 repeat_until(|| client.get_digest(), |_| true).await?,

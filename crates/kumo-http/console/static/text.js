@@ -22,6 +22,7 @@ const REASONS = {
   lot_held: "the lot is on hold until an admin releases it",
   site_not_allowed: "the device may not change the stock of that site; an admin can allow or record it",
   overflow: "the balance would be too large",
+  retry_undecidable: "it may repeat an earlier write, so check the history",
   writer_revoked: "the device is no longer a writer",
   waived: "a copy turned up after the write was given up as lost, so it may have been entered again",
 };

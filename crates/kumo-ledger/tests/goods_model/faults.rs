@@ -148,6 +148,10 @@ impl Application for FaultyLedger {
         Ledger.prepare_entry(bytes, context, transaction, view)
     }
 
+    fn tolerates_duplicate(&self, bytes: &[u8], rules_version: u32) -> bool {
+        Ledger.tolerates_duplicate(bytes, rules_version)
+    }
+
     fn hash_client_fields(&self, bytes: &[u8]) -> Option<u64> {
         Ledger.hash_client_fields(bytes)
     }

@@ -32,6 +32,10 @@ pub(crate) enum RecordKind {
     IdempotencyClockStart = b'I',
     /// The number of this member's tagged requests that this disk has saved or reloaded.
     KnownRequestCount = b'q',
+    /// The length of a log of this member that this disk has written or scanned, by its id. Only an upgraded database has them.
+    KnownLog = b'j',
+    /// The time at which a scan found an entry without a request, by its operation's hash and its id.
+    UntaggedEntry = b'J',
     /// The newest incarnation that has an operation of this node.
     LastLog = b'l',
     /// The final end of an earlier such incarnation, by the log's id.

@@ -4,7 +4,7 @@ use kumo_log::{Entries, EntriesBuilder, EntryFields, Head, MAX_ENTRY_BYTES, Payl
 use kumo_view::{Evaluation, Reason, ViewError, WriteGuard};
 
 use super::{
-    idempotency::RequestEncoder,
+    idempotency::{RequestEncoder, list_member_logs},
     writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, Write},
 };
 use crate::RequestError;
@@ -34,6 +34,10 @@ pub(super) fn build_entries(
         let (operation, request) = requests.encode_request(guard, operation, index as u64)?;
         let evaluation = (guard.evaluate_request(&operation, request)).map_err(convert_error)?;
         let bytes = evaluation.prepared.as_deref().unwrap_or(&operation);
+        if evaluation.outcome.reason() == Some(Reason::RETRY_UNDECIDABLE) {
+            let candidates = list_member_logs(guard.view().tail(), guard.writer().key);
+            return Err(RequestError::RetryUndecidable { candidates });
+        }
         if write.precheck {
             check_evaluation(guard, &evaluation, bytes, index)?;
         }
@@ -47,7 +51,7 @@ pub(super) fn build_entries(
             payload: Payload::Operation {
                 bytes: with_evidence.as_deref().unwrap_or(bytes),
                 writer_applied: evaluation.outcome.is_applied(),
-                request,
+                request: evaluation.request,
             },
         });
         let byte_count = builder.byte_count();

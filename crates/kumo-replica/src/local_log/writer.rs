@@ -26,6 +26,7 @@ use crate::{
         idempotency::{
             IssuedKey, RequestEncoder,
             records::{IdempotencyRecords, find_earlier_write},
+            untagged,
         },
         local_heads::LocalHeads,
         readiness::Readiness,
@@ -377,6 +378,10 @@ impl LocalWriter {
         changes.extend(build_receiver_records(storage));
         let term = storage.chain().find_term(entries.get(0).checkpoint_count);
         let mut writer = self.writers[own_log as usize].clone();
+        changes.extend(untagged::build_log_start_record(
+            storage.chain(),
+            writer.head(),
+        ));
         storage
             .append_local_batch(Batch::encode(writer.append_in_term(entries, term)), changes)
             .inspect_err(|error| {
@@ -421,6 +426,7 @@ impl LocalWriter {
         storage: &mut ChainStorage,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
+        untagged::update_known_logs(storage, env.key());
         self.local_heads.restore_ends(storage, env)
     }
 

@@ -180,9 +180,19 @@ impl Cluster {
         node: NodeId,
         request: Request,
     ) -> Result<Result<Reply, RequestError>, Violation> {
+        self.run_command_within(node, request, COMMAND_TIMEOUT)
+    }
+
+    /// Like [`run_command`](Self::run_command), but waits up to `timeout`.
+    pub fn run_command_within(
+        &mut self,
+        node: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Result<Reply, RequestError>, Violation> {
         let id = COMMAND_ID;
         self.handle_event(node, ProcessEvent::Input(Input::Request { id, request }))?;
-        self.run_until(COMMAND_TIMEOUT, |cluster| {
+        self.run_until(timeout, |cluster| {
             cluster.command_reply.is_some() || cluster.nodes[node].process.is_none()
         })?;
         let report_crash = || Err(RequestError::Storage(format!("node {node} crashed")));

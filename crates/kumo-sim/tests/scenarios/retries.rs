@@ -1,7 +1,9 @@
 //! Retries after a wipe, under rules that record no requests themselves.
 
+use std::time::Duration;
+
 use kumo_log::{EntryId, Hash};
-use kumo_replica::{Idempotency, Reply, Request};
+use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, Violation};
 use kumo_view::REQUEST_WINDOW_LENGTH;
 
@@ -15,19 +17,22 @@ fn build_client_key(number: u64) -> Idempotency {
     Idempotency { key, body: key }
 }
 
+fn build_write(key: Idempotency, line_count: usize) -> Request {
+    let operation = kumo_ledger::parse_operation(format_stock_operation("receive", 1).as_bytes());
+    Request::Write {
+        operations: vec![operation.unwrap(); line_count],
+        precheck: true,
+        idempotency: Some(key),
+    }
+}
+
 /// Receives one unit in each of `line_count` entries, and returns the first.
 fn receive_units(
     cluster: &mut Cluster,
     key: Idempotency,
     line_count: usize,
 ) -> Result<EntryId, Violation> {
-    let operation = kumo_ledger::parse_operation(format_stock_operation("receive", 1).as_bytes());
-    let request = Request::Write {
-        operations: vec![operation.unwrap(); line_count],
-        precheck: true,
-        idempotency: Some(key),
-    };
-    match cluster.run_command(DEVICE, request)? {
+    match cluster.run_command(DEVICE, build_write(key, line_count))? {
         Ok(Reply::Written { first, .. }) => Ok(first),
         reply => panic!("the write is answered with {reply:?}"),
     }
@@ -121,5 +126,44 @@ fn a_retry_under_rules_that_record_requests_matches_an_attempt_under_earlier_one
     receive_units(cluster, build_client_key(0), 3)?;
     finish_scenario(cluster)?;
     assert_eq!(sum_stock(cluster, 0, "north"), 3);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_device_that_cannot_reload_its_keys_refuses_a_retry_after_a_bounded_wait() -> TestResult {
+    const WRITE_COUNT: u64 = 3 * REQUEST_WINDOW_LENGTH;
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        rules_version: Some(2),
+        ..create_config(1)
+    })?;
+    for number in 1..WRITE_COUNT {
+        receive_units(cluster, build_client_key(number), 1)?;
+    }
+    write_history(cluster, 40)?;
+    cluster.converge()?;
+    // A hub lists keys only from the checkpoints of its view.
+    (0..DEVICE).for_each(|hub| cluster.set_view_delay(hub, Duration::from_secs(200)));
+    receive_units(cluster, build_client_key(0), 1)?;
+    cluster.run_for(Duration::from_secs(2))?;
+    cluster.wipe_disk(DEVICE);
+    cluster.start_node(DEVICE)?;
+    cluster.run_for(Duration::from_secs(15))?;
+
+    for expected_seconds in [20, 0] {
+        let start = cluster.now();
+        let request = build_write(build_client_key(1), 1);
+        let reply = cluster.run_command_within(DEVICE, request, Duration::from_secs(30))?;
+        assert!(
+            matches!(reply, Err(RequestError::RetryUndecidable { .. })),
+            "{reply:?}"
+        );
+        assert_eq!((cluster.now() - start).as_secs(), expected_seconds);
+        cluster.run_for(Duration::from_secs(40))?;
+    }
+    (0..DEVICE).for_each(|hub| cluster.set_view_delay(hub, Duration::ZERO));
+    cluster.run_for(Duration::from_secs(200))?;
+    receive_units(cluster, build_client_key(1), 1)?;
+    finish_scenario(cluster)?;
+    assert_eq!(sum_stock(cluster, 0, "north"), WRITE_COUNT);
     Ok(())
 }

@@ -132,6 +132,17 @@ impl Executor {
         &self.accesses
     }
 
+    /// The size of the values that the last executed entry used, before and after it.
+    #[inline]
+    pub fn count_accessed_bytes(&self) -> usize {
+        (self.accesses.iter())
+            .map(|access| {
+                access.before.buffered_length()
+                    + self.table.get_value(access.slot).buffered_length()
+            })
+            .sum()
+    }
+
     /// Passes the writes of the last executed entry to `tracker`.
     #[inline]
     pub fn record_changes(&mut self, tracker: &mut ChangeTracker) {
@@ -180,7 +191,7 @@ impl Executor {
         let duplicate = (attempt == Some(Attempt::Duplicate)).then_some(Reason::DUPLICATE);
         let outcome = match (is_revoked.then_some(Reason::WRITER_REVOKED))
             .or(rejection)
-            .or(attempt.and_then(Attempt::rejection))
+            .or(attempt.and_then(|attempt| attempt.find_rejection(application, bytes, context)))
         {
             Some(reason) => Outcome::Rejected(reason),
             None => application.apply(bytes, context, &mut transaction),
@@ -301,7 +312,8 @@ impl Executor {
         }));
     }
 
-    fn roll_back(&mut self) {
+    /// Discards the writes of the last executed entry.
+    pub fn roll_back(&mut self) {
         for access in &self.accesses {
             self.table.set_value(access.slot, access.before);
         }

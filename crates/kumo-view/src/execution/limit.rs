@@ -27,3 +27,10 @@ impl ExecutionLimit {
         };
     }
 }
+
+/// The entries that were executed rather than reused, and the size of the values that those with undo records used.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ExecutionWork {
+    pub entry_count: u64,
+    pub row_bytes: u64,
+}

@@ -92,6 +92,12 @@ impl Value {
         self.get_tag() >> 6 == BUFFERED_TAG
     }
 
+    /// The length of a buffered value, and otherwise 0.
+    #[inline]
+    pub fn buffered_length(self) -> usize {
+        self.get_range().len() * usize::from(self.is_buffered())
+    }
+
     #[inline]
     pub fn is_uncached(self) -> bool {
         self.get_tag() == UNCACHED_TAG

@@ -31,7 +31,7 @@ use self::{
 use crate::{
     Application, Digest, OutcomeCode, RebaseStrategy, ViewError, Writer,
     confirmed::ConfirmedView,
-    execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch},
+    execution::{BatchExecutor, ExecutionLimit, ExecutionWork, Executor, OrderedBatch},
     revocation::ActiveRevocation,
     rows::{Layer, RowStack, SWEEP_CURSOR_KEY},
 };
@@ -378,8 +378,7 @@ impl Overlay {
         self.window = self.window.clone_empty(position);
     }
 
-    /// Applies entries of `order` from `reader`, which is at the overlay's end, as far as `limit` allows. Returns
-    /// how many were executed rather than reused.
+    /// Applies entries of `order` from `reader`, which is at the overlay's end, as far as `limit` allows.
     ///
     /// The reader may end up after the overlay's end. Any unrecorded prefix must then be discarded.
     pub fn append_entries(
@@ -389,7 +388,7 @@ impl Overlay {
         limit: ExecutionLimit,
         confirmed: &ConfirmedView,
         strategy: RebaseStrategy,
-    ) -> Result<u64, ViewError> {
+    ) -> Result<ExecutionWork, ViewError> {
         assert_eq!(
             reader.position(),
             self.end(),
@@ -452,7 +451,7 @@ impl Overlay {
         self.outcomes
             .escrow_rejections
             .extend(output.escrow_rejections);
-        Ok(output.executed_count)
+        Ok(output.work)
     }
 
     /// Moves the window's older entries to disk. So that a shallow reorder reaches no segment, the

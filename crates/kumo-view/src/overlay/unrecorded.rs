@@ -73,7 +73,7 @@ impl UnrecordedPrefix {
         let mut output = ApplyOutput::default();
         let rows =
             executor.execute_batch(batch, confirmed, limit, &mut self.end, &mut output.outcomes)?;
-        output.executed_count = output.outcomes.len() as u64;
+        output.work.entry_count = output.outcomes.len() as u64;
         self.end.view_hash += rows.hash_change;
         self.layers.push(rows.layer);
         let mut slice_logs = vec![None; batch.slices.len()];

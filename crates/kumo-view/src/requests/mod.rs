@@ -56,11 +56,19 @@ pub(crate) enum Attempt {
 }
 
 impl Attempt {
-    /// The reason for which the engine rejects such an attempt.
+    /// The reason for which the engine rejects such an attempt of `operation`.
     #[inline]
-    pub fn rejection(self) -> Option<Reason> {
+    pub fn find_rejection(
+        self,
+        application: &dyn Application,
+        operation: &[u8],
+        context: &Context<'_>,
+    ) -> Option<Reason> {
         match self {
-            Self::First | Self::Undecidable => None,
+            Self::First => None,
+            Self::Undecidable => (!application
+                .tolerates_duplicate(operation, context.rules_version()))
+            .then_some(Reason::RETRY_UNDECIDABLE),
             Self::Duplicate => Some(Reason::DUPLICATE),
             Self::Waived => Some(Reason::WAIVED),
         }
@@ -89,6 +97,7 @@ enum Kind {
     Issued(IssuedRequest),
     Tagged(TaggedRequest),
     Waived(WaivedRequest),
+    Duplicate,
 }
 
 impl Kind {
@@ -109,6 +118,7 @@ impl Kind {
                 sequence,
                 issue_count: Some(checkpoint_count),
             }),
+            Request::Duplicate => Self::Duplicate,
             Request::Placeholder => Self::Waived(WaivedRequest {
                 series: log.to_series(),
                 copied_index: None,
@@ -141,6 +151,7 @@ pub(crate) fn declare_keys(member: &PublicKey, log: LogId, request: Request, key
         Kind::Issued(request) => request.declare_key(member, keys),
         Kind::Waived(request) => request.declare_key(keys),
         Kind::Tagged(request) => request.declare_keys(member, keys),
+        Kind::Duplicate => {}
     }
 }
 
@@ -201,6 +212,7 @@ impl RequestCheck {
             Kind::Issued(request) => request.classify_attempt(context, rows, self.slots[1]),
             Kind::Waived(request) => request.classify_attempt(rows, self.slots[1]),
             Kind::Tagged(request) => request.classify_attempt(rows, self.slots),
+            Kind::Duplicate => Attempt::Duplicate,
         }
     }
 
@@ -218,6 +230,7 @@ impl RequestCheck {
             Kind::Waived(request) => {
                 request.record_entry(context.id.index, rows, self.slots[1], buffer)
             }
+            Kind::Duplicate => {}
             Kind::Issued(_) if !is_counted => {}
             Kind::Issued(request) => request.record_use(context, rows, self.slots[1], buffer),
             Kind::Tagged(request) => request.record_attempt(is_counted, rows, self.slots, buffer),

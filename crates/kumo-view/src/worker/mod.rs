@@ -23,6 +23,7 @@ use crate::{
     Application, CheckpointSource, StoreJob, ViewConfig, ViewError, ViewHandle, ViewStatus,
     ViewStores,
     confirmed::ConfirmedView,
+    execution::ExecutionWork,
     handle::{Command, Shared},
     overlay::Overlay,
     receipt_index,
@@ -56,6 +57,7 @@ pub fn open_view(
         tracker: None,
         max_unrecorded_count: (config.overlay_bytes / UNRECORDED_ENTRY_BYTES) as u64,
         round: None,
+        merge_work: ExecutionWork::default(),
         new_entries_deadline: None,
         retry_deadline: None,
         scheduler: ViewScheduler::new(),
@@ -124,6 +126,8 @@ pub struct ViewWorker {
     /// A tail of this many entries may exceed the overlay's budget even without undo records.
     max_unrecorded_count: u64,
     round: Option<Round>,
+    /// The work on unconfirmed entries since the last publication of a whole target.
+    merge_work: ExecutionWork,
     /// When the unconfirmed entries that the view does not have yet stop waiting for their checkpoints.
     new_entries_deadline: Option<Duration>,
     retry_deadline: Option<Duration>,

@@ -19,6 +19,8 @@ const MAX_UNLOCKED_ATTEMPTS: usize = 3;
 /// A merge that local writes are ordered before is published in parts that cost as much as this many small entries.
 /// A write may wait for two.
 const MAX_PART_ENTRIES: usize = 16_384;
+/// Using values of this size costs as much as one small entry.
+const ROW_BYTES_PER_ENTRY: u64 = 1024;
 /// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
 
@@ -179,7 +181,7 @@ impl ViewWorker {
             limit.entry_count =
                 (limit.entry_count.min(MAX_BATCH_ENTRIES)).min((end - position) as usize);
             let strategy = self.config.rebase_strategy;
-            let executed_count = self.overlay.append_entries(
+            let work = self.overlay.append_entries(
                 &order,
                 &mut reader,
                 limit,
@@ -189,9 +191,10 @@ impl ViewWorker {
             let (attempted_count, applied_count) =
                 (reader.position() - position, self.overlay.end() - position);
             limit.record_attempt(attempted_count as usize, applied_count as usize);
-            let reused_count = applied_count - executed_count;
-            self.status.entries_applied += executed_count;
-            self.status.entries_reused += reused_count;
+            self.status.entries_applied += work.entry_count;
+            self.status.entries_reused += applied_count - work.entry_count;
+            self.merge_work.entry_count += work.entry_count;
+            self.merge_work.row_bytes += work.row_bytes;
             // A spill copies much of the window, so the whole budget is only for the end of a round.
             let budget = match order.length() - self.overlay.end() > 2 * MAX_BATCH_ENTRIES as u64 {
                 true => self.config.overlay_bytes / 8 * 5,
@@ -257,6 +260,9 @@ impl ViewWorker {
             held_lock = Some(lock).filter(|_| attempt >= MAX_UNLOCKED_ATTEMPTS);
         }
         let next_part = self.get_round().target.with_next_part();
+        if next_part.is_none() {
+            self.merge_work = Default::default();
+        }
         self.round = next_part.map(|target| Round::new(target, 0));
         shared.notify_listener();
         Ok(())
@@ -355,8 +361,11 @@ impl ViewWorker {
         events
     }
 
+    /// Parts are shorter if the merge's entries have used large rows.
     fn get_part_length(&self) -> u64 {
-        self.config.step_entry_count.min(MAX_PART_ENTRIES) as u64
+        let mean_bytes = self.merge_work.row_bytes / self.merge_work.entry_count.max(1);
+        (self.config.step_entry_count.min(MAX_PART_ENTRIES) as u64)
+            .div_ceil(1 + mean_bytes / ROW_BYTES_PER_ENTRY)
     }
 
     fn get_round(&mut self) -> &mut Round {

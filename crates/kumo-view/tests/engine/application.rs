@@ -167,6 +167,10 @@ impl Application for Accounts {
         &[INSUFFICIENT, NOT_FOUND, NOT_ADMIN, OUTDATED, POSSIBLE_RETRY]
     }
 
+    fn tolerates_duplicate(&self, operation: &[u8], _: u32) -> bool {
+        operation == [REQUIRE_FIRST]
+    }
+
     fn declare_keys(&self, operation: &[u8], keys: &mut KeyList) {
         match *operation {
             [ADD | TAKE | CLEAR | OBSERVE | DRAW, account, ..] => keys.push(&[b'a', account]),

@@ -346,7 +346,7 @@ fn known_issue_one_entry_that_writes_many_large_rows_takes_bounded_memory() {
 }
 
 #[test]
-fn an_entry_that_writes_more_than_the_limit_is_rejected_in_bounded_memory() {
+fn entries_that_write_up_to_or_beyond_the_limit_take_bounded_memory() {
     let mut world = create_world();
     // Without the limit, this writes 1 GiB.
     let rejected_id = world.append_operations(2, 0, &[[FILL_ROWS, 64]]);
@@ -356,7 +356,17 @@ fn an_entry_that_writes_more_than_the_limit_is_rejected_in_bounded_memory() {
         "the view allocated {peak_bytes} bytes"
     );
     let largest_id = world.append_operations(2, 0, &[[FILL_ROWS, 2]]);
-    world.confirm_everything();
+    let peak_bytes = allocation_counter::measure(|| {
+        world.run_until_published();
+        world.confirm_everything();
+        world.run_until_published();
+    })
+    .bytes_max;
+    // The slot table, a layer and a segment each have the values, in a buffer of up to twice their size.
+    assert!(
+        peak_bytes < 6 * kumo_view::MAX_WRITTEN_BYTES as u64 + (1 << 20),
+        "the largest accepted entry allocated {peak_bytes} bytes"
+    );
     check_converged(&mut world);
     let reasons = [rejected_id, largest_id].map(|id| world.get_outcome(id).reason());
     assert_eq!(reasons, [Some(kumo_view::Reason::TOO_LARGE), None]);

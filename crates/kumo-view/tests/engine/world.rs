@@ -337,7 +337,7 @@ impl World {
             .map(|(bytes, evaluation)| Payload::Operation {
                 bytes: evaluation.prepared.as_deref().unwrap_or(bytes.as_ref()),
                 writer_applied: evaluation.outcome.is_applied(),
-                request: self.requests.pop_front(),
+                request: self.requests.pop_front().and(evaluation.request),
             });
         let payloads = Vec::from_iter(payloads);
         let (count, heads) = (guard.checkpoint_count(), guard.compute_heads());

@@ -282,10 +282,8 @@ fn a_part_of_a_merge_has_whole_requests() {
     check_writes_during_merge(-HOUR_MS, backlog);
 }
 
-/// The size of a part depends on the bytes of its entries, and not on those of the rows that they change.
 #[test]
-#[should_panic(expected = "a write waits for the merge")]
-fn known_issue_a_write_with_a_slow_clock_waits_for_small_operations_on_a_large_row() {
+fn a_write_with_a_slow_clock_does_not_wait_for_small_operations_on_a_large_row() {
     check_writes_during_merge(-HOUR_MS, LARGE_ROW_ENTRIES);
 }
 

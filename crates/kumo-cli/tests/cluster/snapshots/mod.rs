@@ -109,7 +109,7 @@ impl TestCluster {
     }
 
     fn get_confirmed_digest(&self, node: usize) -> Digest {
-        self.run_task(self.cluster.get_client(node).wait_for_confirmed_length(0))
+        self.run_task(self.cluster.get_client(node).wait_for_confirmed_digest(0))
     }
 
     fn write_operation(&self, node: usize, operation: &Value) -> Receipt {

@@ -51,7 +51,7 @@ fn a_site_gets_the_changed_rows_once_and_continues_at_another_hub() {
     let expected = test.get_confirmed_digest(other_hub.unwrap());
     for device in DEVICES {
         let client = test.cluster.get_client(device);
-        let actual = test.run_task(client.wait_for_confirmed_length(length));
+        let actual = test.run_task(client.wait_for_confirmed_digest(length));
         assert_eq!(actual.view_hash, expected.view_hash);
     }
     let byte_count = count_bytes() - start_bytes;

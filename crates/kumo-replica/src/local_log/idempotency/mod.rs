@@ -7,10 +7,12 @@ mod issued_key;
 pub(crate) mod records;
 pub(crate) mod reload;
 mod tag_scan;
+pub(crate) mod untagged;
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
-use kumo_log::{Hash, LogId, PublicKey, Request};
+use kumo_log::{Hash, PublicKey, Request};
+use kumo_order::TailSnapshot;
 use kumo_store::RecordChange;
 use kumo_sync::replication::LogRange;
 use kumo_view::{Application, Fingerprint, Reason, RequestPart, ViewError, WriteGuard};
@@ -18,6 +20,9 @@ use kumo_view::{Application, Fingerprint, Reason, RequestPart, ViewError, WriteG
 pub(super) use self::issued_key::IssuedKey;
 use super::writer::Write;
 use crate::{Idempotency, Reply, RequestError, context::storage::ChainStorage};
+
+/// Added to `observed_count`, it makes every view take the entry for a possible duplicate.
+const UNDECIDABLE_OFFSET: u64 = 1 << 40;
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -36,6 +41,8 @@ pub(super) struct ClientKey {
     /// The member's tagged requests in the view of which this disk has no record. The entries do not count them as
     /// observed, since the write may be a retry of one.
     unknown_count: u64,
+    /// Whether the view has entries of the member that this disk has yet to scan for [`untagged`] ones.
+    has_unknown_logs: bool,
 }
 
 impl RequestEncoder {
@@ -56,8 +63,10 @@ impl RequestEncoder {
                 .count_requests()?
                 .saturating_sub(records::count_known_requests(storage));
             let key = ClientKey::new(guard.application(), member, idempotency, write.operations);
+            let unknown_ends = untagged::list_unknown_ends(storage, guard.view().tail(), *member);
             return Ok(Self::Client(ClientKey {
                 unknown_count,
+                has_unknown_logs: !unknown_ends.is_empty(),
                 ..key
             }));
         };
@@ -66,7 +75,8 @@ impl RequestEncoder {
         let is_unused =
             is_own && next_sequence < key.sequences.end + records::MIN_RECORD_COUNT as u64;
         if !is_unused && periods.find_index(key.checkpoint_count) + 1 < periods.index() {
-            let candidates = list_series_entries(storage, member, key.series);
+            let mut candidates = list_member_logs(storage.graph().tail(), *member);
+            candidates.retain(|range| range.log.to_series() == key.series);
             return Err(RequestError::RetryUndecidable { candidates });
         }
         Ok(if is_own {
@@ -103,7 +113,8 @@ impl RequestEncoder {
                     },
                 )?;
                 // Attached requests need the tag too, since an attempt under earlier rules has only that.
-                let observed_count = guard.count_requests()? - key.unknown_count;
+                let observed_count = guard.count_requests()? - key.unknown_count
+                    + u64::from(key.has_unknown_logs) * UNDECIDABLE_OFFSET;
                 let request = Request::from_client_hash(
                     &key.request_hash,
                     index,
@@ -130,7 +141,9 @@ impl RequestEncoder {
             })
             .and_then(|fingerprint| records::find_reloaded_entry(storage, fingerprint))
         else {
-            return Ok(None);
+            return self
+                .check_untagged_entries(storage, guard, write)
+                .map(|()| None);
         };
         let outcome = guard.evaluate_request(&operation, request)?.outcome;
         guard.discard_evaluations();
@@ -152,6 +165,28 @@ impl RequestEncoder {
                     indexes: first.index..length,
                 }],
             }),
+        }
+    }
+
+    /// Fails if `write` may repeat an [`untagged`] entry.
+    fn check_untagged_entries(
+        &self,
+        storage: &ChainStorage,
+        guard: &WriteGuard<'_>,
+        write: &Write<'_>,
+    ) -> Result<(), RequestError> {
+        if !matches!(self, Self::Client(_)) || !untagged::has_untagged_keys(guard.chain()) {
+            return Ok(());
+        }
+        let hash = guard
+            .application()
+            .hash_untagged_operation(&write.operations[0], 1);
+        let candidates = hash.map_or(Vec::new(), |hash| {
+            records::list_untagged_entries(storage, hash)
+        });
+        match candidates.is_empty() {
+            true => Ok(()),
+            false => Err(RequestError::RetryUndecidable { candidates }),
         }
     }
 
@@ -180,24 +215,24 @@ impl ClientKey {
             request_hash,
             is_short: application.hash_client_fields(&operations[0]).is_some(),
             unknown_count: 0,
+            has_unknown_logs: false,
         }
     }
 }
 
-/// The entries of the log of `member` whose process issued the keys of `series`.
-fn list_series_entries(storage: &ChainStorage, member: &PublicKey, series: u64) -> Vec<LogRange> {
-    let graph = storage.graph();
-    let first_id = LogId(u128::from(series).to_le_bytes());
-    let confirmed_log = graph
-        .chain()
-        .logs()
-        .range(first_id..)
-        .next()
+/// The held entries of each log of `member`.
+pub(super) fn list_member_logs(tail: &TailSnapshot, member: PublicKey) -> Vec<LogRange> {
+    let confirmed_logs = (tail.chain().logs().iter())
+        .filter(|(_, state)| state.header.writer == member)
         .map(|(log, _)| *log);
-    let mut logs = (graph.tail().iter_writer_ends(*member).map(|end| end.log)).chain(confirmed_log);
-    let log = logs.find(|log| log.to_series() == series);
-    Vec::from_iter(log.map(|log| LogRange {
-        log,
-        indexes: 0..graph.get_held_length(&log),
-    }))
+    let logs = tail
+        .iter_writer_ends(member)
+        .map(|end| end.log)
+        .chain(confirmed_logs);
+    (BTreeSet::from_iter(logs).into_iter())
+        .map(|log| LogRange {
+            log,
+            indexes: 0..tail.get_held_length(&log),
+        })
+        .collect()
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use kumo_log::{EntryId, Hash, codec};
+use kumo_log::{EntryId, Hash, Head, codec};
 use kumo_store::{RecordChange, Storage, StoreError};
+use kumo_sync::replication::LogRange;
 use kumo_view::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-use super::tag_scan::TagPage;
+use super::{tag_scan::TagPage, untagged};
 use crate::{
     Idempotency, Reply, RequestError,
     context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
@@ -50,12 +51,12 @@ impl IdempotencyRecords {
         )
     }
 
-    /// Stores the fingerprints of `page`, and then counts `reloaded_count` more requests as known.
+    /// Stores the fingerprints of `page`, and then counts `reloaded_count` more requests and `scanned_ends` as known.
     pub(super) fn store_reloaded_writes(
         &mut self,
         context: &mut Context,
         page: TagPage,
-        reloaded_count: u64,
+        (reloaded_count, scanned_ends): (u64, &[Head]),
     ) -> Result<(), StoreError> {
         let Context { storage, env, .. } = context;
         let mut changes = Vec::new();
@@ -73,6 +74,26 @@ impl IdempotencyRecords {
                 ));
             }
         }
+        let now_ms = codec::encode(&self.read_clock_ms(storage, env));
+        for (log, entries) in page.untagged_entries {
+            let known_length = untagged::get_known_length(storage, log);
+            for (index, hash) in entries
+                .into_iter()
+                .filter(|(index, _)| *index >= known_length)
+            {
+                let key = codec::encode(&(hash, EntryId { log, index }));
+                changes.push(RecordChange::put(
+                    &RecordKind::UntaggedEntry.build_key(&key),
+                    now_ms.clone(),
+                ));
+            }
+        }
+        changes.extend(
+            scanned_ends
+                .iter()
+                .copied()
+                .map(untagged::build_known_record),
+        );
         changes.push(build_count_record(
             count_known_requests(storage) + reloaded_count,
         ));
@@ -101,6 +122,12 @@ impl IdempotencyRecords {
             return;
         }
         self.sweep_at = Some(next_sweep_at);
+        let expiry_ms = self
+            .read_clock_ms(storage, env)
+            .saturating_sub(IDEMPOTENCY_LIFETIME_MS);
+        let mut entries = RecordKind::UntaggedEntry.read_all::<i64>(storage);
+        entries.retain(|(_, timestamp_ms)| *timestamp_ms < expiry_ms);
+        delete_records(storage, &entries);
         let mut records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
         records.sort_by_key(|(_, record)| std::cmp::Reverse(record.timestamp_ms));
         let Some((_, last_kept)) = records.get(MIN_RECORD_COUNT - 1) else {
@@ -115,19 +142,34 @@ impl IdempotencyRecords {
             }
             return;
         };
-        let expiry_ms = now_ms.saturating_sub(IDEMPOTENCY_LIFETIME_MS);
         if expiry_ms < start_ms {
             return;
         }
         let oldest_kept_ms = expiry_ms.min(last_kept.timestamp_ms);
         records.retain(|(_, record)| record.timestamp_ms < oldest_kept_ms);
-        for expired in records.chunks(MAX_CHANGES_PER_WRITE) {
-            let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));
-            if let Err(error) = storage.change_records(changes.collect()) {
-                return tracing::warn!("cannot delete expired idempotency records: {error}");
-            }
+        delete_records(storage, &records);
+    }
+}
+
+fn delete_records<T>(storage: &mut Storage, records: &[(Vec<u8>, T)]) {
+    for expired in records.chunks(MAX_CHANGES_PER_WRITE) {
+        let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));
+        if let Err(error) = storage.change_records(changes.collect()) {
+            return tracing::warn!("cannot delete expired idempotency records: {error}");
         }
     }
+}
+
+/// The reloaded [`untagged`] entries whose operations have `hash`.
+pub(super) fn list_untagged_entries(storage: &Storage, hash: u64) -> Vec<LogRange> {
+    let prefix = RecordKind::UntaggedEntry.build_key(&codec::encode(&hash));
+    (storage.iter_records(&prefix))
+        .filter_map(|(key, _)| codec::decode::<EntryId>("record key", &key[prefix.len()..]).ok())
+        .map(|EntryId { log, index }| LogRange {
+            log,
+            indexes: index..index + 1,
+        })
+        .collect()
 }
 
 /// The write that an idempotency key stands for.

@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
-use kumo_log::PublicKey;
+use kumo_log::{Head, PublicKey};
 use kumo_view::{REQUEST_WINDOW_LENGTH, ViewHandle, ViewKind};
 
 use super::{
     records::{self, IdempotencyRecords},
     tag_scan::{TagPage, TagRequest, scan_history, scan_tail},
+    untagged,
 };
 use crate::{
     Idempotency, Request, RequestId,
@@ -24,7 +25,7 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The delay before a page is requested again.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
-/// The longest wait of a write for the reload. It is then saved as one that may be a duplicate.
+/// The longest wait of a write for the reload. It then counts as one that may be a duplicate.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(20);
 /// Writes no longer wait after this many requests for one page, since no confirmer may have that history.
 const MAX_AWAITED_ATTEMPTS: u64 = 3;
@@ -47,7 +48,9 @@ pub(crate) struct KeyReload {
 struct Scan {
     /// The requests of which the disk had no record at the start.
     unknown_count: u64,
-    /// The scan ends after this many more requests.
+    /// The logs that may have [`untagged`] entries of which it had no record.
+    unknown_ends: Vec<Head>,
+    /// The scan ends after this many more requests and untagged entries.
     remaining_count: u64,
     /// The next page. An `end_index` of `u64::MAX` stands for the unconfirmed entries.
     request: TagRequest,
@@ -131,7 +134,7 @@ impl KeyReload {
 
     fn must_delay_writes(&self, context: &Context) -> bool {
         self.scan.as_ref().is_some_and(|scan| {
-            scan.unknown_count > REQUEST_WINDOW_LENGTH
+            (scan.unknown_count > REQUEST_WINDOW_LENGTH || !scan.unknown_ends.is_empty())
                 && scan.attempt_count <= MAX_AWAITED_ATTEMPTS
                 && (scan.request_at.is_none() || has_confirmer_route(context))
         })
@@ -148,10 +151,13 @@ impl KeyReload {
         };
         let member = context.env.key();
         let request_count = view.count_requests(&member).unwrap_or(0);
-        let unknown_count @ 1.. =
-            request_count.saturating_sub(records::count_known_requests(&context.storage))
-        else {
-            return;
+        let unknown_count =
+            request_count.saturating_sub(records::count_known_requests(&context.storage));
+        let unknown_ends = untagged::list_unknown_ends(&context.storage, view.tail(), member);
+        let remaining_count = match (unknown_count, unknown_ends.is_empty()) {
+            (0, true) => return,
+            (_, true) => request_count.min(MAX_RELOADED_REQUESTS),
+            (_, false) => MAX_RELOADED_REQUESTS,
         };
         let request = TagRequest {
             end_index: u64::MAX,
@@ -159,7 +165,8 @@ impl KeyReload {
         };
         self.scan = Some(Scan {
             unknown_count,
-            remaining_count: request_count.min(MAX_RELOADED_REQUESTS),
+            unknown_ends,
+            remaining_count,
             request,
             request_at: None,
             attempt_count: 0,
@@ -232,12 +239,15 @@ impl KeyReload {
         let Some(mut scan) = self.scan.take_if(|scan| scan.request == request) else {
             return;
         };
-        scan.remaining_count = scan.remaining_count.saturating_sub(page.request_count);
+        scan.remaining_count = scan.remaining_count.saturating_sub(page.count_items());
         (scan.request.end_index, scan.request_at) = (page.next_end_index, None);
         scan.attempt_count = 0;
         let is_finished = scan.remaining_count == 0 || page.next_end_index == 0;
-        let reloaded_count = if is_finished { scan.unknown_count } else { 0 };
-        match records.store_reloaded_writes(context, page, reloaded_count) {
+        let reloaded = match is_finished {
+            true => (scan.unknown_count, &scan.unknown_ends[..]),
+            false => Default::default(),
+        };
+        match records.store_reloaded_writes(context, page, reloaded) {
             Ok(()) if is_finished => self.start_scan(context),
             Ok(()) => {
                 self.start_page_job(context, context.env.key(), scan.request, None);

@@ -1,10 +1,13 @@
 //! Lists a member's tagged requests, from the newest checkpoint backwards.
 
+use std::collections::BTreeMap;
+
 use kumo_log::{LogId, Payload, PublicKey, Slice};
 use kumo_store::HistoryReader;
-use kumo_view::{Application, CheckpointSource, Fingerprint, ViewError, ViewReader};
+use kumo_view::{CheckpointSource, Fingerprint, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
+use super::untagged::TAGGED_PROTOCOL_VERSION;
 use crate::rpc::{Method, RpcRequest};
 
 /// A page ends after this many checkpoints, decoded entries or writes.
@@ -29,6 +32,8 @@ impl RpcRequest for TagRequest {
 pub(crate) struct TagPage {
     /// By log, the index and the fingerprint of each write's first entry.
     pub writes: Vec<(LogId, Vec<(u64, Fingerprint)>)>,
+    /// By log, the index and the hash of each [`untagged`](super::untagged) entry.
+    pub untagged_entries: BTreeMap<LogId, Vec<(u64, u64)>>,
     /// The number of requests as the view counts them.
     pub request_count: u64,
     /// The `end_index` of the next page, or 0.
@@ -36,14 +41,28 @@ pub(crate) struct TagPage {
 }
 
 impl TagPage {
-    fn push_slice(&mut self, application: &dyn Application, slice: &Slice) {
+    /// The number of requests and untagged entries.
+    pub fn count_items(&self) -> u64 {
+        self.request_count + self.untagged_entries.values().map(Vec::len).sum::<usize>() as u64
+    }
+
+    fn push_slice(&mut self, view: &ViewReader, slice: &Slice) {
+        let (application, membership) = (view.application(), view.chain().membership());
+        let tagged_start = membership.find_protocol_start(TAGGED_PROTOCOL_VERSION);
         for (entry, index) in slice.entries.iter().zip(slice.start..) {
-            let Payload::Operation {
-                bytes,
-                request: Some(request),
-                ..
-            } = entry.payload
-            else {
+            let Payload::Operation { bytes, request, .. } = entry.payload else {
+                continue;
+            };
+            let Some(request) = request else {
+                let rules_version = membership.get_rules_version_at(entry.checkpoint_count);
+                if tagged_start.is_none_or(|start| entry.checkpoint_count < start)
+                    && let Some(hash) = application.hash_untagged_operation(bytes, rules_version)
+                {
+                    self.untagged_entries
+                        .entry(slice.log)
+                        .or_default()
+                        .push((index, hash));
+                }
                 continue;
             };
             self.request_count += u64::from(kumo_view::is_counted_request(request));
@@ -69,7 +88,7 @@ pub(super) fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage,
             let slice =
                 tail.load_slice(&end.log, start..end.length.min(start + MAX_PAGE_REQUESTS))?;
             if let Some(slice) = slice {
-                page.push_slice(view.application(), &slice);
+                page.push_slice(view, &slice);
             }
         }
     }
@@ -108,11 +127,11 @@ pub(super) fn scan_history(
             for slice in history.load_checkpoint(index)?.1 {
                 entry_count += slice.entries.len();
                 if is_own(&slice.log) {
-                    page.push_slice(view.application(), &slice);
+                    page.push_slice(view, &slice);
                 }
             }
         }
-        if entry_count >= MAX_PAGE_ENTRIES || page.request_count >= MAX_PAGE_REQUESTS {
+        if entry_count >= MAX_PAGE_ENTRIES || page.count_items() >= MAX_PAGE_REQUESTS {
             break;
         }
     }

@@ -7,7 +7,10 @@ use prefetch_index::prefetch_index;
 use super::{Record, Version, Window};
 use crate::{
     Context, OutcomeCode, RebaseStrategy, ViewError, Writer,
-    execution::{CHUNK_ENTRY_COUNT, DeclaredSlots, ExecutionLimit, OrderedBatch, SlotId, Value},
+    execution::{
+        CHUNK_ENTRY_COUNT, DeclaredSlots, ExecutionLimit, ExecutionWork, OrderedBatch, SlotId,
+        Value,
+    },
     overlay::OutcomeChanges,
     rows::RowStack,
 };
@@ -16,8 +19,7 @@ use crate::{
 #[derive(Default)]
 pub(in crate::overlay) struct ApplyOutput {
     pub outcomes: Vec<OutcomeCode>,
-    /// The entries that were executed rather than reused.
-    pub executed_count: u64,
+    pub work: ExecutionWork,
     /// The position and the writer of each rejected entry that may use escrow.
     pub escrow_rejections: Vec<(u64, PublicKey)>,
 }
@@ -156,8 +158,11 @@ impl Window {
                         outcome
                     }
                     None => {
-                        output.executed_count += 1;
-                        self.execute_record(log_index, *offset, record, base, changes)?
+                        let outcome =
+                            self.execute_record(log_index, *offset, record, base, changes)?;
+                        output.work.entry_count += 1;
+                        output.work.row_bytes += self.executor.count_accessed_bytes() as u64;
+                        outcome
                     }
                 };
                 if !outcome.is_applied() && self.may_use_escrow(record) {

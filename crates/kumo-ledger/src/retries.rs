@@ -1,0 +1,47 @@
+//! What the engine asks about an operation that may be a retry.
+
+use kumo_ledger_frozen::formats::Prefix;
+use serde_json::Value;
+
+use crate::RULES_VERSION;
+use crate::operation::{Action, ValueChange, visit_operations};
+
+/// The first version of the rules that records idempotency keys in its operations.
+const FIRST_VERSION_WITH_REQUESTS: u32 = 3;
+
+/// Whether applying `bytes` twice flags its rows, or has the effect of applying it once.
+pub(crate) fn tolerates_duplicate(bytes: &[u8], rules_version: u32) -> bool {
+    if rules_version < RULES_VERSION {
+        // Those versions flag nothing, but never forget an attached request.
+        return Prefix::is_next(bytes)
+            && Prefix::split_entry(bytes).is_ok_and(|(prefix, ..)| prefix.request.is_some());
+    }
+    let mut has_addition = false;
+    let result = visit_operations(bytes, |operation| {
+        if let Action::Transact(_, mutations) = &operation.action {
+            has_addition |= mutations
+                .iter()
+                .any(|mutation| matches!(mutation.change, ValueChange::Add(_)));
+        }
+    });
+    result.is_err() || !has_addition
+}
+
+/// Hashes the JSON of `bytes` without the fields that its writer's node adds.
+pub(crate) fn hash_untagged_operation(bytes: &[u8], rules_version: u32) -> Option<u64> {
+    if rules_version >= FIRST_VERSION_WITH_REQUESTS {
+        return None;
+    }
+    let mut operation: Value = serde_json::from_str(crate::format_operation(bytes).get()).ok()?;
+    remove_recorded_fields(&mut operation);
+    Some(xxhash_rust::xxh3::xxh3_64(operation.to_string().as_bytes()))
+}
+
+fn remove_recorded_fields(operation: &mut Value) {
+    if let Value::Object(fields) = operation {
+        fields.retain(|name, _| !name.starts_with("observed_"));
+        if let Some(Value::Array(operations)) = fields.get_mut("operations") {
+            operations.iter_mut().for_each(remove_recorded_fields);
+        }
+    }
+}
