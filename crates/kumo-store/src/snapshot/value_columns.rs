@@ -8,23 +8,72 @@ use kumo_log::{DecodeError, codec};
 use super::rows::{LONG_VALUES, MAX_SHORT_VALUE_BYTES, VALUE_LENGTHS};
 
 /// Later varints, and later bytes of one, share the last column.
-const INTEGER_COUNT: usize = 10;
+const INTEGER_COUNT: usize = 13;
 const BYTES_PER_INTEGER: usize = 5;
-pub(super) const VALUE_COLUMN_COUNT: usize = INTEGER_COUNT * BYTES_PER_INTEGER;
+/// Each varint also has a column of **references**, which is empty unless it often repeats long values. A
+/// reference is 0 before a new value's bytes, and otherwise the number of an earlier value.
+const COLUMNS_PER_INTEGER: usize = BYTES_PER_INTEGER + 1;
+pub(super) const VALUE_COLUMN_COUNT: usize = INTEGER_COUNT * COLUMNS_PER_INTEGER;
+const MAX_DICTIONARY_LENGTH: usize = u8::MAX as usize;
+/// Shorter values compress as well without references.
+const MIN_REFERENCED_BYTES: usize = 3;
 
 /// Splits the long values of the row chunk `columns`.
 pub(super) fn split_values(columns: &[Vec<u8>]) -> Result<Vec<Vec<u8>>, DecodeError> {
-    let (mut value_columns, mut values) = (
-        vec![Vec::new(); VALUE_COLUMN_COUNT],
-        &columns[LONG_VALUES][..],
-    );
-    visit_bytes(columns, |index| {
-        codec::read_byte(&mut values).inspect(|&byte| value_columns[index].push(byte))
+    let (mut integers, mut values) = (vec![Vec::new(); INTEGER_COUNT], &columns[LONG_VALUES][..]);
+    visit_integers(columns, |index, max_length| {
+        let length = values
+            .iter()
+            .take(max_length)
+            .position(|&byte| byte < 0x80)
+            .map_or(max_length, |offset| offset + 1);
+        integers[index].push(codec::read_bytes(&mut values, length as u64)?);
+        Ok(length)
     })?;
     match values.is_empty() {
-        true => Ok(value_columns),
+        true => Ok(integers
+            .iter()
+            .flat_map(|integers| split_integers(integers))
+            .collect()),
         false => Err(DecodeError::Invalid("length of the long value column")),
     }
+}
+
+fn split_integers(integers: &[&[u8]]) -> [Vec<u8>; COLUMNS_PER_INTEGER] {
+    let (references, mut columns) = (
+        build_references(integers).unwrap_or_default(),
+        <[Vec<u8>; COLUMNS_PER_INTEGER]>::default(),
+    );
+    for (index, integer) in integers.iter().enumerate() {
+        if references
+            .get(index)
+            .is_none_or(|&reference| reference == 0)
+        {
+            for (byte_index, &byte) in integer.iter().enumerate() {
+                columns[byte_index.min(BYTES_PER_INTEGER - 1)].push(byte);
+            }
+        }
+    }
+    columns[BYTES_PER_INTEGER] = references;
+    columns
+}
+
+fn build_references(integers: &[&[u8]]) -> Option<Vec<u8>> {
+    let max_length = integers.iter().map(|integer| integer.len()).max();
+    max_length.filter(|length| (MIN_REFERENCED_BYTES..=BYTES_PER_INTEGER).contains(length))?;
+    let mut dictionary = std::collections::HashMap::new();
+    let references = Vec::from_iter(integers.iter().map(|&integer| {
+        let reference = dictionary.get(integer).copied().unwrap_or(0);
+        if reference == 0 && dictionary.len() < MAX_DICTIONARY_LENGTH {
+            dictionary.insert(integer, dictionary.len() as u8 + 1);
+        }
+        reference
+    }));
+    let repetition_count = references
+        .iter()
+        .filter(|&&reference| reference != 0)
+        .count();
+    (4 * repetition_count >= references.len()).then_some(references)
 }
 
 /// Reverses [`split_values`].
@@ -34,8 +83,34 @@ pub(super) fn join_values(
 ) -> Result<Vec<u8>, DecodeError> {
     let mut values = Vec::with_capacity(value_columns.iter().map(Vec::len).sum());
     let mut inputs: Vec<&[u8]> = value_columns.iter().map(Vec::as_slice).collect();
-    visit_bytes(columns, |index| {
-        codec::read_byte(&mut inputs[index]).inspect(|&byte| values.push(byte))
+    let mut dictionaries = vec![Vec::<std::ops::Range<usize>>::new(); INTEGER_COUNT];
+    visit_integers(columns, |index, max_length| {
+        let (inputs, dictionary, start) = (
+            &mut inputs[index * COLUMNS_PER_INTEGER..],
+            &mut dictionaries[index],
+            values.len(),
+        );
+        if let Some(&reference @ 1..) = inputs[BYTES_PER_INTEGER].split_off_first() {
+            let range = dictionary
+                .get(usize::from(reference) - 1)
+                .filter(|range| range.len() <= max_length.min(BYTES_PER_INTEGER));
+            values.extend_from_within(
+                range
+                    .ok_or(DecodeError::Invalid("reference in a value column"))?
+                    .clone(),
+            );
+            return Ok(values.len() - start);
+        }
+        for byte_index in 0..max_length {
+            let byte = codec::read_byte(&mut inputs[byte_index.min(BYTES_PER_INTEGER - 1)])?;
+            values.push(byte);
+            if byte < 0x80 {
+                break;
+            }
+        }
+        dictionary
+            .extend((dictionary.len() < MAX_DICTIONARY_LENGTH).then_some(start..values.len()));
+        Ok(values.len() - start)
     })?;
     match inputs.iter().all(|input| input.is_empty()) {
         true => Ok(values),
@@ -43,24 +118,24 @@ pub(super) fn join_values(
     }
 }
 
-/// Calls `move_byte` with the column of each byte of each long value. It returns that byte.
-fn visit_bytes(
+/// Calls `move_integer` with the index of each varint of each long value, and the remaining length of that value. It
+/// returns the varint's length.
+fn visit_integers(
     columns: &[Vec<u8>],
-    mut move_byte: impl FnMut(usize) -> Result<u8, DecodeError>,
+    mut move_integer: impl FnMut(usize, usize) -> Result<usize, DecodeError>,
 ) -> Result<(), DecodeError> {
     let mut lengths = &columns[VALUE_LENGTHS][..];
     while !lengths.is_empty() {
-        let length = codec::read_varint(&mut lengths)?;
-        if length <= MAX_SHORT_VALUE_BYTES as u64 {
+        let (mut length, mut index) = (
+            usize::try_from(codec::read_varint(&mut lengths)?).unwrap_or(usize::MAX),
+            0,
+        );
+        if length <= MAX_SHORT_VALUE_BYTES {
             continue;
         }
-        let (mut integer_index, mut byte_index) = (0, 0);
-        for _ in 0..length {
-            (integer_index, byte_index) =
-                match move_byte(integer_index * BYTES_PER_INTEGER + byte_index)? {
-                    ..0x80 => ((integer_index + 1).min(INTEGER_COUNT - 1), 0),
-                    _ => (integer_index, (byte_index + 1).min(BYTES_PER_INTEGER - 1)),
-                };
+        while length > 0 {
+            length -= move_integer(index, length)?;
+            index = (index + 1).min(INTEGER_COUNT - 1);
         }
     }
     Ok(())
@@ -83,6 +158,7 @@ mod tests {
                     3_u64,
                     (1 << 30) + (hash >> 12) % 4096,
                     1_u64,
+                    ((hash >> 24) % 8 + 1) * 0x0123_4567,
                 )),
             }
         };
