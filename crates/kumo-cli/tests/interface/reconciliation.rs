@@ -111,6 +111,8 @@ impl Camp {
             })
             .eq(self.shelves.iter().map(|&shelf| (shelf, expected_flag)))
         });
+        // A tablet can publish a checkpoint before its hub does.
+        self.hub.wait_for_same_view(&self.tablets[0]);
     }
 }
 
