@@ -46,6 +46,8 @@ logs that waited for refused ones. Logs that continue the held entries are now a
 
 ## Still linear
 
+[Retired logs](retired-logs.md) later ended this growth on devices, and changed the benchmark.
+
 The table of confirmed logs stays in memory, at up to 250 bytes per log, and a new device downloads it once. A snapshot build
 decodes and hashes all of it. Forgetting a log would let a replayed run be ordered twice, so flat memory needs that table on disk.
 

@@ -4,8 +4,8 @@
 - **Symptom:** each start of a node that writes adds a log, which takes about 250 bytes of every node's memory for good.
   Anchored entries and own receipts grow too.
 - **Cause:** a log is never retired, since an offline device may still have entries of it.
-- **No fix was tried.** It needs a new chain format.
-- **Test:** `known_issue_the_chain_state_grows_with_each_restart_of_a_writer`, expected to fail.
+- **Fix:** [retired logs](../retired-logs.md), for devices and snapshots. A hub still keeps every log.
+- **Test:** `the_logs_of_a_device_and_of_a_snapshot_do_not_grow_with_restarts`.
 
 ## The other kinds of growth
 

@@ -3,7 +3,7 @@
 use kumo_log::{EntryId, Hash, Head, LogHeader, LogId, PublicKey, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Change, confirmer_proof::compute_epoch_end_hash};
+use crate::{Change, confirmer_proof::compute_epoch_end_hash, retirement::find_restored_logs};
 
 /// The most cuts in one checkpoint.
 pub const MAX_CUTS: usize = 4096;
@@ -56,18 +56,18 @@ impl Checkpoint {
 
     /// Whether the checkpoint may change members, settings or closed logs. The start of a term does not.
     pub fn has_effects(&self) -> bool {
-        !strip_term_start(&self.effects).is_empty()
+        !strip_leader_effects(&self.effects).is_empty()
     }
 
     /// A takeover has no leader, and ends its epoch.
     pub(crate) fn starts_term(&self) -> bool {
-        strip_term_start(&self.effects).len() < self.effects.len()
+        strip_leader_effects(&self.effects).len() < self.effects.len()
             || self.find_next_confirmers().is_some()
     }
 
     /// The keys that the checkpoint states for the next epoch.
     pub(crate) fn find_next_confirmers(&self) -> Option<&[PublicKey]> {
-        match &strip_term_start(&self.effects).last()?.changes[..] {
+        match &strip_leader_effects(&self.effects).last()?.changes[..] {
             [Change::StartEpoch(keys)] => Some(keys),
             _ => None,
         }
@@ -187,8 +187,9 @@ impl Effect {
     }
 }
 
-/// Omits the effect of [`Checkpoint::start_term`].
-pub(crate) fn strip_term_start(effects: &[Effect]) -> &[Effect] {
+/// Omits the effects that no entry causes and only the leader knows: restored logs, and the start of a term.
+pub(crate) fn strip_leader_effects(effects: &[Effect]) -> &[Effect] {
+    let effects = &effects[usize::from(find_restored_logs(effects).is_some())..];
     match effects {
         [rest @ .., last]
             if matches!(last.changes[..], [Change::StartTerm(_)]) && last.closed_log.is_none() =>

@@ -6,7 +6,7 @@ use kumo_log::{Entry, EntryId, ForkProof, LogHeader, Payload, PublicKey, codec};
 
 use crate::{
     ChainState, Change, Effect, FIRST_PROTOCOL_VERSION, Membership, MembershipEntry,
-    PROTOCOL_VERSION, Role, checkpoint::strip_term_start, iter_effective_changes,
+    PROTOCOL_VERSION, Role, checkpoint::strip_leader_effects, iter_effective_changes,
     membership_entry::decode_first_format,
 };
 
@@ -54,7 +54,7 @@ impl ChainState {
         entries: impl Iterator<Item = (EntryId, PublicKey, Entry<'a>)> + Clone,
         effects: &[Effect],
     ) -> bool {
-        let effects = strip_term_start(effects);
+        let effects = strip_leader_effects(effects);
         self.derive_effects(entries.clone()) == effects
             || (self.protocol_version() == FIRST_PROTOCOL_VERSION
                 && self.verify_first_protocol_effects(entries, effects))

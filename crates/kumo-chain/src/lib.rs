@@ -16,9 +16,11 @@ mod membership_entry;
 mod parameters;
 mod period;
 mod range_waiver;
+mod retirement;
 mod role;
 mod snapshot;
 mod state;
+mod state_pieces;
 mod term;
 
 pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote};
@@ -33,6 +35,7 @@ pub use membership_entry::{MembershipEntry, decode_changes, iter_effective_chang
 pub use parameters::{DEFAULT_PERIOD_LENGTH, FIRST_PROTOCOL_VERSION, PROTOCOL_VERSION, Parameters};
 pub use period::{PeriodHistory, Periods};
 pub use range_waiver::{MAX_KEPT_RANGES, RangeWaiver};
+pub use retirement::{KnownLogs, LogScan, MAX_BIRTH_COUNT, get_birth_count, set_birth_count};
 pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,

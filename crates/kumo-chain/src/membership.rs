@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     PROTOCOL_VERSION, Parameters, PeriodHistory, Periods, RangeWaiver, Role, Roles,
-    parameters::VersionedField, term::TermHistory,
+    parameters::VersionedField, retirement::Retirement, term::TermHistory,
 };
 
 /// The longest member name.
@@ -48,6 +48,10 @@ pub enum Change {
     StartEpoch(Vec<PublicKey>),
     /// Gives up destroyed entries of a log. It replaces an earlier waiver of that log.
     WaiveEntries(RangeWaiver),
+    /// Sets the number of new logs after which the logs of the generation before the last are retired.
+    SetGenerationLogCount(u64),
+    /// See [`Checkpoint::restored_logs`](crate::Checkpoint::restored_logs). No admin may make this change.
+    RestoreLogs(Vec<crate::LogState>),
 }
 
 impl Change {
@@ -63,7 +67,10 @@ impl Change {
     pub fn is_permitted_for_admin(&self) -> bool {
         !matches!(
             self,
-            Self::SetProtocolVersion(_) | Self::StartTerm(_) | Self::StartEpoch(_)
+            Self::SetProtocolVersion(_)
+                | Self::StartTerm(_)
+                | Self::StartEpoch(_)
+                | Self::RestoreLogs(_)
         )
     }
 }
@@ -146,6 +153,7 @@ struct Settings {
     periods: PeriodHistory,
     terms: TermHistory,
     waivers: OrdMap<LogId, RangeWaiver>,
+    retirement: Retirement,
 }
 
 /// The encoding of [`Settings`], which under protocol version 1 is that of earlier releases.
@@ -157,6 +165,7 @@ type SettingsRecord = VersionedField<
         PeriodHistory,
         TermHistory,
         OrdMap<LogId, RangeWaiver>,
+        Retirement,
     ),
 >;
 
@@ -170,6 +179,7 @@ impl From<Settings> for SettingsRecord {
                 settings.periods,
                 settings.terms,
                 settings.waivers,
+                settings.retirement,
             )),
         }
     }
@@ -182,12 +192,20 @@ impl From<SettingsRecord> for Settings {
                 rules_versions,
                 ..Self::default()
             },
-            VersionedField::Later((parameters, rules_versions, periods, terms, waivers)) => Self {
+            VersionedField::Later((
+                parameters,
+                rules_versions,
+                periods,
+                terms,
+                waivers,
+                retirement,
+            )) => Self {
                 rules_versions,
                 parameters,
                 periods,
                 terms,
                 waivers,
+                retirement,
             },
         }
     }
@@ -383,6 +401,14 @@ impl Membership {
         self.settings.waivers.values()
     }
 
+    pub(crate) fn retirement(&self) -> &Retirement {
+        &self.settings.retirement
+    }
+
+    pub(crate) fn retirement_mut(&mut self) -> &mut Retirement {
+        &mut self.settings.retirement
+    }
+
     pub(crate) fn terms(&self) -> &TermHistory {
         &self.settings.terms
     }
@@ -477,7 +503,11 @@ impl Membership {
                 self.settings.waivers.insert(waiver.log, waiver.clone());
                 return Ok(());
             }
-            Change::StartTerm(_) | Change::StartEpoch(_) => return Ok(()),
+            Change::SetGenerationLogCount(count) => {
+                self.settings.retirement.generation_log_count = Some(*count);
+                return Ok(());
+            }
+            Change::StartTerm(_) | Change::StartEpoch(_) | Change::RestoreLogs(_) => return Ok(()),
             Change::SetProtocolVersion(_) | Change::SetPeriodLength(_) => {
                 return self.change_parameters(change, checkpoint_count);
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use kumo_log::{DatabaseId, Hash, LogHeader, LogId, codec};
+use kumo_log::{DatabaseId, Hash, LogHeader, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,13 +11,8 @@ use crate::{
     Parameters, Role,
 };
 
-/// The fewest and the most logs in a piece of an encoded state.
-const PIECE_LOG_COUNTS: std::ops::RangeInclusive<usize> = 512..=8192;
-/// In between, a piece ends after one in this many logs.
-const PIECE_END_DIVISOR: u128 = 512;
-
 /// The confirmed end of one log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogState {
     /// Identifies the log's writer.
     pub header: LogHeader,
@@ -63,8 +58,8 @@ pub struct ChainState {
     confirmed_length: u64,
     last_effect_count: u64,
     confirmers: Arc<ConfirmerSet>,
-    membership: Membership,
-    logs: OrdMap<LogId, LogState>,
+    pub(crate) membership: Membership,
+    pub(crate) logs: OrdMap<LogId, LogState>,
 }
 
 impl ChainState {
@@ -162,7 +157,7 @@ impl ChainState {
         self.parameters().protocol_version
     }
 
-    /// Each log that has a confirmed entry or is closed.
+    /// Each log that has a confirmed entry or is closed. One that is not [known](Self::is_log_known) may be absent, or shorter.
     pub fn logs(&self) -> &OrdMap<LogId, LogState> {
         &self.logs
     }
@@ -177,51 +172,28 @@ impl ChainState {
     pub fn can_lead_to(&self, later: &Self) -> bool {
         later.compare_term(self.checkpoint_count, self.last_term()) != Some(false)
             && self.logs.iter().all(|(log, state)| {
-                later.logs.get(log).is_some_and(|next| {
-                    next == state
-                        || (next.checkpoint_index >= self.checkpoint_count
-                            && next.length >= state.length)
-                })
+                match later.logs.get(log).filter(|_| later.is_log_known(log, 0)) {
+                    Some(next) => {
+                        next == state
+                            || (next.length >= state.length
+                                && (next.checkpoint_index >= self.checkpoint_count
+                                    || !self.is_log_known(log, 0)))
+                    }
+                    None => state.is_older_than(later.logs_known_from()),
+                }
             })
     }
 
     /// Whether the logs can result from a history whose checkpoint at `index` has `update`.
     pub fn can_follow_update(&self, index: u64, update: &LogUpdate) -> bool {
-        self.logs.get(&update.log).is_some_and(|state| {
-            let is_equal = (state.length, state.hash) == (update.length, update.hash);
-            match state.checkpoint_index > index {
-                true => state.length > update.length || (is_equal && state.is_closed),
-                false => is_equal && state.checkpoint_index == index,
-            }
-        })
-    }
-
-    /// Encodes the state as pieces that decode as their concatenation.
-    ///
-    /// The logs are sorted by their last change, and a piece ends at a log that its id selects. Old logs
-    /// rarely change, so a later state has the same pieces for them.
-    pub fn encode_pieces(&self) -> Vec<Vec<u8>> {
-        let mut first_piece = codec::encode(&Self {
-            logs: OrdMap::new(),
-            ..self.clone()
-        });
-        assert_eq!(first_piece.pop(), Some(0), "`logs` is the last field");
-        codec::write_varint(&mut first_piece, self.logs.len() as u64);
-        let mut logs: Vec<_> = self.logs.iter().collect();
-        logs.sort_by_cached_key(|(_, state)| state.checkpoint_index);
-        let mut log_count = 0;
-        let groups = logs.split_inclusive(|(log, _)| {
-            log_count += 1;
-            let is_selected = u128::from_be_bytes(log.0).is_multiple_of(PIECE_END_DIVISOR);
-            let is_end = log_count == *PIECE_LOG_COUNTS.end()
-                || (is_selected && PIECE_LOG_COUNTS.contains(&log_count));
-            if is_end {
-                log_count = 0;
-            }
-            is_end
-        });
-        let pieces = groups.map(|group| group.iter().flat_map(codec::encode).collect());
-        [first_piece].into_iter().chain(pieces).collect()
+        (index < self.logs_known_from() && !self.is_log_known(&update.log, 0))
+            || self.logs.get(&update.log).is_some_and(|state| {
+                let is_equal = (state.length, state.hash) == (update.length, update.hash);
+                match state.checkpoint_index > index {
+                    true => state.length > update.length || (is_equal && state.is_closed),
+                    false => is_equal && state.checkpoint_index == index,
+                }
+            })
     }
 
     /// Returns the state after `checkpoint`. The caller checks its certificate and its pack.
@@ -237,7 +209,7 @@ impl ChainState {
                 checkpoint_count: self.checkpoint_count,
             });
         }
-        let mut next = self.clone();
+        let mut next = self.with_restored_logs(checkpoint);
         next.checkpoint_count += 1;
         next.last_hash = checkpoint.compute_hash();
         next.apply_log_updates(checkpoint)?;
@@ -247,6 +219,9 @@ impl ChainState {
         }
         if checkpoint.has_effects() {
             next.apply_effects(checkpoint)?;
+        }
+        if next.protocol_version() > FIRST_PROTOCOL_VERSION {
+            next.advance_generation(checkpoint);
         }
         if checkpoint.starts_term() && next.protocol_version() > FIRST_PROTOCOL_VERSION {
             (next.membership.terms_mut()).start_term(next.checkpoint_count, next.last_hash);

@@ -246,7 +246,7 @@ fn the_first_checkpoint_raises_the_protocol_version_and_rejects_entries_of_forma
         []
     );
     assert_eq!(
-        codec::decode("chain state", &raised.encode_pieces().concat()),
+        ChainState::decode_pieces(&raised.encode_pieces().concat()),
         Ok(raised)
     );
 }

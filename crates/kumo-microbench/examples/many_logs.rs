@@ -1,17 +1,24 @@
-//! Measures the cost of a write, the memory and the bytes of a catch-up as confirmed logs accumulate.
+//! Measures the cost of a write, a device's memory and restart, and the bytes of a catch-up as process starts accumulate.
 //!
-//! Each of 1,200 devices opens one log a day, and writes one entry to it.
+//! Each of 1,200 devices opens four logs a day, and writes one entry to each.
 
-use std::{collections::BTreeSet, error::Error, time::Instant};
+use std::{collections::BTreeSet, error::Error, path::Path, sync::Arc, time::Instant};
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
-use kumo_log::{EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, batch::Batch, codec};
+use kumo_log::{EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, batch::Batch};
 use kumo_order::{BatchId, Graph, OrderTracker, ProposalLimits};
-use kumo_store::snapshot::{Chunk, split_chain_state};
+use kumo_store::{
+    DiskFileSystem, HistoryRecord, Storage, StorageConfig,
+    snapshot::{Chunk, split_chain_state},
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 const DEVICE_COUNT: u64 = 1200;
-const MISSED_LOG_COUNT: u64 = 4 * DEVICE_COUNT;
+const MISSED_LOG_COUNT: u64 = 4 * 4 * DEVICE_COUNT;
 const TIMED_WRITE_COUNT: usize = 51;
+/// The checkpoints that the device keeps.
+const RETAINED_CHECKPOINT_COUNT: u64 = 4;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -20,6 +27,8 @@ struct Hub {
     graph: Graph,
     tracker: OrderTracker,
     log_count: u64,
+    /// The checkpoints that the device has yet to store.
+    records: Vec<HistoryRecord>,
 }
 
 impl Hub {
@@ -48,6 +57,7 @@ impl Hub {
             tracker: OrderTracker::new(graph.snapshot())?,
             graph,
             log_count: 0,
+            records: Vec::new(),
         })
     }
 
@@ -64,8 +74,11 @@ impl Hub {
         let entries = builder.finish();
         let runs = (self.log_count..self.log_count + count).flat_map(|index| {
             let keypair = self.keypairs[(index % DEVICE_COUNT) as usize].clone();
-            LogWriter::new(keypair, *chain.database(), u128::from(index).to_le_bytes())
-                .append(&entries)
+            let nonce = kumo_chain::set_birth_count(
+                ChaCha8Rng::seed_from_u64(index).random(),
+                chain.next_birth_count(),
+            );
+            LogWriter::new(keypair, *chain.database(), nonce).append(&entries)
         });
         self.graph
             .insert(Batch::encode(runs.collect()), BatchId(self.log_count))?;
@@ -76,15 +89,40 @@ impl Hub {
         let chain = chain.apply(&proposal.checkpoint)?;
         self.graph
             .apply_checkpoint(&proposal.checkpoint, &proposal.pack.bytes, &chain)?;
+        self.records.push(HistoryRecord {
+            checkpoint: proposal.checkpoint,
+            pack: proposal.pack.bytes,
+            certificate: None,
+            audit_signatures: Vec::new(),
+        });
         self.tracker.update(self.graph.snapshot())?;
         Ok(())
     }
 
-    fn grow_to(&mut self, log_count: u64) -> Result {
+    /// The device in `directory` stores each checkpoint, and prunes.
+    fn grow_to(&mut self, log_count: u64, directory: &Path) -> Result {
+        let mut storage = open_storage(directory)?;
         while self.log_count < log_count {
             self.confirm_logs(DEVICE_COUNT.min(log_count - self.log_count))?;
+            storage.commit_checkpoints(&std::mem::take(&mut self.records))?;
+            storage.sync_now()?;
+            let chain = self.graph.chain();
+            drop(
+                storage.prune_history(
+                    chain
+                        .checkpoint_count()
+                        .saturating_sub(RETAINED_CHECKPOINT_COUNT),
+                )?,
+            );
+            let count = chain.horizon().min(storage.history().get_first_index());
+            if storage
+                .chain()
+                .is_some_and(|chain| chain.logs_known_from() < count)
+            {
+                storage.forget_logs(count, self.keypairs[1].public_key())?;
+            }
         }
-        Ok(())
+        Ok(storage.close()?)
     }
 }
 
@@ -99,17 +137,22 @@ fn count_fetched_bytes(old: &ChainState, new: &ChainState) -> usize {
     chunks.iter().map(|chunk| chunk.compress().len()).sum()
 }
 
+fn open_storage(directory: &Path) -> Result<Storage> {
+    Ok(Storage::open(
+        Arc::new(DiskFileSystem::open(directory)?),
+        StorageConfig::default(),
+    )?)
+}
+
 fn main() -> Result {
-    let (mut hub, mut chain_pairs) = (Hub::new()?, Vec::new());
-    for log_count in [6_000, 15_000, 100_000, 500_000] {
-        hub.grow_to(log_count - MISSED_LOG_COUNT)?;
-        let status = std::fs::read_to_string("/proc/self/status")?;
-        let memory = status
-            .lines()
-            .find(|line| line.starts_with("VmRSS"))
-            .unwrap_or_default();
+    let (mut hub, directory) = (Hub::new()?, tempfile::tempdir()?);
+    let (first_chain, mut storage) = (hub.graph.chain().clone(), open_storage(directory.path())?);
+    storage.install_genesis(first_chain.genesis().clone())?;
+    storage.close()?;
+    for log_count in [30_000, 100_000, 440_000, 1_750_000] {
+        hub.grow_to(log_count - MISSED_LOG_COUNT, directory.path())?;
         let old_chain = hub.graph.chain().clone();
-        hub.grow_to(log_count)?;
+        hub.grow_to(log_count, directory.path())?;
         let mut durations = Vec::new();
         for _ in 0..TIMED_WRITE_COUNT {
             let start = Instant::now();
@@ -118,13 +161,20 @@ fn main() -> Result {
         }
         durations.sort();
         let median = durations[TIMED_WRITE_COUNT / 2];
-        println!("{log_count} logs: {median:.2?} per confirmed write, {memory}");
-        chain_pairs.push((log_count, old_chain, hub.graph.chain().clone()));
-    }
-    for (log_count, old, new) in chain_pairs {
-        let byte_count = count_fetched_bytes(&old, &new);
-        println!("{log_count} logs: {byte_count} bytes of chain state after 4 days");
-        assert!(codec::decode::<ChainState>("chain state", &codec::encode(&new))? == new);
+        let (start, mut storage) = (Instant::now(), None);
+        let heap = allocation_counter::measure(|| storage = Some(open_storage(directory.path())));
+        let (open_duration, heap_bytes, peak_bytes) =
+            (start.elapsed(), heap.bytes_current, heap.bytes_max);
+        storage.transpose()?;
+        let [join_bytes, truck_bytes] =
+            [&first_chain, &old_chain].map(|old| count_fetched_bytes(old, hub.graph.chain()));
+        println!("{log_count} logs: {median:.2?} per confirmed write");
+        println!(
+            "  a device opens its storage in {open_duration:.2?}, with {heap_bytes} bytes of heap and a peak of {peak_bytes}"
+        );
+        println!(
+            "  it downloads {join_bytes} bytes of chain state to join, and {truck_bytes} after 4 days"
+        );
     }
     Ok(())
 }

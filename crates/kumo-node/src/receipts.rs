@@ -71,7 +71,16 @@ pub fn read_receipt(
     match reader.chain().logs().get(&id.log) {
         Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
         _ if reader.find_reported_outcome(id).is_some() => read_own_receipt(reader, id),
-        _ => reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id)),
+        _ => {
+            let receipt = reader.get_receipt(id)?;
+            if receipt.is_none()
+                && reader.chain().confirmers().keys.contains(&own_key)
+                && !reader.chain().is_log_known(&id.log, 0)
+            {
+                reader.check_logs_of_history()?;
+            }
+            receipt.ok_or(NodeError::UnknownEntry(id))
+        }
     }
 }
 

@@ -95,6 +95,7 @@ pub fn verify_slices(
     if slices.len() != checkpoint.logs.len() {
         return Err(SliceError::Ranges(checkpoint.index));
     }
+    let base = &base.with_restored_logs(checkpoint);
     let is_recovery = has_marker(base, checkpoint);
     for (slice, update) in slices.iter().zip(&checkpoint.logs) {
         let header = find_header(base, update).ok_or(SliceError::Ranges(checkpoint.index))?;
@@ -231,6 +232,8 @@ fn emit_cuts(
                 find_slice(&head.log).is_some_and(|key| head.length <= lengths[key])
                     || is_confirmed(base, head)
                     || waived_logs.contains(&head.log)
+// Only the leader, which held the entry, has to know a retired log.
+|| (find_slice(&head.log).is_none() && !base.is_log_known(&head.log, 0))
             })
         };
         emit_ranges(slices, ranges, is_emitted_outside, &mut order);

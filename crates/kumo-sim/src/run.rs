@@ -172,6 +172,7 @@ fn simulate(
     }
     for _ in 0..random.random_range(STEP_COUNTS) {
         upgrade.request_raise(&mut cluster)?;
+        upgrade.request_retirement(&mut cluster)?;
         match random.random_range(0..100) {
             percent if percent < fault_percent => injector.inject_faults(&mut cluster, random)?,
             percent if percent < fault_percent + 20 => {
@@ -328,6 +329,11 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         .map(|(_, count)| count)
         .sum();
     let storages = nodes.filter_map(|node| cluster.get_storage(node));
+    let incomplete_count = storages
+        .clone()
+        .filter_map(|storage| storage.chain())
+        .filter(|chain| chain.logs_known_from() > 0)
+        .count();
     let pruned_count = storages
         .filter(|storage| storage.history().get_first_index() > 0)
         .count();
@@ -335,6 +341,15 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         ("checkpoint", chain.checkpoint_count()),
         ("confirmed entry", chain.confirmed_length()),
         ("epoch change", chain.confirmers().epoch),
+        (
+            "retired log",
+            chain
+                .logs()
+                .iter()
+                .filter(|(log, state)| chain.is_retired(log, state))
+                .count() as u64,
+        ),
+        ("node without all retired logs", incomplete_count as u64),
         (
             "confirmed rules raise",
             u64::from(chain.rules_version() > chain.genesis().rules_version),

@@ -8,11 +8,14 @@ use crate::{Cluster, ClusterConfig, Violation, config::choose};
 
 /// The probability that a step requests the raise, until one is confirmed.
 const RAISE_PROBABILITY: f64 = 0.04;
+const RETIREMENT_PROBABILITY: f64 = 0.3;
 
 /// Draws from a stream of its own, so that the faults of a seed do not depend on its versions.
 pub(crate) struct UpgradePlan {
     random: ChaCha8Rng,
     period_length: u64,
+    /// The size of a generation of logs, if the run sets one.
+    generation_log_count: Option<u64>,
 }
 
 impl UpgradePlan {
@@ -32,10 +35,25 @@ impl UpgradePlan {
                 },
             };
         }
+        let generation_log_count = choose(&mut random, &[None, Some(1), Some(1), Some(3)]);
         Self {
             random,
             period_length,
+            generation_log_count,
         }
+    }
+
+    /// Often asks a hub for the drawn size of a generation, until a generation has ended.
+    pub fn request_retirement(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        let hubs = (0..cluster.config.hub_count).filter(|hub| cluster.nodes[*hub].is_responsive());
+        if let Some(log_count) = self.generation_log_count
+            && cluster.chain().generation_start() == 0
+            && self.random.random_bool(RETIREMENT_PROBABILITY)
+            && let Some(hub) = hubs.choose(&mut self.random)
+        {
+            cluster.change_membership(hub, vec![Change::SetGenerationLogCount(log_count)])?;
+        }
+        Ok(())
     }
 
     /// Sometimes asks a hub for the newest rules and the drawn period length.

@@ -2,6 +2,7 @@
 
 mod health;
 mod mirroring;
+mod retired_logs;
 mod stamp;
 
 use std::ops::Range;
@@ -341,6 +342,14 @@ impl Storage {
         chain: ChainState,
     ) -> Result<Vec<LosingBranch>, StoreError> {
         self.check_fast_forward(&chain)?;
+        if let Some((log, _)) = self.list_blocking_logs(&chain).first() {
+            let reason =
+                format!("the snapshot does not show which entries of log {log} are confirmed");
+            return Err(StoreError::new_invalid_checkpoint(
+                chain.checkpoint_count(),
+                reason,
+            ));
+        }
         self.change_tail(|tail, _, history| {
             history.restart_at(chain.clone())?;
             Ok(tail.graph.reset(&chain)?)

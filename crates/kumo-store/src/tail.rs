@@ -1,12 +1,12 @@
 //! Keeps the graph of unconfirmed entries and the WAL's batches in step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use kumo_chain::ChainState;
+use kumo_chain::{ChainState, get_birth_count};
 use kumo_log::batch::{self, Batch, RunInfo};
 use kumo_log::{EntryId, LogId, PublicKey, Run, codec};
 use kumo_order::{
@@ -18,6 +18,8 @@ use crate::wal::{BlockHeader, RecordChange, StoredBatch, Wal};
 
 pub(crate) struct Tail {
     pub graph: Graph,
+    /// The birth count of each log of which the WAL has had a run since the start.
+    pub birth_counts: BTreeMap<LogId, u64>,
     /// Runs in the WAL whose predecessors were lost, by log, start index and WAL id, with their end
     /// index. They may be the only copy of a saved write, so they wait for a peer to fill the gap.
     detached_runs: BTreeMap<LogId, BTreeMap<(u64, u64), u64>>,
@@ -104,6 +106,7 @@ impl Tail {
     pub fn restore(chain: &ChainState, wal: &mut Wal) -> Result<Self, StoreError> {
         let mut tail = Self {
             graph: Graph::new(chain),
+            birth_counts: BTreeMap::new(),
             detached_runs: BTreeMap::new(),
             detached_writers: BTreeMap::new(),
             pins: BTreeMap::new(),
@@ -157,6 +160,12 @@ impl Tail {
         changes: Vec<RecordChange>,
     ) -> Result<Insertion, StoreError> {
         let id = wal.append_batch(batch.bytes(), changes)?;
+        self.birth_counts.extend(
+            batch
+                .runs()
+                .iter()
+                .map(|run| (run.slice.log, get_birth_count(&run.header))),
+        );
         Ok(self.graph.insert(batch, BatchId(id))?)
     }
 
@@ -233,6 +242,16 @@ impl Tail {
                 is_changed = true;
             }
         }
+    }
+
+    /// The logs with an unconfirmed or a detached entry, each with its birth count.
+    pub fn collect_open_logs(&self) -> BTreeSet<(LogId, u64)> {
+        let logs = self
+            .graph
+            .iter_logs()
+            .map(|(log, ..)| log)
+            .chain(self.detached_runs.keys().copied());
+        logs.map(|log| (log, self.birth_counts[&log])).collect()
     }
 
     pub fn take_reattached_ranges(&mut self) -> Vec<(LogId, Range<u64>)> {
@@ -387,6 +406,8 @@ impl Tail {
         let (block, bytes) = stored.read_content()?;
         let directory = batch::read_directory(&bytes)?;
         for run in &directory {
+            self.birth_counts
+                .insert(run.log, get_birth_count(&run.header));
             let state = self.graph.chain().logs().get(&run.log);
             let Some(state) = state.filter(|state| run.start < state.length) else {
                 continue;
@@ -477,7 +498,9 @@ impl Tail {
         match chain.membership().get_waiver(log) {
             Some(waiver) => indexes.end > stored_length && waiver.is_pending(chain),
             None => {
-                indexes.start > stored_length
+                (indexes.start > stored_length
+                    || (indexes.end > stored_length
+                        && !chain.is_log_known(log, self.birth_counts[log])))
                     && !(chain.logs().get(log)).is_some_and(|state| state.is_closed)
             }
         }

@@ -226,7 +226,14 @@ impl Shared {
         let mut batch = OrderedBatch::default();
         if let Some(index) = self.history.find_checkpoint(position)? {
             let (checkpoint, slices) = self.history.load_checkpoint(index)?;
-            batch.push_checkpoint(&checkpoint, slices, chain)?;
+            // A refetched checkpoint precedes the recovery of its retired logs.
+            if checkpoint
+                .logs
+                .iter()
+                .all(|update| chain.logs().contains_key(&update.log))
+            {
+                batch.push_checkpoint(&checkpoint, slices, chain)?;
+            }
         }
         let batch = Some(Arc::new(batch)).filter(has_position);
         self.history_cache.lock().clone_from(&batch);
@@ -257,6 +264,12 @@ impl ViewHandle {
     /// Replaces the ranges that [`ViewReader::find_displacement`] searches.
     pub fn set_displaced_ranges(&self, ranges: Vec<DisplacedRange>) {
         *self.shared.displaced_ranges.write() = ranges;
+    }
+
+    /// Identifies the retired logs that the published view has.
+    pub fn get_known_logs(&self) -> kumo_chain::KnownLogs {
+        self.read(ViewKind::Confirmed)
+            .map_or_else(Default::default, |view| view.chain().known_logs())
     }
 
     /// Replaces the outcomes that [`ViewReader::find_reported_outcome`] searches.

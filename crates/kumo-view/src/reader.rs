@@ -289,6 +289,16 @@ impl ViewReader {
             })
     }
 
+    /// Fails unless the chain has every retired log.
+    pub fn check_logs_of_history(&self) -> Result<(), ViewError> {
+        match self.chain().logs_known_from() {
+            0 => Ok(()),
+            count => Err(ViewError::Pruned(format!(
+                "the table of the logs before checkpoint {count}"
+            ))),
+        }
+    }
+
     /// The receipt of `id`, or `None` if the view does not have that entry.
     pub fn get_receipt(&self, id: EntryId) -> Result<Option<Receipt>, ViewError> {
         let indexes = id.index..id.index.saturating_add(1);

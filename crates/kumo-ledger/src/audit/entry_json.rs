@@ -162,6 +162,9 @@ fn describe_change(change: &Change) -> Value {
                 (waiver.kept_ranges.iter()).map(|range| [range.start, range.end.saturating_sub(1)]);
             json!({"type": "log.waive", "log": waiver.log, "kept_ranges": Vec::from_iter(ranges)})
         }
+        Change::SetGenerationLogCount(count) => {
+            json!({"type": "generation.set", "log_count": count})
+        }
         Change::SetPeriodLength(length) => json!({"type": "period.set", "length": length}),
         _ => json!({"type": "invalid"}),
     }

@@ -79,6 +79,7 @@ impl WriterSearch {
         end: u64,
         reader: &ViewReader,
     ) -> Result<PartialPage, ViewError> {
+        reader.check_logs_of_history()?;
         if self.is_descending {
             return self.search_descending(reader, true);
         }

@@ -234,7 +234,20 @@ impl Follower {
     /// Counts the confirmed entries of the stopped node that `chosen` lacks, pruned ones included.
     fn count_unmerged_entries(&self, chosen: &ChainState) -> Result<u64, SetupError> {
         let storage = self.directory.open_storage()?;
-        let logs = storage.chain().into_iter().flat_map(ChainState::logs);
+        let Some(chain) = storage.chain() else {
+            return Ok(0);
+        };
+        // A log that `chosen` has forgotten is complete there if both chains have its last change.
+        let raise_count = chain
+            .membership()
+            .find_protocol_start(kumo_chain::PROTOCOL_VERSION)
+            .unwrap_or(0);
+        let is_shared =
+            |count: u64| chosen.compare_term(count, chain.find_term(count)) == Some(true);
+        let logs = chain
+            .logs()
+            .iter()
+            .filter(|(_, state)| !is_shared(raise_count.max(state.checkpoint_index + 1)));
         Ok(logs
             .map(|(log, state)| state.length.saturating_sub(chosen.get_log_length(log)))
             .sum())

@@ -1,5 +1,7 @@
 //! Removes entries that are confirmed, or are on a losing branch of a fork.
 
+use std::collections::BTreeSet;
+
 use kumo_chain::{ChainState, Checkpoint};
 use kumo_log::{Hash, LogHeader, LogId, Run, Slice, extend_chain, pack};
 
@@ -115,6 +117,27 @@ impl Graph {
         self.hold_ready_entries()?;
         self.remove_confirmed_logs();
         Ok(losing_branches)
+    }
+
+    /// The logs that the unconfirmed entries depend on. It reads all of those entries.
+    pub fn collect_referenced_logs(&self) -> Result<BTreeSet<LogId>, LoadError> {
+        let mut logs = BTreeSet::new();
+        let runs = self
+            .iter_active_tails()
+            .flat_map(|tail| tail.iter_runs_from(tail.lengths.confirmed));
+        let mut runs = Vec::from_iter(runs.map(|(_, run)| run));
+        // A spilled batch is then decoded once.
+        runs.sort_by_key(|run| run.batch.id);
+        for run in runs {
+            let entries = run.batch.load_run(run.run_index)?.slice.entries;
+            logs.extend(
+                entries
+                    .iter()
+                    .flat_map(|entry| entry.heads)
+                    .map(|head| head.log),
+            );
+        }
+        Ok(logs)
     }
 
     /// It visits every slot, so it waits until at least half of them are unused.

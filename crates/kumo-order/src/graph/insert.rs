@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use kumo_chain::get_birth_count;
 use kumo_log::{
     Hash, LogId, Run,
     batch::{Batch, RunInfo},
@@ -23,6 +24,8 @@ pub enum RunStatus {
     Duplicate,
     /// It starts after the stored entries end.
     Gap,
+    /// Its log may be retired, so its entries may be confirmed already.
+    Unknown,
     /// It extends a log that a fork proof has closed.
     Closed,
     /// It contradicts the stored entries. If it verifies, its signed head proves a fork.
@@ -119,7 +122,9 @@ impl Graph {
         let load_run = || stored.batch.load_run(stored.run_index);
         match self.compare_run(run, &[], |length| Ok(load_run()?.compute_hash_at(length)))? {
             RunStatus::New => {}
-            RunStatus::Duplicate | RunStatus::Gap | RunStatus::Closed => return Ok(()),
+            RunStatus::Duplicate | RunStatus::Gap | RunStatus::Unknown | RunStatus::Closed => {
+                return Ok(());
+            }
             RunStatus::Fork => {
                 insertion.forks.push(load_run()?);
                 return Ok(());
@@ -152,6 +157,13 @@ impl Graph {
         let state = self.chain().logs().get(&run.log);
         if run.end > end && state.is_some_and(|state| state.is_closed) {
             return Ok(RunStatus::Closed);
+        }
+        if run.end > end
+            && !self
+                .chain()
+                .is_log_known(&run.log, get_birth_count(&run.header))
+        {
+            return Ok(RunStatus::Unknown);
         }
         if run.start > end {
             return Ok(RunStatus::Gap);

@@ -488,7 +488,7 @@ impl<'a> OrderPrefix<'a> {
             EntryLocation { slice, offset }
         };
         let order: Vec<_> = self.items.iter().map(locate_item).collect();
-        let checkpoint = Checkpoint {
+        let mut checkpoint = Checkpoint {
             index: self.base.checkpoint_count(),
             parent: self.base.last_hash(),
             confirmed_length: self.base.confirmed_length() + order.len() as u64,
@@ -497,6 +497,7 @@ impl<'a> OrderPrefix<'a> {
             inner_cuts: self.cuts,
             pack_hash: Hash::default(),
         };
+        self.base.add_restored_logs(&mut checkpoint);
         Ok(Some(Draft { checkpoint, slices }))
     }
 }

@@ -452,7 +452,7 @@ fn assemble_checkpoint(
         return Err(DecodeError::Invalid("size of a recovery checkpoint").into());
     }
     let pack = pack::encode(&slices);
-    let checkpoint = Checkpoint {
+    let mut checkpoint = Checkpoint {
         index: base.checkpoint_count(),
         parent: base.last_hash(),
         confirmed_length: base.confirmed_length() + entry_count as u64,
@@ -461,6 +461,7 @@ fn assemble_checkpoint(
         pack_hash: pack.hash,
         effects,
     };
+    base.add_restored_logs(&mut checkpoint);
     match base.apply(&checkpoint).is_ok()
         && order_checkpoint(&checkpoint, &slices).len() == entry_count
     {

@@ -136,25 +136,25 @@ impl Host for ConfirmerHost<'_> {
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };
-        let poll = match self
-            .driver
-            .pending_requests
-            .take_proposal(&base, &self.context.env)
-        {
-            Some(proposal) => Ok(ProposalPoll::Ready {
-                checkpoint: proposal.checkpoint.into(),
-                pack: proposal.pack,
-                is_full: true,
-            }),
-            None => {
-                // Followers get an own entry only once it is durable, and all later checkpoints would wait for that.
-                let max_lengths = match base.confirmers().keys.len() {
-                    1 => &BTreeMap::new(),
-                    _ => self.writer.durable_lengths(),
-                };
-                (self.driver.pack_jobs).poll_proposal(self.context, &base, max_lengths)
-            }
-        };
+        // A merge would confirm the entries of an unknown log again.
+        let requests =
+            (!self.context.storage.has_unscanned_logs).then_some(&mut self.driver.pending_requests);
+        let poll =
+            match requests.and_then(|requests| requests.take_proposal(&base, &self.context.env)) {
+                Some(proposal) => Ok(ProposalPoll::Ready {
+                    checkpoint: proposal.checkpoint.into(),
+                    pack: proposal.pack,
+                    is_full: true,
+                }),
+                None => {
+                    // Followers get an own entry only once it is durable, and all later checkpoints would wait for that.
+                    let max_lengths = match base.confirmers().keys.len() {
+                        1 => &BTreeMap::new(),
+                        _ => self.writer.durable_lengths(),
+                    };
+                    (self.driver.pack_jobs).poll_proposal(self.context, &base, max_lengths)
+                }
+            };
         let (checkpoint, pack, is_full) = match poll {
             Ok(ProposalPoll::Ready {
                 checkpoint,

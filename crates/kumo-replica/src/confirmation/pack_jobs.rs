@@ -180,6 +180,9 @@ impl PackJobs {
         else {
             return Ok(false);
         };
+        if context.storage.has_unscanned_logs && base.ends_unknown_log(&checkpoint) {
+            return Ok(false);
+        }
         let is_large = is_large_checkpoint(&context.env, base, &checkpoint);
         let next_base =
             (is_large && checkpoint.effects.is_empty()).then(|| base.apply(&checkpoint));

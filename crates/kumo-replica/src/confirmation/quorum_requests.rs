@@ -26,6 +26,8 @@ use crate::{
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// An open request is replaced after this time, since the site's route may lead to another hub by then.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// The same while the device has no report. A relay without the genesis record drops a request.
+const FIRST_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// Each copy of a cloned device has its own request.
 const MAX_OPEN_CALLS_PER_KEY: usize = 8;
 /// How long an election lasts before it is reported. Most end before the report would arrive.
@@ -100,10 +102,10 @@ impl QuorumReports {
             self.received = None;
         }
         let env = &mut context.env;
-        let interval = if is_pending && self.is_unanswered {
-            RENEWAL_INTERVAL
-        } else {
-            REPORT_INTERVAL
+        let interval = match (is_pending && self.is_unanswered, &self.received) {
+            (true, Some(_)) => RENEWAL_INTERVAL,
+            (true, None) => FIRST_RENEWAL_INTERVAL,
+            (false, _) => REPORT_INTERVAL,
         };
         if let Some(waiting_since) = self.waiting_since
             && let Some(link) = uplink

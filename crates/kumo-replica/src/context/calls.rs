@@ -24,6 +24,7 @@ impl Method {
     pub(crate) const QUORUM_REPORT: Self = Self(9);
     pub(crate) const TRUST_DISK: Self = Self(10);
     pub(crate) const QUORUM_ROUTE: Self = Self(11);
+    pub(crate) const RETIRED_LOGS: Self = Self(24);
 }
 
 /// Who is to answer a request.

@@ -150,7 +150,7 @@ pub fn check_choice_record(input: &[u8], chain: &ChainState) -> Option<bool> {
     let record = ChosenCheckpoint::decode_record(input)?;
     assert_eq!(
         ChosenCheckpoint::decode_record(&codec::encode(&record)),
-        Some(record)
+        Some(record.clone())
     );
     Some(record.contradicts_state(chain))
 }

@@ -40,6 +40,8 @@ pub(crate) enum JobOutput {
     Replication(ComponentOutput),
     /// The answer for this requester, if the history has it.
     Revocation(Option<Statement>),
+    /// Retired logs were read from the history.
+    RetiredLogs(ComponentOutput),
     Snapshot(ComponentOutput),
 }
 

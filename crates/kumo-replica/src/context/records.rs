@@ -73,6 +73,10 @@ pub(crate) enum RecordKind {
     PendingPromotions = b'P',
     /// A confirmer's signed statement of which entries of this removed node are rejected.
     Revocation = b'R',
+    /// A confirmer's statement of this node's retired logs at the snapshot that it is to install.
+    SnapshotLogs = b'G',
+    /// Present from a fast-forward past a whole generation until the node has fetched its own retired logs.
+    MissingOwnLogs = b'H',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.

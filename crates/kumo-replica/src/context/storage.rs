@@ -1,9 +1,12 @@
 //! The replica's storage before and after the genesis record is known.
 
-use std::ops::{Deref, DerefMut};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut},
+};
 
 use kumo_chain::{ChainState, Checkpoint, Genesis, Roles};
-use kumo_log::{Hash, Head, PublicKey, SignedHead};
+use kumo_log::{Hash, Head, LogId, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
 use kumo_store::{HistoryRecord, Storage, StoreError};
 use kumo_view::{DisplacedRange, Displacement};
@@ -22,6 +25,10 @@ pub(crate) struct ChainStorage {
     download_backoff: DownloadBackoff,
     /// A copy of the choice record.
     pub chosen_checkpoint: Option<ChosenCheckpoint>,
+    /// The logs of which a run was refused as [unknown](kumo_order::RunStatus::Unknown), with their birth counts.
+    pub unknown_logs: BTreeMap<LogId, u64>,
+    /// Whether the stored history has retired logs that the chain does not know yet.
+    pub has_unscanned_logs: bool,
 }
 
 impl ChainStorage {
@@ -30,6 +37,8 @@ impl ChainStorage {
             storage,
             download_backoff: DownloadBackoff::default(),
             chosen_checkpoint: None,
+            unknown_logs: BTreeMap::new(),
+            has_unscanned_logs: true,
         }
     }
 

@@ -90,19 +90,22 @@ fn search_chain_states(
     head: Head,
     last_index: u64,
 ) -> Result<(u64, Option<Hash>), StoreError> {
+    let read_chain = |count| {
+        let chain = history.read_chain_state(count)?;
+        chain
+            .is_log_known(&head.log, 0)
+            .then_some(chain)
+            .ok_or(StoreError::MissingCheckpoint { index: count })
+    };
     let mut indexes = history.get_first_index()..last_index;
     while !indexes.is_empty() {
         let middle = indexes.start.midpoint(indexes.end);
-        match history
-            .read_chain_state(middle + 1)?
-            .get_log_length(&head.log)
-            < head.length
-        {
+        match read_chain(middle + 1)?.get_log_length(&head.log) < head.length {
             true => indexes.start = middle + 1,
             false => indexes.end = middle,
         }
     }
-    let chain = history.read_chain_state(indexes.start)?;
+    let chain = read_chain(indexes.start)?;
     Ok((
         indexes.start,
         chain.logs().get(&head.log).map(|state| state.hash),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_chain::Role;
+use kumo_chain::{MAX_BIRTH_COUNT, Role, get_birth_count, set_birth_count};
 use kumo_log::{
     Entries, EntriesBuilder, EntryFields, EntryId, Hash, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
     MAX_HEADS, Payload, Slice, batch::Batch,
@@ -84,7 +84,7 @@ impl LocalWriter {
             view,
             local_heads: LocalHeads::default(),
             is_target_stale: false,
-            writers: [open_log(env), open_log(env)],
+            writers: [open_log(env, 0), open_log(env, 0)],
             evidence_schedule: Default::default(),
             forked_logs: BTreeSet::new(),
             written_lengths: BTreeMap::new(),
@@ -303,9 +303,17 @@ impl LocalWriter {
         env: &mut Environment,
         own_log: OwnLog,
     ) -> &LogWriter {
+        // A confirmer appends control entries before it has caught up, and no other one may be left to say whether a snapshot has them.
+        let min_birth_count = match own_log == OwnLog::Control && storage.is_confirmer(&env.key()) {
+            true => MAX_BIRTH_COUNT,
+            false => 0,
+        };
         // A clone of this process draws the same nonces, so a new incarnation may be in use too.
-        while !self.is_appendable(storage, own_log) {
-            self.writers[own_log as usize] = open_log(env);
+        while !self.is_appendable(storage, own_log)
+            || get_birth_count(&self.writers[own_log as usize].header()) < min_birth_count
+        {
+            self.writers[own_log as usize] =
+                open_log(env, min_birth_count.max(storage.chain().next_birth_count()));
         }
         &self.writers[own_log as usize]
     }
@@ -326,7 +334,9 @@ impl LocalWriter {
         let is_in_view = own_log == OwnLog::Control
             || (self.view.get_published_log_length(&log))
                 .is_none_or(|published| published == length);
+        let header = self.writers[own_log as usize].header();
         !is_closed
+            && graph.chain().is_log_recent(&log, &header)
             && usable_length == length
             && is_in_view
             && !self.forked_logs.contains(&log)
@@ -350,6 +360,8 @@ impl LocalWriter {
             && let Some(log) = RecordKind::LastLog.read::<LogId>(storage, &[])
             && let length @ 1.. = guard.get_log_length(&log)
             && heads.iter().all(|head| head.log != log)
+// Other nodes may forget a log of an earlier generation before this entry is confirmed.
+&& (guard.chain().logs().get(&log)).is_none_or(|state| state.length < length || !state.is_older_than(guard.chain().generation_start()))
         {
             heads.push(Head { log, length });
             heads.sort();
@@ -455,6 +467,7 @@ fn check_write(readiness: &Readiness, operation_count: usize) -> Result<(), Requ
     }
 }
 
-fn open_log(env: &mut Environment) -> LogWriter {
-    LogWriter::new(env.keypair().clone(), env.database(), env.random().random())
+fn open_log(env: &mut Environment, birth_count: u64) -> LogWriter {
+    let nonce = set_birth_count(env.random().random(), birth_count);
+    LogWriter::new(env.keypair().clone(), env.database(), nonce)
 }

@@ -25,6 +25,7 @@ use crate::{
         confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
         removed_receipts::read_pages,
     },
+    replication::retired_logs::add_writer_logs,
 };
 
 /// The most logs whose branch one statement identifies.
@@ -140,7 +141,8 @@ pub(super) fn build_statement(
     (writer, checkpoint_count): (PublicKey, u64),
     (heads, ranges): (&[Head], &[LogRange]),
 ) -> Option<Statement> {
-    let chain = history.load_chain(checkpoint_count).ok()?;
+    let mut chain = history.load_chain(checkpoint_count).ok()?;
+    add_writer_logs(&mut chain, writer, reader.chain(), history)?;
     let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
     let mut revocation = Revocation {
         writer,

@@ -90,6 +90,7 @@ impl Replica {
                 .migration
                 .answer_request(call.decode(env)?, context),
             Method::QUORUM_REPORT => self.quorum_reports.add_call(call.decode(env)?, env),
+            Method::RETIRED_LOGS => self.retired_logs.answer_request(call.decode(env)?, context),
             Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
             Method::QUORUM_ROUTE => self.quorum_route.answer_request(call.decode(env)?, context),
             Method::OLD_MEMBERS => self
@@ -119,6 +120,11 @@ impl Replica {
             Method::ATTESTATION => {
                 (self.member_updates.proofs).forward_attestation(call.decode()?, context)
             }
+            Method::RETIRED_LOGS => self.retired_logs.handle_response(
+                call.decode()?,
+                context,
+                self.snapshots.next_chain(),
+            ),
             Method::REVOCATION => {
                 deliver_revocation(&mut context.peers, call.decode::<RevocationRequest>()?.1)
             }

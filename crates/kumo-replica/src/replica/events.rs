@@ -183,6 +183,11 @@ impl Replica {
                 context,
                 output.into_inner(),
             ),
+            JobOutput::RetiredLogs(output) => self.retired_logs.finish_job(
+                context,
+                self.snapshots.next_chain().is_some(),
+                output.into_inner(),
+            ),
             JobOutput::Revocation(result) => (self.revocations).finish_job(context, result),
             JobOutput::Snapshot(output) => self.snapshots.finish_job(context, output.into_inner()),
         }

@@ -25,6 +25,7 @@ use crate::{
             EntrySources, MissingLogs, describe_needed_waiver, explain_blocked_entries,
             list_needed_waivers,
         },
+        retired_logs::RetiredLogs,
     },
     snapshots::SnapshotManager,
 };
@@ -116,6 +117,7 @@ pub(crate) struct StatusSources<'a> {
     pub view: &'a ViewHandle,
     pub confirmation: &'a ConfirmationDriver,
     pub divergence: &'a DivergenceMonitor,
+    pub retired_logs: &'a RetiredLogs,
     pub fleet: &'a FleetMonitor,
     pub forks: &'a Forks,
     pub history_repair: &'a HistoryRepair,
@@ -212,6 +214,7 @@ impl StatusSources<'_> {
         status
             .problems
             .extend(status.needed_waivers.iter().map(describe_needed_waiver));
+        status.problems.extend(self.retired_logs.describe_problem());
         status.problems.extend(problem);
         status.problems.extend(self.list_chain_problems(storage));
         status.problems.extend(

@@ -34,6 +34,7 @@ pub(crate) enum Step {
     RepairOutcomes,
     SupplyCheckpoints,
     RepairHistory,
+    RecoverRetiredLogs,
     ReportLag,
     SampleProgress,
     ReportFleet,
@@ -85,6 +86,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     // A subscriber that was just offered a snapshot gets no checkpoints.
     Step::SupplyCheckpoints,
     Step::RepairHistory,
+    Step::RecoverRetiredLogs,
     Step::ReportLag,
     Step::SampleProgress,
     Step::ReportFleet,

@@ -198,6 +198,11 @@ impl Replica {
             Step::SupplyCheckpoints => self
                 .replicator
                 .supply_checkpoints(self.confirmation.get_role(&context.env), context),
+            Step::RecoverRetiredLogs => self.retired_logs.advance(
+                context,
+                self.replicator.exchange(),
+                self.snapshots.next_chain(),
+            ),
             Step::ReportLag => self.lag.advance(context),
             Step::SampleProgress => {
                 self.stalls

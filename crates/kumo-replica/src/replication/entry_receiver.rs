@@ -26,6 +26,7 @@ use crate::{
         local_logs::StoredLogs,
         message_jobs::ReplicationJobOutput,
         quotas::{QuotaError, Quotas, find_linked_logs},
+        retired_logs::record_unknown_logs,
     },
 };
 
@@ -283,6 +284,9 @@ impl EntryReceiver {
             }
         }
         self.quotas.record_refusals(&selection);
+        if let (Some(log), None) = (record_unknown_logs(&mut context.storage, directory), source) {
+            return Err(BatchError::UnknownLog(log));
+        }
         // A peer is asked again for what was refused, but a bundle is read once.
         match selection.refusals.values().next() {
             Some((head, error)) if source.is_none() => Err(BatchError::Quota(head.log, *error)),
@@ -303,7 +307,12 @@ impl EntryReceiver {
         let statuses = graph
             .classify_runs(batch.runs())
             .map_err(StoreError::from)?;
-        let is_storable = |status: &RunStatus| !matches!(status, RunStatus::Fork | RunStatus::Gap);
+        let is_storable = |status: &RunStatus| {
+            !matches!(
+                status,
+                RunStatus::Fork | RunStatus::Gap | RunStatus::Unknown
+            )
+        };
         let selection = Vec::from_iter(statuses.iter().map(is_storable));
         for (run, status) in batch.runs().iter().zip(statuses) {
             if status == RunStatus::Fork {
@@ -439,6 +448,10 @@ pub(crate) enum BatchError {
     Store(#[from] StoreError),
     #[error("entries of log {0} were not imported: {1}; import the bundle again later")]
     Quota(LogId, QuotaError),
+    #[error(
+        "entries of log {0} were not imported, because only a hub knows whether they are confirmed; import the bundle on a hub, or again while one is reachable"
+    )]
+    UnknownLog(LogId),
 }
 
 /// Decodes a batch, and verifies all its runs.

@@ -22,6 +22,7 @@ pub(crate) mod message_jobs;
 pub(crate) mod missing_logs;
 pub(crate) mod quotas;
 pub(crate) mod removed_upload;
+pub(crate) mod retired_logs;
 mod uncertified_chain;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -175,7 +175,10 @@ impl Quotas {
                         result.is_ok()
                     }
                     RunStatus::Fork => true,
-                    RunStatus::Duplicate | RunStatus::Gap | RunStatus::Closed => false,
+                    RunStatus::Duplicate
+                    | RunStatus::Gap
+                    | RunStatus::Unknown
+                    | RunStatus::Closed => false,
                 };
             if is_selected {
                 selected_ends.insert(run.log, run.end);

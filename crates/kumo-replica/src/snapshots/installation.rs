@@ -19,7 +19,7 @@ use super::get_count;
 
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
-    replication::forks::record_skipped_branches,
+    replication::{forks::record_skipped_branches, retired_logs::complete_snapshot_chain},
     snapshots::{candidates::Candidates, catalog::Catalog, download::Downloader},
 };
 
@@ -39,6 +39,8 @@ pub(crate) struct Installation {
     running: Option<(SharedSnapshot, SharedResult)>,
     /// The chain state of the fast-forward that is in progress.
     next_chain: Option<ChainState>,
+    /// Whether `next_chain` lacks the states of retired logs that this node has entries of.
+    awaits_logs: bool,
     /// The storage sequence of the records of skipped branches, which must be durable before a fast-forward.
     branch_sequence: u64,
     /// The checkpoint count of the last snapshot that this process installed.
@@ -64,6 +66,7 @@ impl Installation {
             view,
             running: None,
             next_chain: None,
+            awaits_logs: false,
             branch_sequence: 0,
             installed_count: 0,
             failure: None,
@@ -173,6 +176,7 @@ impl Installation {
             can_repair || self.is_view_behind() || self.view.get_status().needs_snapshot;
         self.failure.take_if(|_| !is_needed);
         if is_needed
+            && !(self.awaits_logs && self.is_view_behind())
             && (self.failure.as_ref()).is_none_or(|failure| context.env.is_due(failure.retry_at))
             && !self.is_waiting_for_replay(&context.storage, &mut context.env)
             && get_count(&snapshot) >= context.storage.history().get_first_index()
@@ -202,6 +206,7 @@ impl Installation {
     ) -> Result<(), StoreError> {
         if let Some(chain) = &self.next_chain
             && chain.checkpoint_count() > storage.checkpoint_count()
+            && !self.awaits_logs
             && self.is_view_at(chain.checkpoint_count())
             && storage.durable_sequence() >= self.branch_sequence
         {
@@ -220,10 +225,15 @@ impl Installation {
         if let Some(target) = target.filter(|_| self.next_chain.is_none()) {
             let chain = catalog.store().read_chain_state(&target.manifest)?;
             storage.check_fast_forward(&chain)?;
-            if record_skipped_branches(storage, &self.view, env, &chain)? {
+            (self.next_chain, self.awaits_logs) = (Some(chain), true);
+        }
+        if let Some(chain) = self.next_chain.as_mut().filter(|_| self.awaits_logs)
+            && complete_snapshot_chain(storage, env, chain)?
+        {
+            if record_skipped_branches(storage, &self.view, env, chain)? {
                 self.branch_sequence = storage.sequence();
             }
-            self.next_chain = Some(chain);
+            self.awaits_logs = false;
         }
         Ok(())
     }

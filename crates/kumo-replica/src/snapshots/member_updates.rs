@@ -81,6 +81,8 @@ pub(crate) struct MemberUpdates {
     effect_count: Option<u64>,
     /// The checkpoint count of the stored snapshot that awaits installation, and the other keys that it removes.
     snapshot_removals: Option<(u64, BTreeSet<PublicKey>)>,
+    /// The members of that snapshot if it lacks retired logs, about which this node may have to ask them first.
+    snapshot_members: BTreeSet<PublicKey>,
     /// The removals that an earlier process knew, and that follow the chain and `received`.
     stored_removals: BTreeSet<PublicKey>,
     /// Whether this node is the only confirmer of its chain, and is not current or not readable.
@@ -133,8 +135,18 @@ impl MemberUpdates {
                 removed.map(|member| member.key).collect(),
             )
         });
+        let members = chain
+            .filter(|chain| chain.horizon() > 0)
+            .into_iter()
+            .flat_map(|chain| chain.membership().members());
+        let previous_members = std::mem::replace(
+            &mut self.snapshot_members,
+            members.map(|member| member.key).collect(),
+        );
         let previous = std::mem::replace(&mut self.snapshot_removals, removals);
-        if (previous.iter().chain(&self.snapshot_removals)).any(|(_, keys)| !keys.is_empty()) {
+        if previous_members != self.snapshot_members
+            || (previous.iter().chain(&self.snapshot_removals)).any(|(_, keys)| !keys.is_empty())
+        {
             env.emit_event(Event::MembersChanged);
         }
     }
@@ -180,6 +192,7 @@ impl MemberUpdates {
             Some((update, _)) if update.removed.contains(key) => Access::Removed,
             Some((update, _)) if update.added.contains(key) => Access::Member,
             _ => match Access::of(chain.map(ChainState::membership), key) {
+                Access::Unknown if self.snapshot_members.contains(key) => Access::Member,
                 Access::Unknown if self.proofs.get_proven_keys().contains(key) => Access::Member,
                 access => access,
             },
@@ -217,7 +230,11 @@ impl MemberUpdates {
         self.store_removals(context);
         let chain = context.storage.chain();
         let mut set = collect_members(chain);
-        let proven_keys = self.proofs.get_proven_keys().iter();
+        let proven_keys = self
+            .proofs
+            .get_proven_keys()
+            .iter()
+            .chain(&self.snapshot_members);
         set.members
             .extend(proven_keys.filter(|key| self.get_access(Some(chain), key) == Access::Member));
         if let Some((update, confirmers)) = &self.received {

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use kumo_chain::ChainState;
+use kumo_chain::{ChainState, KnownLogs};
 use kumo_log::{DecodeError, EntryId, LogId, PublicKey, codec};
 use kumo_order::{order_checkpoint, recovery::ChainPosition};
 use kumo_store::HistoryReader;
@@ -89,8 +89,8 @@ pub(crate) struct OutcomeRepair {
     view: ViewHandle,
     /// The next entry to check, while a scan is in progress.
     cursor: Option<EntryId>,
-    /// The view's store generation, and whether the node was a confirmer, when the last scan began.
-    scanned_state: Option<(u64, bool)>,
+    /// The view's store generation and known logs, and whether the node was a confirmer, when the last scan began.
+    scanned_state: Option<(u64, KnownLogs, bool)>,
     /// Whether the last scan began on a candidate with all history, and so covers every log.
     is_candidate_scan: bool,
     is_scanning: bool,
@@ -221,7 +221,7 @@ impl OutcomeRepair {
         let state = self
             .view
             .get_store_generation()
-            .map(|generation| (generation, is_confirmer));
+            .map(|generation| (generation, self.view.get_known_logs(), is_confirmer));
         let is_candidate =
             !is_confirmer && is_complete_candidate(&context.storage, catalog, &context.env);
         let was_candidate = std::mem::replace(&mut self.is_candidate_scan, is_candidate);

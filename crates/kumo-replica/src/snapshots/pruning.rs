@@ -15,7 +15,10 @@ use super::get_count;
 use crate::{
     SnapshotConfig,
     context::{Context, environment::Environment, storage::ChainStorage},
-    replication::history_repair::{HistoryRepair, RequiredHistory},
+    replication::{
+        history_repair::{HistoryRepair, RequiredHistory},
+        retired_logs::forget_pruned_logs,
+    },
     snapshots::catalog::Catalog,
 };
 
@@ -116,7 +119,7 @@ impl Pruning {
             view.prune_outcomes(position, context.env.key());
             self.pruned_length = position;
         }
-        Ok(())
+        forget_pruned_logs(context)
     }
 }
 

@@ -106,8 +106,10 @@ impl Checker {
             );
             self.extend_chain(&record)?;
         }
+        let expected = &self.models[count as usize].chain;
+        check_retired_logs(chain, expected)?;
         ensure!(
-            chain == &self.models[count as usize].chain,
+            chain.without_retired_logs() == expected.without_retired_logs(),
             StablePrefix,
             "the first {count} checkpoints differ from those confirmed earlier"
         );
@@ -124,6 +126,7 @@ impl Checker {
         allowance: &StagedAllowance<'_>,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
+        check_retired_logs(latest.chain(), &model.chain)?;
         check_rows(confirmed, &model)?;
         model.revocation = self.check_revocation(latest, allowance.key)?;
         self.check_rejections(latest, &mut model)?;
@@ -145,7 +148,8 @@ impl Checker {
             false => vec![&model.chain],
         };
         let losing_lengths = (allowance.branches).compute_losing_lengths(&chains);
-        let staged_ids = allowance.find_staged_entries(&model.chain, losing_lengths, &entries);
+        // A lost dependency may be in a retired log that the node has yet to look up.
+        let staged_ids = allowance.find_staged_entries(latest.chain(), losing_lengths, &entries);
         // The view supplies only the order among its node's own staged logs, which `check_order` constrains.
         let find_rank = |entry: &ModelEntry| match entry.writer == allowance.key {
             true => latest.find_staged_rank(entry.id),
@@ -399,6 +403,31 @@ impl Checker {
         self.models.push(model);
         Ok(())
     }
+}
+
+/// What `chain` has of each log is a prefix of that log in the complete state `expected`, and all of it if it is known.
+fn check_retired_logs(chain: &ChainState, expected: &ChainState) -> Result<(), Violation> {
+    for (log, state) in expected.logs() {
+        let actual = chain.logs().get(log);
+        let is_valid = match chain.is_log_known(log, kumo_chain::get_birth_count(&state.header)) {
+            true => actual == Some(state),
+            false => chain.get_log_length(log) <= state.length,
+        };
+        ensure!(
+            is_valid,
+            StablePrefix,
+            "log {log} has the state {actual:?}, expected {state:?}"
+        );
+    }
+    ensure!(
+        chain
+            .logs()
+            .keys()
+            .all(|log| expected.logs().contains_key(log)),
+        StablePrefix,
+        "a chain has a log that is not confirmed"
+    );
+    Ok(())
 }
 
 fn log_item(item: &HistoryItem) {

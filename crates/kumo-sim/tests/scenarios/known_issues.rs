@@ -1,11 +1,11 @@
 //! Promises that do not hold yet. Each `known_issue_*` test fails at its last assertion.
 
-use kumo_chain::{Role, UNPLANNED_CONFIRMER_COUNT};
+use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
 use kumo_replica::RequestError;
 use kumo_sim::{Cluster, ClusterConfig, Property, Violation, WriteState};
 
 use crate::history_repair::FIRST_SEGMENT;
-use crate::snapshots::{create_config, write_history};
+
 use crate::support::*;
 
 fn run_scenario(
@@ -27,25 +27,6 @@ fn known_issue_an_offline_device_sends_entries_to_a_removed_one() {
             find_receipt(cluster, 2, write),
             None,
             "the removed device received a new entry"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the chain keeps a log for each restart")]
-fn known_issue_the_chain_state_grows_with_each_restart_of_a_writer() {
-    const RESTART_COUNT: usize = 50;
-    run_scenario(start_cluster_with(create_config(1)), |cluster| {
-        for _ in 0..RESTART_COUNT {
-            restart_node(cluster, 3, false)?;
-            confirm_write(cluster, 3)?;
-        }
-        confirm_roles(cluster, 0, &[(3, &[Role::Reader])])?;
-        write_history(cluster, 40)?;
-        assert!(
-            cluster.chain().logs().len() < RESTART_COUNT,
-            "the chain keeps a log for each restart"
         );
         Ok(())
     });

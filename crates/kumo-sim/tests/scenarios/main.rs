@@ -36,6 +36,7 @@ mod replication;
 mod restart;
 mod restore_detection;
 mod restored_state;
+mod retired_logs;
 mod retries;
 mod slow_leader;
 mod snapshot_rows;

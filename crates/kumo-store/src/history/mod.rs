@@ -139,6 +139,23 @@ impl History {
         Ok(())
     }
 
+    /// Replaces the chain by an equal one that has fewer retired logs. The next segment starts with it.
+    pub fn set_smaller_chain(&mut self, chain: ChainState) {
+        self.chain = Some(chain);
+    }
+
+    /// Durably replaces the chain by an equal one that knows more logs.
+    pub fn store_larger_chain(&mut self, chain: ChainState) -> Result<(), StoreError> {
+        self.prepared_segment = None;
+        self.restart_at(chain)?;
+        let file = self
+            .get_active()
+            .map(|(_, active)| SyncTarget::File(active.file.clone()));
+        (file.into_iter().chain([SyncTarget::Directory(DIRECTORY)]))
+            .try_for_each(|target| target.sync(&*self.reader.file_system))
+            .map_err(StoreError::into_stopped)
+    }
+
     /// Verifies consecutive `records` that end where a stored checkpoint begins.
     pub fn begin_backfill(&mut self, records: &[HistoryRecord]) -> Result<BackfillJob, StoreError> {
         self.begin_backfill_with_hash(records, None)

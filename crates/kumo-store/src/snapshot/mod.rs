@@ -236,8 +236,7 @@ impl SnapshotStore {
         for hash in &manifest.state_chunks {
             bytes.extend(self.read_chunk(hash)?.columns.concat());
         }
-        let chain: ChainState =
-            codec::decode_within("chain state", &bytes, codec::MemoryLimit::Unlimited)?;
+        let chain = ChainState::decode_pieces(&bytes)?;
         match chain.checkpoint_count() == manifest.checkpoint_count {
             true => Ok(chain),
             false => Err(DecodeError::Invalid("checkpoint_count of a snapshot").into()),

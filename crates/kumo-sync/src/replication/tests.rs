@@ -198,6 +198,24 @@ fn an_uplink_carries_a_batch_before_the_request_and_no_entry_twice() {
 }
 
 #[test]
+fn a_run_after_a_gap_leaves_no_offer_of_the_entries_that_its_sender_lacks() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.nodes[1].logs.0.insert(LOG, 2);
+    network.run_until_idle();
+    let batch = codec::encode(&LogRange {
+        log: LOG,
+        indexes: 9..10,
+    });
+    network.nodes[0].handle_message(network.now, LinkId(1), Message::Batch(batch.into()));
+    network.run_until_idle();
+    assert!(
+        !network.nodes[0]
+            .exchange
+            .is_offered(kumo_log::EntryId { log: LOG, index: 2 })
+    );
+}
+
+#[test]
 fn a_refused_early_batch_is_requested_again() {
     let mut network = Network::new(2, &[(1, 0)]);
     network.nodes[0].batches_to_refuse = 1;

@@ -248,8 +248,10 @@ impl ViewWorker {
                 let logs = published.chain().logs();
                 let is_kept = |log: &_| {
                     logs.get(log)
-                        .is_none_or(|state| state.header.writer == kept_writer)
+                        .is_some_and(|state| state.header.writer == kept_writer)
                 };
+                // The imported outcomes of later entries have logs that this chain lacks.
+                let position = position.min(published.chain().confirmed_length());
                 let layer =
                     receipt_index::prune_rows(&self.confirmed.build_stack(), position, is_kept)?;
                 self.confirmed.push_local_rows(layer);

@@ -29,10 +29,11 @@ impl Benchmark<'_> {
         );
         let line =
             json!({"type": "kv.put", "key": "started", "value": client.get_name()}).to_string();
+        let checkpoint_count = client.get_status().await?.checkpoint_count;
         let mut builder = EntriesBuilder::default();
         builder.push(&EntryFields {
             timestamp_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as i64 * 1_000,
-            checkpoint_count: client.get_status().await?.checkpoint_count,
+            checkpoint_count,
             heads: &[],
             payload: Payload::Operation {
                 bytes: &kumo_ledger::parse_operation(line.as_bytes())?,
@@ -43,9 +44,13 @@ impl Benchmark<'_> {
         let (entries, mut runs, mut ids) = (builder.finish(), Vec::new(), Vec::new());
         for _ in 0..log_count {
             let keypair = self.cluster.get_nodes()[node].keypair.clone();
-            let run = LogWriter::new(keypair, database, kumo_node::generate_random_bytes())
-                .append(&entries)
-                .swap_remove(0);
+            let run = LogWriter::new(
+                keypair,
+                database,
+                kumo_chain::set_birth_count(kumo_node::generate_random_bytes(), checkpoint_count),
+            )
+            .append(&entries)
+            .swap_remove(0);
             ids.push(self.saved.record(
                 client.get_name(),
                 &run.slice.get_id(0).to_string(),

@@ -96,7 +96,10 @@ pub(super) fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage,
         .logs()
         .values()
         .filter(|log| log.header.writer == member);
-    page.next_end_index = logs.map(|log| log.checkpoint_index + 1).max().unwrap_or(0);
+    page.next_end_index = logs.map(|log| log.checkpoint_index + 1).fold(
+        chain.logs_known_from().min(chain.checkpoint_count()),
+        u64::max,
+    );
     Ok(page)
 }
 
@@ -118,6 +121,13 @@ pub(super) fn scan_history(
     let (mut page, mut entry_count) = (TagPage::default(), 0);
     for index in (0..request.end_index).rev().take(MAX_PAGE_CHECKPOINTS) {
         let (checkpoint, _) = history.read_header(index)?;
+        if checkpoint
+            .logs
+            .iter()
+            .any(|update| !chain.logs().contains_key(&update.log))
+        {
+            return Err(ViewError::Pruned(format!("a log of checkpoint {index}")));
+        }
         if checkpoint.confirmed_length < request.min_position {
             page.next_end_index = 0;
             break;

@@ -116,7 +116,9 @@ impl EntryExchange {
                 .filter(|_| request.is_offered_again)
                 .map(|state| state.offer.clone());
             let mut indexes = ranges.remove(&log).or(offer).unwrap_or_default();
-            if let Some(state) = session.logs.get(&log).filter(|_| !indexes.is_empty()) {
+            if let Some(state) = session.logs.get(&log).filter(|_| !indexes.is_empty())
+                && (request.is_offered_again || state.offer.end > request.end)
+            {
                 // A `Have` on the control lane can overtake this message.
                 indexes.end = indexes.end.max(state.offer.end);
             }

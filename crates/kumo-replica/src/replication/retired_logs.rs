@@ -1,0 +1,452 @@
+//! Forgets retired logs with the history that has them, and recovers them from the history or from a confirmer.
+//!
+//! No timer here decides whether an entry is stored: that needs its log to be known. See `journal/retired-logs.md`.
+
+mod lookup;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kumo_chain::{ChainState, LogScan, get_birth_count};
+use kumo_log::{EntryId, LogId, batch::RunInfo, codec};
+use kumo_order::{RunStatus, recovery::ChainPosition};
+use kumo_store::StoreError;
+use kumo_sync::{
+    fetch::{Backoff, RequestTracker, SourceSelector},
+    replication::EntryExchange,
+};
+
+use self::lookup::{LogRequest, LogStates, MAX_REQUESTED_LOGS};
+use crate::{
+    context::{
+        Context,
+        environment::Environment,
+        event::Event,
+        jobs::{ComponentOutput, JobOutput},
+        records::RecordKind,
+        storage::ChainStorage,
+    },
+    rpc::{Call, Destination, Responder, send_request},
+};
+
+/// The time between two searches for unknown logs.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay before a request is repeated, unless its response has made a log known.
+const REQUEST_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
+/// The delay before a history with a gap, which may still be shrinking, is scanned.
+const SCAN_DELAY: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(24 * 3600));
+/// The most requests of peers that wait for a job.
+const MAX_PENDING_REPLIES: usize = 64;
+
+/// What a job of [`RetiredLogs`] computed.
+pub(crate) enum RetiredLogsJobOutput {
+    Scan(LogScan),
+    Reply(Responder<LogRequest>, Option<LogStates>),
+}
+
+#[derive(Default)]
+pub(crate) struct RetiredLogs {
+    search_at: Duration,
+    /// The unknown logs that staged entries or offers lacked at the last search. Most arrive before the next one.
+    missing_logs: BTreeSet<LogId>,
+    request: RequestTracker,
+    /// The number of logs whose entries waited for a confirmer at the last search.
+    blocked_log_count: usize,
+    /// The first index of the history, when its next scan is due, and the number of earlier ones.
+    next_scan: Option<(u64, Duration, u32)>,
+    is_scanning: bool,
+    pending_reply_count: usize,
+}
+
+fn get_position(chain: &ChainState) -> ChainPosition {
+    ChainPosition {
+        checkpoint_count: chain.checkpoint_count(),
+        last_hash: chain.last_hash(),
+    }
+}
+
+fn start_job(env: &mut Environment, work: impl FnOnce() -> RetiredLogsJobOutput + Send + 'static) {
+    env.start_job(|| JobOutput::RetiredLogs(ComponentOutput::new(work())));
+}
+
+/// Has a confirmer asked about the unknown logs of `runs`. Returns one of them.
+pub(crate) fn record_unknown_logs(storage: &mut ChainStorage, runs: &[RunInfo]) -> Option<LogId> {
+    let mut last_log = None;
+    for run in runs {
+        let birth_count = get_birth_count(&run.header);
+        if !storage.chain().is_log_known(&run.log, birth_count)
+            && storage.graph().classify(run) == RunStatus::Unknown
+        {
+            last_log = Some(run.log);
+            if storage.unknown_logs.len() < MAX_REQUESTED_LOGS {
+                storage.unknown_logs.insert(run.log, birth_count);
+            }
+        }
+    }
+    last_log
+}
+
+/// The stored responses for the snapshot at `position`.
+fn read_snapshot_logs(storage: &ChainStorage, position: ChainPosition) -> LogStates {
+    let record = RecordKind::SnapshotLogs.read::<(ChainPosition, LogStates)>(storage, &[]);
+    record
+        .filter(|(stored, _)| *stored == position)
+        .map_or(Vec::new(), |(_, states)| states)
+}
+
+/// Adds this node's retired logs to the `chain` of a snapshot, and returns whether that can be installed. From then
+/// on, storage takes no entry of a log that `chain` does not know.
+pub(crate) fn complete_snapshot_chain(
+    storage: &mut ChainStorage,
+    env: &Environment,
+    chain: &mut ChainState,
+) -> Result<bool, StoreError> {
+    let horizon = chain.horizon();
+    if horizon > storage.checkpoint_count() {
+        chain.add_known_logs(
+            chain.checkpoint_count(),
+            &read_snapshot_logs(storage, get_position(chain)),
+        );
+        if !storage.list_blocking_logs(chain).is_empty() {
+            return Ok(false);
+        }
+        RecordKind::MissingOwnLogs.set_present(storage, true)?;
+        storage.forget_logs(horizon, env.key())?;
+    }
+    chain.inherit_logs(storage.chain());
+    Ok(true)
+}
+
+impl RetiredLogs {
+    pub fn describe_problem(&self) -> Option<String> {
+        let log_count = self.blocked_log_count;
+        (log_count > 0 && self.request.failure_count() > 0).then(|| {
+            format!("entries of {log_count} old logs wait until a hub says which of them are confirmed; connect this node to a hub that has all history")
+        })
+    }
+
+    /// `next_chain` is that of the snapshot that awaits installation.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        exchange: &EntryExchange,
+        next_chain: Option<&ChainState>,
+    ) {
+        if next_chain.is_none() {
+            self.scan_history(context);
+        }
+        if next_chain
+            .unwrap_or(context.storage.chain())
+            .logs_known_from()
+            == 0
+        {
+            return self.blocked_log_count = 0;
+        }
+        if !context.env.is_due(self.search_at) {
+            return;
+        }
+        self.search_at = context.env.now() + SEARCH_INTERVAL;
+        let request = match next_chain {
+            Some(chain) => build_snapshot_request(&context.storage, chain),
+            None => self.build_request(context, exchange),
+        };
+        self.blocked_log_count = request.logs.values().flatten().count();
+        let is_needed = !request.logs.is_empty() || request.includes_own_logs;
+        if is_needed || !self.missing_logs.is_empty() {
+            context.env.wake_at(self.search_at);
+        }
+        match is_needed {
+            true => self.send_log_request(context, next_chain, &request),
+            false => self.request = RequestTracker::default(),
+        }
+    }
+
+    fn build_request(
+        &mut self,
+        Context { storage, peers, .. }: &mut Context,
+        exchange: &EntryExchange,
+    ) -> LogRequest {
+        let chain = storage.chain().clone();
+        let is_unknown = |(log, birth_count): &(LogId, u64)| !chain.is_log_known(log, *birth_count);
+        storage
+            .unknown_logs
+            .retain(|log, birth_count| is_unknown(&(*log, *birth_count)));
+        let graph = storage.graph();
+        let offers = peers
+            .iter()
+            .flat_map(|(link, _)| exchange.iter_offers(link));
+        let gaps = offers.filter_map(|offer| {
+            let id = EntryId {
+                log: offer.log,
+                index: graph.get_stored_length(&offer.log),
+            };
+            (id.index < offer.length).then_some(id)
+        });
+        let missing_ids = graph.iter_missing_entries().map(|(_, id)| id).chain(gaps);
+        let missing_logs = missing_ids
+            .filter(|id| is_unknown(&(id.log, 0)) && !exchange.is_offered(*id))
+            .map(|id| id.log);
+        let earlier_logs = std::mem::replace(&mut self.missing_logs, missing_logs.collect());
+        let logs = storage
+            .list_open_logs()
+            .into_iter()
+            .filter(is_unknown)
+            .chain(storage.unknown_logs.clone());
+        let logs = logs.map(|(log, birth_count)| (log, Some(birth_count)));
+        let missing_logs = earlier_logs
+            .intersection(&self.missing_logs)
+            .take(MAX_REQUESTED_LOGS / 2)
+            .map(|log| (*log, None));
+        LogRequest {
+            position: get_position(&chain),
+            logs: missing_logs.chain(logs).take(MAX_REQUESTED_LOGS).collect(),
+            includes_own_logs: RecordKind::MissingOwnLogs.is_present(storage),
+        }
+    }
+
+    /// Asks the linked confirmers in turn, or else the route to them.
+    fn send_log_request(
+        &mut self,
+        Context {
+            storage,
+            peers,
+            env,
+        }: &mut Context,
+        next_chain: Option<&ChainState>,
+        request: &LogRequest,
+    ) {
+        if (self.request.get_deadline(peers, REQUEST_TIMEOUT))
+            .is_some_and(|deadline| !env.is_due(deadline))
+        {
+            return;
+        }
+        self.request.fail_request();
+        let later_confirmers = next_chain
+            .unwrap_or(storage.chain())
+            .confirmers()
+            .keys
+            .clone();
+        let sources = peers
+            .iter()
+            .filter(|(link, peer)| later_confirmers.contains(&peer.key) || peers.is_upward(*link));
+        match SourceSelector::new(peers, sources.map(|(link, _)| link)).select_next(&self.request) {
+            Some(link) => {
+                self.request.start_request(env.now(), link);
+                send_request(
+                    env,
+                    Destination::ConfirmerBehind {
+                        link,
+                        later_confirmers,
+                    },
+                    request,
+                );
+            }
+            None if self.request.failure_count() == 0 => self.request.record_failure(),
+            None => {}
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        (request, states): (LogRequest, LogStates),
+        context: &mut Context,
+        next_chain: Option<&ChainState>,
+    ) {
+        let result = match next_chain {
+            Some(chain) if get_position(chain) == request.position => {
+                store_snapshot_logs(&mut context.storage, chain, states)
+            }
+            Some(_) => Ok(false),
+            None => store_logs(context, &request, states),
+        };
+        match result {
+            Ok(true) => (self.request, self.search_at) = Default::default(),
+            Ok(false) => {}
+            Err(error) => tracing::warn!("cannot store the states of retired logs: {error}"),
+        }
+    }
+
+    pub fn answer_request(
+        &mut self,
+        call: Call<LogRequest>,
+        Context { storage, env, .. }: &mut Context,
+    ) {
+        if !storage.is_confirmer(&env.key()) || self.pending_reply_count == MAX_PENDING_REPLIES {
+            return call.responder.send_failure(env);
+        }
+        self.pending_reply_count += 1;
+        let (chain, history) = (storage.chain().clone(), storage.history().clone());
+        start_job(env, move || {
+            RetiredLogsJobOutput::Reply(
+                call.responder,
+                call.request.find_states(call.sender, &chain, &history),
+            )
+        });
+    }
+
+    /// Starts reading the logs of the checkpoints that the node has fetched since it forgot or skipped them.
+    fn scan_history(&mut self, Context { storage, env, .. }: &mut Context) {
+        let known_from = storage.chain().logs_known_from();
+        let first_index = (1..=storage.checkpoint_count())
+            .contains(&known_from)
+            .then(|| storage.history().get_first_index());
+        let Some(first_index) = first_index.filter(|index| *index < known_from) else {
+            // A confirmer is about to fetch the history.
+            storage.has_unscanned_logs &=
+                known_from > 0 && RecordKind::DataLoss.is_present(storage);
+            return self.next_scan = None;
+        };
+        self.next_scan.take_if(|(index, ..)| *index != first_index);
+        let delay = SCAN_DELAY.compute_delay(0) * u32::from(first_index > 0);
+        let (_, scan_at, scan_count) =
+            self.next_scan
+                .get_or_insert((first_index, env.now() + delay, 0));
+        storage.has_unscanned_logs = *scan_count == 0 || self.is_scanning;
+        if self.is_scanning || !env.is_due(*scan_at) {
+            return;
+        }
+        (*scan_at, *scan_count) = (
+            env.now() + SCAN_DELAY.compute_delay(*scan_count),
+            *scan_count + 1,
+        );
+        self.is_scanning = true;
+        let (history, end) = (storage.history().clone(), storage.checkpoint_count());
+        start_job(env, move || {
+            let (mut scan, gaps) = (LogScan::default(), history.list_gaps());
+            let starts = [0].into_iter().chain(gaps.iter().map(|gap| gap.end));
+            let ranges = starts.zip(gaps.iter().map(|gap| gap.start).chain([end]));
+            for (checkpoint, _) in ranges
+                .flat_map(|(start, end)| start..end)
+                .flat_map(|index| history.read_header(index))
+            {
+                scan.add_checkpoint(&checkpoint);
+            }
+            RetiredLogsJobOutput::Scan(scan)
+        });
+    }
+
+    /// A scan is discarded while a snapshot awaits installation, which `has_next_chain` says.
+    pub fn finish_job(
+        &mut self,
+        Context { storage, env, .. }: &mut Context,
+        has_next_chain: bool,
+        output: RetiredLogsJobOutput,
+    ) {
+        match output {
+            RetiredLogsJobOutput::Scan(scan) => {
+                self.is_scanning = false;
+                if !has_next_chain
+                    && let Err(error) = storage.learn_logs(|chain| chain.add_scanned_logs(scan))
+                {
+                    tracing::warn!("cannot store the states of retired logs: {error}");
+                }
+                env.emit_event(Event::ChainChanged);
+            }
+            RetiredLogsJobOutput::Reply(responder, states) => {
+                self.pending_reply_count -= 1;
+                responder.send_result(env, states.as_ref());
+            }
+        }
+    }
+}
+
+/// The request for the logs that block the installation of `chain`.
+fn build_snapshot_request(storage: &ChainStorage, chain: &ChainState) -> LogRequest {
+    let logs = storage
+        .list_blocking_logs(chain)
+        .into_iter()
+        .take(MAX_REQUESTED_LOGS);
+    LogRequest {
+        position: get_position(chain),
+        logs: logs
+            .map(|(log, birth_count)| (log, Some(birth_count)))
+            .collect(),
+        includes_own_logs: false,
+    }
+}
+
+/// Adds `states` to the record for the snapshot with `chain`. Returns whether any is new.
+fn store_snapshot_logs(
+    storage: &mut ChainStorage,
+    chain: &ChainState,
+    mut states: LogStates,
+) -> Result<bool, StoreError> {
+    states.retain(|(log, _)| !chain.is_log_known(log, 0));
+    if states.is_empty() {
+        return Ok(false);
+    }
+    let position = get_position(chain);
+    states.extend(read_snapshot_logs(storage, position));
+    storage.put_record(
+        &RecordKind::SnapshotLogs.build_key(&[]),
+        codec::encode(&(position, states)),
+    )?;
+    // After a power loss, the installed view must not wait for a confirmer again.
+    storage.sync_now()?;
+    Ok(true)
+}
+
+/// Adds `states` to the chain. Returns whether any is new.
+fn store_logs(
+    Context { storage, env, .. }: &mut Context,
+    request: &LogRequest,
+    mut states: LogStates,
+) -> Result<bool, StoreError> {
+    let (chain, count) = (storage.chain(), request.position.checkpoint_count);
+    if !(chain.logs_known_from()..=chain.checkpoint_count()).contains(&count) {
+        return Ok(false);
+    }
+    // Learning rewrites the chain state, and a missing dependency gains nothing from being known to be unconfirmed.
+    states.retain(|(log, state)| {
+        !chain.is_log_known(log, 0)
+            && (state.is_some() || matches!(request.logs.get(log), Some(Some(_))))
+    });
+    if !states.is_empty() {
+        storage.learn_logs(|chain| chain.add_known_logs(count, &states))?;
+        env.emit_event(Event::ChainChanged);
+    }
+    storage
+        .unknown_logs
+        .retain(|log, _| !request.logs.contains_key(log));
+    if request.includes_own_logs {
+        RecordKind::SnapshotLogs.set_present(storage, false)?;
+        RecordKind::MissingOwnLogs.set_present(storage, false)?;
+    }
+    Ok(!states.is_empty())
+}
+
+/// Forgets the logs of a generation once it is retired and its history is pruned.
+pub(crate) fn forget_pruned_logs(
+    Context { storage, env, .. }: &mut Context,
+) -> Result<(), StoreError> {
+    let chain = storage.chain();
+    let count = chain.horizon().min(storage.history().get_first_index());
+    if count > chain.logs_known_from() {
+        storage.forget_logs(count, env.key())?;
+        env.emit_event(Event::ChainChanged);
+    }
+    Ok(())
+}
+
+/// Adds to `chain` the retired logs of `writer` that a `later` state with its `history` knows.
+pub(crate) fn add_writer_logs(
+    chain: &mut ChainState,
+    writer: kumo_log::PublicKey,
+    later: &ChainState,
+    history: &kumo_store::HistoryReader,
+) -> Option<()> {
+    let logs = later.logs().iter().filter(|(log, state)| {
+        state.header.writer == writer && !chain.is_log_known(log, get_birth_count(&state.header))
+    });
+    let request = LogRequest {
+        position: get_position(chain),
+        logs: logs.map(|(log, _)| (*log, None)).collect(),
+        includes_own_logs: false,
+    };
+    if !request.logs.is_empty() {
+        chain.add_known_logs(
+            chain.checkpoint_count(),
+            &request.find_states(writer, later, history)?,
+        );
+    }
+    Some(())
+}

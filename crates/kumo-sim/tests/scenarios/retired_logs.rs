@@ -1,0 +1,225 @@
+//! Logs that devices have forgotten.
+
+use kumo_chain::{ChainState, Change};
+use kumo_log::{Head, LogId, LogWriter};
+use kumo_sim::{Cluster, NodeId, Violation, WriteId, WriteState};
+
+use crate::snapshots::{create_config, write_history};
+use crate::support::*;
+
+const HUB: NodeId = 0;
+/// A device that restarts often, one that is away meanwhile, and one that joins it.
+const BUSY: NodeId = 3;
+const LATE: NodeId = 4;
+const RELAY: NodeId = 5;
+const GENERATION_LOG_COUNT: u64 = 2;
+
+fn start_with_short_generations() -> Result<Cluster, Violation> {
+    start_with_config(create_config(3))
+}
+
+fn start_with_config(config: kumo_sim::ClusterConfig) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster_with(config)?;
+    let change = cluster.change_membership(
+        HUB,
+        vec![Change::SetGenerationLogCount(GENERATION_LOG_COUNT)],
+    )?;
+    wait_until_confirmed(&mut cluster, change)?;
+    cluster.converge()?;
+    Ok(cluster)
+}
+
+/// Retires every log so far, and certifies a snapshot without them.
+fn retire_logs(cluster: &mut Cluster) -> TestResult {
+    let count = cluster.chain().checkpoint_count();
+    while cluster.chain().horizon() <= count {
+        restart_node(cluster, BUSY, false)?;
+        confirm_write(cluster, BUSY)?;
+    }
+    write_history(cluster, 40)?;
+    run_seconds(cluster, 5)
+}
+
+/// Gives `node` only the newest snapshot.
+fn wipe_node(cluster: &mut Cluster, node: NodeId) -> TestResult {
+    cluster.wipe_disk(node);
+    cluster.start_node(node)?;
+    wait_until_readable(cluster, node)?;
+    run_seconds(cluster, 30)
+}
+
+fn get_chain(cluster: &Cluster, node: NodeId) -> &ChainState {
+    cluster.get_storage(node).unwrap().chain().unwrap()
+}
+
+fn get_log(cluster: &Cluster, write: WriteId) -> LogId {
+    match cluster.get_write_state(write) {
+        WriteState::Saved(id) => id.log,
+        state => panic!("{write:?} is {state:?}"),
+    }
+}
+
+fn open_log(cluster: &Cluster, nonce: u8) -> LogWriter {
+    LogWriter::new(
+        cluster.get_keypair(LATE).clone(),
+        *cluster.chain().database(),
+        kumo_chain::set_birth_count([nonce; 16], cluster.chain().next_birth_count()),
+    )
+}
+
+#[test]
+fn the_logs_of_a_device_and_of_a_snapshot_do_not_grow_with_restarts() -> TestResult {
+    const RESTART_COUNT: usize = 50;
+    let cluster = &mut start_with_short_generations()?;
+    for _ in 0..RESTART_COUNT {
+        restart_node(cluster, BUSY, false)?;
+        confirm_write(cluster, BUSY)?;
+    }
+    write_history(cluster, 80)?;
+    finish_scenario(cluster)?;
+    assert!(get_chain(cluster, HUB).logs().len() > RESTART_COUNT);
+    for chain in [
+        get_chain(cluster, RELAY),
+        &cluster.chain().without_retired_logs(),
+    ] {
+        assert!(chain.logs().len() < 10, "{} logs", chain.logs().len());
+    }
+    Ok(())
+}
+
+#[test]
+fn the_confirmed_and_the_late_entries_of_a_restored_device_each_appear_once() -> TestResult {
+    let cluster = &mut start_with_short_generations()?;
+    // The hubs confirm the first write, and the device does not learn that.
+    (0..3).for_each(|hub| cluster.stall_bulk_lane(hub));
+    let first_write = save_operations(cluster, LATE, &[format_stock_operation("receive", 1)])?;
+    run_seconds(cluster, 1)?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[LATE]);
+    let late_write = save_operations(cluster, LATE, &[format_stock_operation("receive", 10)])?;
+    wait_until_confirmed(cluster, first_write)?;
+    assert!(
+        !find_receipt(cluster, LATE, first_write)
+            .unwrap()
+            .is_confirmed
+    );
+    let backup = cluster.back_up_disk(LATE);
+    for _ in 0..2 {
+        retire_logs(cluster)?;
+        cluster.restore_disk(LATE, &backup);
+        finish_scenario(cluster)?;
+        assert!(cluster.is_confirmed(late_write));
+        assert_eq!(
+            [HUB, LATE, RELAY].map(|node| sum_stock(cluster, node, "north")),
+            [11; 3]
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_device_takes_the_entries_of_a_retired_log_only_after_asking_a_hub() -> TestResult {
+    let cluster = &mut start_with_short_generations()?;
+    let mut log = open_log(cluster, 1);
+    let batches = [b"old", b"new"].map(|bytes| sign_operation(&mut log, &[], bytes));
+    assert_eq!(cluster.import_batch(HUB, &batches[0])?, Ok(()));
+    run_seconds(cluster, 2)?;
+    retire_logs(cluster)?;
+    wipe_node(cluster, RELAY)?;
+    let error = cluster.import_batch(RELAY, &batches[0])?.unwrap_err();
+    assert!(error.to_string().contains("only a hub knows"), "{error}");
+    run_seconds(cluster, 5)?;
+    for batch in &batches {
+        assert_eq!(cluster.import_batch(RELAY, batch)?, Ok(()));
+    }
+    finish_scenario(cluster)?;
+    assert_eq!(get_chain(cluster, BUSY).get_log_length(&log.head().log), 2);
+    Ok(())
+}
+
+#[test]
+fn an_entry_that_depends_on_a_retired_log_is_confirmed() -> TestResult {
+    let cluster = &mut start_with_short_generations()?;
+    let write = confirm_write(cluster, BUSY)?;
+    retire_logs(cluster)?;
+    wipe_node(cluster, RELAY)?;
+    let (mut log, head) = (
+        open_log(cluster, 1),
+        Head {
+            log: get_log(cluster, write),
+            length: 1,
+        },
+    );
+    assert_eq!(get_chain(cluster, RELAY).get_log_length(&head.log), 0);
+    assert_eq!(
+        cluster.import_batch(RELAY, &sign_operation(&mut log, &[head], b""))?,
+        Ok(())
+    );
+    run_seconds(cluster, 10)?;
+    assert_eq!(cluster.chain().get_log_length(&log.head().log), 1);
+    finish_scenario(cluster)
+}
+
+#[test]
+fn wiped_hubs_resolve_the_receipts_and_catch_a_fork_of_a_retired_log() -> TestResult {
+    let cluster = &mut start_with_short_generations()?;
+    let write = confirm_write(cluster, BUSY)?;
+    let log = open_log(cluster, 1);
+    let branches = [b"first", b"other"].map(|bytes| sign_operation(&mut log.clone(), &[], bytes));
+    assert_eq!(cluster.import_batch(HUB, &branches[0])?, Ok(()));
+    run_seconds(cluster, 2)?;
+    let receipt = find_receipt(cluster, HUB, write);
+    retire_logs(cluster)?;
+    for hub in 0..3 {
+        wipe_node(cluster, hub)?;
+        cluster.converge()?;
+        assert_eq!(find_receipt(cluster, hub, write), receipt);
+    }
+    assert_eq!(cluster.import_batch(HUB, &branches[1])?, Ok(()));
+    cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(LATE))?;
+    finish_scenario(cluster)?;
+    let state = get_chain(cluster, RELAY).logs()[&log.head().log];
+    assert_eq!((state.is_closed, state.length), (true, 1));
+    Ok(())
+}
+
+#[test]
+fn a_device_asks_a_hub_that_only_the_snapshot_names() -> TestResult {
+    let mut config = kumo_sim::ClusterConfig {
+        spare_count: 1,
+        ..create_config(2)
+    };
+    config.network.lateral_probability = 1.0;
+    let (cluster, new_hub) = (&mut start_with_config(config)?, RELAY);
+    cluster.isolate_nodes(&[LATE]);
+    let write = save_operations(cluster, LATE, &[PUT])?;
+    let roles = [
+        (new_hub, CONFIRMER_ROLES),
+        (0, ADMIN_ROLES),
+        (1, ADMIN_ROLES),
+        (2, ADMIN_ROLES),
+    ];
+    confirm_roles(cluster, HUB, &roles)?;
+    retire_logs(cluster)?;
+    (0..=BUSY).for_each(|node| cluster.stop_node(node, false));
+    cluster.heal_network();
+    wait_until_confirmed(cluster, write)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_chain(cluster, LATE).checkpoint_count() == cluster.chain().checkpoint_count()
+    })?;
+    finish_scenario(cluster)
+}
+
+#[test]
+fn a_wiped_hub_installs_a_snapshot_without_another_hub() -> TestResult {
+    let cluster = &mut start_with_short_generations()?;
+    retire_logs(cluster)?;
+    wipe_node(cluster, RELAY)?;
+    (0..RELAY).for_each(|node| cluster.stop_node(node, false));
+    cluster.wipe_disk(HUB);
+    cluster.start_node(HUB)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, HUB).checkpoint_count == cluster.chain().checkpoint_count()
+    })?;
+    finish_scenario(cluster)
+}
