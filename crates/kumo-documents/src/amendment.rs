@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use kumo_ledger::audit::CardLine;
-use kumo_ledger::query;
+use kumo_ledger::query::{self, ShipmentItem};
 use kumo_log::{EntryId, Payload};
 use kumo_view::ViewReader;
 use serde::{Deserialize, Serialize};
@@ -132,19 +132,24 @@ impl Amendment {
             .map(str::to_owned)
     }
 
-    fn read_transit_quantity(&mut self, reader: &ViewReader) -> Result<Option<u64>> {
+    /// The quantity is negative if the receipts expected more than is dispatched.
+    fn read_transit_quantity(&mut self, reader: &ViewReader) -> Result<Option<i64>> {
         let Some(name) = self.get_dispatch_name() else {
             return Ok(None);
         };
-        let (line, shipments) = (&*self.get_line(), query::get_shipments(reader, &name)?);
-        let open_lines = shipments.iter().flat_map(|shipment| &shipment.lines);
-        Ok(Some(
-            open_lines
-                .filter(|open| {
-                    open.item == get_text(line, "item") && open.lot == get_text(line, "lot")
+        let line = &*self.get_line();
+        let sum_lines = |shipments: Vec<ShipmentItem>| {
+            let lines = shipments.into_iter().flat_map(|shipment| shipment.lines);
+            lines
+                .filter(|other| {
+                    other.item == get_text(line, "item") && other.lot == get_text(line, "lot")
                 })
-                .map(|open| open.quantity)
-                .sum(),
+                .map(|other| other.quantity as i64)
+                .sum::<i64>()
+        };
+        Ok(Some(
+            sum_lines(query::get_shipments(reader, &name)?)
+                - sum_lines(query::get_early_receipts(reader, &name)?),
         ))
     }
 
@@ -173,12 +178,15 @@ impl Amendment {
         };
         let old_quantity = line[field].as_i64().unwrap_or(0);
         let change = quantity as i64 - old_quantity.abs();
-        ensure!(change != 0, "the entry already has the quantity {quantity}");
+        ensure!(
+            change != 0 || transit_quantity.is_some_and(|quantity| quantity < 0),
+            "the entry already has the quantity {quantity}"
+        );
         line[field] = (if old_quantity < 0 { -1 } else { 1 } * quantity as i64).into();
         let [item, lot] = ["item", "lot"].map(|field| Some(get_text(line, field).to_owned()));
         let mut operations = self.into_operations();
         if let Some(open_quantity) = transit_quantity
-            .filter(|&open_quantity| open_quantity == 0 || open_quantity as i64 + change < 0)
+            .filter(|&open_quantity| open_quantity == 0 || open_quantity + change < 0)
         {
             let is_receipt = |line: &&CardLine| {
                 RECEIPT_TYPES.contains(&&*line.operation_type)
@@ -200,9 +208,8 @@ impl Amendment {
                     lot,
                 },
             )?;
-            let expected = receipt.get_line()["expected"].as_i64().unwrap_or(0)
-                + open_quantity as i64
-                + change;
+            let expected =
+                receipt.get_line()["expected"].as_i64().unwrap_or(0) + open_quantity + change;
             ensure!(
                 expected >= 0,
                 "the goods were received in several entries; reverse {} first",

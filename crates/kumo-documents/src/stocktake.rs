@@ -179,7 +179,8 @@ pub fn build_sheet(rows: &dyn Rows, site: &str, now: Timestamp) -> Result<Vec<Sh
             ledger: quantity,
         })
     };
-    let stock = collect_items(|request| query::list_stock(rows, Some(&site), None, request))?;
+    let mut stock = collect_items(|request| query::list_stock(rows, Some(&site), None, request))?;
+    query::StockPolicies::new(rows)?.add_all_fields(&mut stock)?;
     stock.into_iter().map(build_line).collect()
 }
 

@@ -155,8 +155,9 @@ pub async fn list_stock(
         || filter.emptied
         || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
-        let page = search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.site, &filter.item], |[site, item]| {
+        let policies = query::StockPolicies::new(rows)?;
+        let mut page = search_list(filter.search.as_deref(), request, |request| {
+            let mut page = filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 if let Some(date) = filter.expires_by {
                     return query::list_expiring_stock(rows, [site, item], date, request);
                 }
@@ -167,8 +168,13 @@ pub async fn list_stock(
                     }
                     false => query::list_stock(rows, site, item, request),
                 }
-            })
+            })?;
+            if filter.search.is_some() {
+                policies.add_item_fields(&mut page.items)?;
+            }
+            Ok(page)
         })?;
+        policies.add_all_fields(&mut page.items)?;
         query::add_instances(rows, page, filter.instances)
     })
     .await

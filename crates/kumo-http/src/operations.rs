@@ -128,7 +128,7 @@ pub struct Receipt {
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<&'static str>,
     /// Whether the entry draws on a confirmed reservation. No merge then rejects it, unless its device is removed or
-    /// loses the `writer` role, or overdraws the reservation after a wipe, a restore or a clone.
+    /// loses the `writer` role.
     guaranteed: bool,
     /// The entry's position in the order, from 0.
     position: u64,

@@ -178,6 +178,7 @@ pub async fn get_recall(
             let mut in_transit =
                 collect_items(|request| query::filter_handoffs(&rows, None, Some(item), request))?;
             stock.retain(|row| row.lot == *lot);
+            query::StockPolicies::new(&rows)?.add_all_fields(&mut stock)?;
             in_transit.retain(|row| row.lot == *lot);
             Ok((
                 Recall {

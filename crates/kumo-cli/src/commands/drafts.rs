@@ -7,7 +7,6 @@ use reqwest::Method;
 use reqwest::header::{self, HeaderValue};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::client::Client;
 
@@ -30,7 +29,7 @@ pub fn print_warnings(warnings: &[String]) {
 /// Saves one entry for each of `operations`, all or none.
 pub async fn save_operations(
     client: &Client,
-    operations: &[Value],
+    operations: &[impl std::fmt::Display],
     has_precheck: bool,
     key: Option<HeaderValue>,
 ) -> Result<()> {

@@ -113,7 +113,11 @@ fn parse_file(command: &ImportCommand, bytes: &[u8], options: &FileOptions) -> R
         ImportCommand::Stock { .. } => {
             let draft = StockFile::parse(bytes, options)?.build_unchecked_draft()?;
             print_warnings(&draft.warnings);
-            return Ok(draft.operations);
+            let operations = draft
+                .operations
+                .iter()
+                .map(|operation| Ok(serde_json::from_str(operation.get())?));
+            return operations.collect();
         }
     };
     Ok(rows.into_iter().map(|(_, value)| value).collect())
@@ -155,11 +159,7 @@ async fn save_draft(
 fn describe_import(kind: &str, draft: &ImportDraft) -> (Value, String) {
     let skipped_count = draft.skipped_row_count;
     let subject = if kind == "delivery" { "stock" } else { kind };
-    let date_count = draft
-        .operations
-        .iter()
-        .filter(|operation| operation["type"] == "lot.set")
-        .count();
+    let date_count = draft.expiry_date_count;
     let mut text = format!(
         "Imported {} rows of {subject}",
         draft.row_count - skipped_count

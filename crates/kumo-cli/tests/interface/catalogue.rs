@@ -101,6 +101,11 @@ fn an_import_of_items_changes_only_the_given_cells() {
             "item,barcode\nORS,0042\n",
             "row 2: barcode \"0042\" also belongs to the item \"INS\"",
         ),
+        (
+            "item;barcode\nRICE;4 006 381 333 931\n",
+            "also belongs to the item \"ORS\"",
+        ),
+        ("item\nRICE\n---\n", "only punctuation"),
         ("item,barcode\nORS,4.00638E+12\n", "has rounded"),
         (
             "item,unit\nA,kg\nA,bag\n",

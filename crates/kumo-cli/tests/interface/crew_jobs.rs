@@ -177,14 +177,33 @@ fn amending_a_received_dispatch_repairs_its_loss() {
     ] {
         let node = start_depot();
         let receipts = node.write_confirmed(&operations);
+        node.write(build_issue("camp", "rice", 15));
         amend_entry(&node, &receipts[0], &["40"]);
         assert_eq!(
             node.get_quantities("?item=rice"),
-            json!({"camp/rice/": 40, "depot/rice/": 460})
+            json!({"camp/rice/": 25, "depot/rice/": 460})
         );
         assert_eq!(node.get_items("/v1/losses"), json!([]));
         assert_nothing_is_open_or_flagged(&node);
     }
+}
+
+#[test]
+fn a_receipt_that_merges_after_the_amendment_of_its_dispatch_is_repaired_by_a_second_one() {
+    let hub = start_depot();
+    let receipts = hub.write_confirmed(&[build_offer("depot", "camp", "rice", 400)]);
+    let [mut camp] = start_offline_devices(&hub);
+    camp.run_json(&["waybill", "receive", "WB-2", "--arrived", "rice=40"]);
+    let amendment = amend_entry(&hub, &receipts[0], &["40"]);
+    camp.reconnect(&hub);
+    assert_eq!(hub.get_items("/v1/early-receipts")[0]["quantity"], 360);
+    amend_entry(&hub, &amendment, &["40"]);
+    assert_eq!(
+        hub.get_quantities("?item=rice"),
+        json!({"camp/rice/": 40, "depot/rice/": 460})
+    );
+    assert_eq!(hub.get_items("/v1/losses"), json!([]));
+    assert_nothing_is_open_or_flagged(&hub);
 }
 
 #[test]

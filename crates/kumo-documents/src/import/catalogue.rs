@@ -10,7 +10,10 @@ use serde_json::{Value, json};
 use super::ImportDraft;
 use crate::lists::collect_items;
 use crate::names::normalize_name;
-use crate::spreadsheet::{FileOptions, Row, Schema, read_rows};
+use crate::spreadsheet::{FileOptions, Row, Schema, parse_quantity, read_rows};
+
+/// The shortest GTIN has eight digits.
+const MIN_NUMERIC_BARCODE: u64 = 10_000_000;
 
 /// What a [`CatalogueFile`] lists.
 #[derive(Clone, Copy, PartialEq)]
@@ -148,8 +151,12 @@ impl CatalogueFile {
 
 fn convert_row(kind: CatalogueKind, row: &Row) -> Result<Value> {
     let key_column = kind.key_column();
-    let mut operation =
-        json!({"type": format!("{key_column}.set"), key_column: row.read_name(key_column)?});
+    let code = row.read_name(key_column)?;
+    ensure!(
+        !code.bytes().all(|byte| byte.is_ascii_punctuation()),
+        "{key_column} {code:?} has only punctuation; delete the row"
+    );
+    let mut operation = json!({"type": format!("{key_column}.set"), key_column: code});
     for &column in kind.schema().optional {
         let text = normalize_name(row.get_cell(column));
         operation[column] = match (column, &*text.to_lowercase()) {
@@ -157,6 +164,13 @@ fn convert_row(kind: CatalogueKind, row: &Row) -> Result<Value> {
             ("protected", "true" | "yes" | "y" | "x" | "1") => true.into(),
             ("protected", "false" | "no" | "n" | "0") => false.into(),
             ("protected", _) => bail!("protected is {text:?}; expected yes or no"),
+            // A spreadsheet may have formatted it as a number, with separators or decimals.
+            ("barcode", _) if !text.starts_with(['0', '+']) => {
+                let number = parse_quantity(&text, None)
+                    .ok()
+                    .filter(|&number| number >= MIN_NUMERIC_BARCODE);
+                number.map_or(text, |number| number.to_string()).into()
+            }
             _ => text.into(),
         };
     }

@@ -8,7 +8,7 @@ mod photo;
 use std::collections::HashMap;
 
 use anyhow::{Result, bail, ensure};
-use kumo_ledger::query::{self, ShipmentItem};
+use kumo_ledger::query::{self, CatalogueItem, ShipmentItem};
 use kumo_view::Rows;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -39,8 +39,8 @@ pub struct ReceiptDraft {
     pub missing_code_numbers: Vec<u16>,
     /// The label in the dispatch.
     pub waybill: Option<String>,
-    /// The catalogue's name of the item in each line.
-    pub item_names: Vec<Option<String>>,
+    /// The catalogue's entries for the lines.
+    pub items: Vec<CatalogueItem>,
     /// How the operation differs from the printed waybill.
     pub warnings: Vec<String>,
 }
@@ -90,9 +90,7 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
     };
     let mut lines = Vec::new();
     for line in &shipment.lines {
-        draft
-            .item_names
-            .push(query::get_item(rows, &line.item)?.and_then(|item| item.name));
+        draft.items.extend(query::get_item(rows, &line.item)?);
         lines.push(json!({"item": line.item, "lot": line.lot, "expected": line.quantity, "quantity": line.quantity}));
     }
     let ShipmentItem {

@@ -12,6 +12,8 @@ const MAX_SUGGESTION_COUNT = 3;
 const MIN_SIMILARITY = 0.3;
 /** Items are too many to read, so only those that contain this many leading characters of a name are compared. */
 const ITEM_SEARCH_LENGTH = 3;
+/** A shorter barcode could be a quantity. */
+export const MIN_BARCODE_LENGTH = 8;
 const MAX_SEARCH_ROW_COUNT = 200;
 const COMPLETION_DELAY_MS = 150;
 /** The candidates for the last unknown item. @type {CatalogueItem[]} */
@@ -72,6 +74,15 @@ export async function resolveItem(text) {
   const entries = (await getJson("/v1/items", { search: text })).items;
   const matches = entries.filter(({ name, barcode }) => barcode === text || name?.toLowerCase() === text.toLowerCase());
   return matches.length === 1 && !(await hasStock(text)) ? matches[0].item : text;
+}
+
+/** Whether a scanner has typed `quantity`. @param {number} [quantity] */
+export async function isBarcode(quantity = 0) {
+  const digits = String(quantity);
+  if (digits.length < MIN_BARCODE_LENGTH) return false;
+  return (await getJson("/v1/items", { search: digits })).items.some(
+    (/** @type {CatalogueItem} */ { barcode }) => Number(barcode) === quantity,
+  );
 }
 
 /** @param {string} item */

@@ -1,6 +1,6 @@
 // The dialog that receives a waybill from its QR codes, or a shipment that the device knows.
 
-/** @import {Operation} from "./api.js" */
+/** @import {CatalogueItem, Operation} from "./api.js" */
 import { postDraft } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 import { InputError, NOTE_FIELD, TIME_FIELD } from "./fields.js";
@@ -10,7 +10,7 @@ import { describeFailure, describeItem, describeOperation, isolateName } from ".
 import { checkEarlyReceipts, listHandoffs } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
-/** @typedef {{operation: Operation | null, missing_code_numbers: number[], waybill: string | null, item_names: (string | null)[], warnings: string[]}} ReceiptDraft */
+/** @typedef {{operation: Operation | null, missing_code_numbers: number[], waybill: string | null, items: CatalogueItem[], warnings: string[]}} ReceiptDraft */
 
 /** The sizes at which a photograph is tried. The node takes at most 2^22 pixels. */
 const PHOTO_PIXEL_COUNTS = [2e6, 4e6, 1e6, 3e6];
@@ -109,7 +109,7 @@ class ReceiptEditor {
   }
 
   /** @param {ReceiptDraft} draft */
-  #showDraft({ operation, missing_code_numbers: missingNumbers, waybill, item_names: names, warnings }) {
+  #showDraft({ operation, missing_code_numbers: missingNumbers, waybill, items, warnings }) {
     this.#operation = operation;
     if (!operation)
       return this.#status.replaceChildren(`The waybill has more codes. Scan number ${missingNumbers.join(", ")}.`);
@@ -121,10 +121,13 @@ class ReceiptEditor {
       ...warnings.map((warning) => `Note: ${warning}.`),
     );
     this.#sheet.setLines(
-      names.map((name, index) => {
-        const { item, lot, expected } = operation.lines[index];
-        return { item, lot, name, reference: expected, text: String(expected) };
-      }),
+      operation.lines.map((/** @type {any} */ { item, lot, expected }) => ({
+        ...items.find((entry) => entry.item === item),
+        item,
+        lot,
+        reference: expected,
+        text: String(expected),
+      })),
     );
     this.#scanner.hidden = true;
     this.#content.hidden = false;

@@ -2,7 +2,7 @@
 
 import { addDetail, createButton, createElement } from "./dom.js";
 import { createField, InputError, ITEM_FIELD, LOT_FIELD } from "./fields.js";
-import { isPlausibleName, resolveItem } from "./names.js";
+import { isPlausibleName, MIN_BARCODE_LENGTH, resolveItem } from "./names.js";
 import { describeFailure, describeItem, describeProduct, isolateName, parseQuantity } from "./text.js";
 
 /**
@@ -26,8 +26,6 @@ import { describeFailure, describeItem, describeProduct, isolateName, parseQuant
  */
 
 const PAGE_LINE_COUNT = 200;
-/** A shorter barcode could be a quantity. */
-const MIN_BARCODE_LENGTH = 8;
 
 /** @param {string} text */
 function foldText(text) {

@@ -28,7 +28,15 @@ import {
 } from "./attempts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, InputError, readFields, TIME_FIELD } from "./fields.js";
-import { describeSuggestion, hasCatalogue, isPlausibleName, refreshNames, resolveItem, suggestNames } from "./names.js";
+import {
+  describeSuggestion,
+  hasCatalogue,
+  isBarcode,
+  isPlausibleName,
+  refreshNames,
+  resolveItem,
+  suggestNames,
+} from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
 import { requireSignIn } from "./signin.js";
 import { describeOperation, describeReason, isolateName } from "./text.js";
@@ -247,6 +255,7 @@ class WriteDialog {
   /** @param {Record<string, any>} values */
   async #completeValues(values) {
     const key = JSON.stringify(Object.assign(values, this.#editor?.readValues()));
+    if (await isBarcode(values.quantity ?? values.counted)) throw new InputError("the quantity is an item's barcode");
     // An interrupted attempt may have changed the view, and a retry must have its body.
     const attempts = [...this.#attempts, ...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
     const source = this.#write.completeValues && `${this.#write.title} ${key}`;

@@ -198,6 +198,10 @@ test("a clerk signs in offline, and issues the lots that expire first by barcode
   assert.equal(await findButton(page, "Yes, it is a new item").count(), 0);
   await fillDialog({ Item: "" });
   await scanText(getBarcode("M34"));
+  await fillDialog({ Quantity: getBarcode("M34") });
+  await tapInDialog("Save");
+  await page.getByText("the quantity is an item's barcode").waitFor();
+  await fillDialog({ Quantity: "5" });
   await tapInDialog("Save");
   await page.getByText("Take 3 × M34 (lot SOON) and 2 × M34 (lot AM34).").waitFor();
   await saveScreenshot("issue-first-expiring");
@@ -310,4 +314,11 @@ test("a stray receipt is matched with one tap", async () => {
   await findButton(page, "Match with WB-7").tap();
   await waitForWrite("Match the receipt");
   for (const list of ["shipments", "early-receipts"]) assert.deepEqual(device.runCommand([list]).items, []);
+});
+
+test("a device shows every hub as in contact, also those that it reaches through another", async () => {
+  isolateNodes();
+  await openTab("Fleet");
+  await page.locator("#filter [name=site]").clear();
+  for (const name of ["hub-00", "hub-01", "hub-02"]) await findRow(name, /In contact/).waitFor();
 });

@@ -41,8 +41,8 @@ pub use self::recount_reasons::RecountReason;
 pub use self::reservations::{filter_reservations, list_reservations};
 pub use self::shortage::describe_shortage;
 pub use self::stock::{
-    StockItem, get_stock, list_expiring_stock, list_losses, list_recounts, list_stock,
-    list_stock_with_emptied, list_stored_sites,
+    StockItem, StockPolicies, get_stock, list_expiring_stock, list_losses, list_recounts,
+    list_stock, list_stock_with_emptied, list_stored_sites,
 };
 pub use self::tasks::{get_task, list_tasks};
 pub use self::transit::{

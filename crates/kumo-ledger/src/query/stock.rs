@@ -1,19 +1,20 @@
 //! Lists of stock and of losses.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use kumo_view::{Rows, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::policies::{get_item, get_lot};
+use super::policies::{CatalogueItem, format_date, get_item, get_lot};
 use super::recount_reasons::{RecountReason, list_reasons};
 use super::{
     InstanceItem, LossItem, NameFilter, Page, PageBuilder, PageRequest, QueryError, convert_page,
     decode_cursor, extend_page, frozen, has_earlier_rules, is_default, list_rows, scan_prefix,
 };
-use crate::rows::{RecountCauses, StockRow, Table, decode_key, decode_record};
+use crate::rows::{LotRow, RecountCauses, StockRow, Table, decode_key, decode_record};
 
 /// The stock of one lot at one site. The fields after `reserved` are omitted if they are false, 0 or empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -166,7 +167,7 @@ pub fn list_stock(
     select_stock(rows, [site, item], request, |_, row| Ok(row.is_listed()))
 }
 
-/// Returns one row with its `instance`, also if it is empty.
+/// Returns one row with its `name` and `instance`, also if it is empty.
 pub fn get_stock(
     rows: &dyn Rows,
     site: &str,
@@ -185,7 +186,7 @@ pub fn get_stock(
         if let Some(row) = read_stock_row(rows, &Table::Stock.encode_key(&stock.names()))? {
             stock = StockItem::new([stock.site, stock.item, stock.lot], &row);
         }
-        add_policies(rows, std::slice::from_mut(&mut stock))?;
+        stock.name = get_item(rows, item)?.and_then(|entry| entry.name);
     }
     stock.load_instance(rows)?;
     Ok(stock)
@@ -222,11 +223,23 @@ pub fn list_expiring_stock(
     if has_earlier_rules(rows) {
         return Ok(PageBuilder::new(request).page);
     }
-    let last_date = last_date.to_string();
+    let (mut lot_keys, last_date) = (BTreeSet::new(), last_date.to_string());
+    scan_prefix(rows, &[Table::Lot as u8], &[], |key, value| {
+        let date = decode_record::<LotRow>(value)?
+            .expires_on
+            .and_then(format_date);
+        lot_keys.extend(
+            date.filter(|date| *date <= last_date)
+                .map(|_| key[1..].to_vec()),
+        );
+        Ok(ControlFlow::Continue(()))
+    })?;
+    if lot_keys.is_empty() {
+        return Ok(PageBuilder::new(request).page);
+    }
     select_stock(rows, filters, request, |key, row| {
-        let [_, item, lot] = decode_key(key)?;
-        let expires_on = get_lot(rows, &item, &lot)?.and_then(|lot| lot.expires_on);
-        Ok(row.is_listed() && expires_on.is_some_and(|date| date <= last_date))
+        let item_and_lot = key.splitn(2, |&byte| byte == 0).last().unwrap_or_default();
+        Ok(row.is_listed() && lot_keys.contains(item_and_lot))
     })
 }
 
@@ -279,38 +292,76 @@ fn select_stock(
     request: PageRequest<'_>,
     is_selected: impl Fn(&[u8], &StockRow) -> Result<bool, ViewError>,
 ) -> Result<Page<StockItem>, QueryError> {
-    let mut page = list_accounts(rows, Table::Stock, filters, request, |key, value| {
+    list_accounts(rows, Table::Stock, filters, request, |key, value| {
         let row = StockRow::decode(value)?;
         Ok(match is_selected(key, &row)? {
             true => Some(StockItem::new(decode_key(key)?, &row)),
             false => None,
         })
-    })?;
-    add_policies(rows, &mut page.items)?;
-    Ok(page)
+    })
 }
 
-/// Sets the fields of `items` that come from their lots and from the catalogue.
-fn add_policies(rows: &dyn Rows, items: &mut [StockItem]) -> Result<(), ViewError> {
-    let has_rows = |table: Table| {
-        let mut has_row = false;
-        scan_prefix(rows, &[table as u8], &[], |_, _| {
-            has_row = true;
-            Ok(ControlFlow::Break(()))
+/// Reads the fields of stock rows that come from their lots and from the catalogue. The lists leave those empty, so that a
+/// scan pays for them only in the rows that it returns.
+pub struct StockPolicies<'a> {
+    rows: &'a dyn Rows,
+    has_lots: bool,
+    has_items: bool,
+    items: RefCell<BTreeMap<String, Option<CatalogueItem>>>,
+}
+
+impl<'a> StockPolicies<'a> {
+    const MAX_CACHED_ITEM_COUNT: usize = 1 << 15;
+
+    /// Reads from the `rows` that the stock is listed from.
+    pub fn new(rows: &'a dyn Rows) -> Result<Self, ViewError> {
+        let has_rows = |table: Table| {
+            let mut has_row = false;
+            scan_prefix(rows, &[table as u8], &[], |_, _| {
+                has_row = true;
+                Ok(ControlFlow::Break(()))
+            })
+            .map(|()| has_row && !has_earlier_rules(rows))
+        };
+        Ok(Self {
+            rows,
+            has_lots: has_rows(Table::Lot)?,
+            has_items: has_rows(Table::Item)?,
+            items: RefCell::default(),
         })
-        .map(|()| has_row)
-    };
-    let (has_lots, has_items) = (has_rows(Table::Lot)?, has_rows(Table::Item)?);
-    for item in items {
-        if has_lots && let Some(lot) = get_lot(rows, &item.item, &item.lot)? {
-            (item.held, item.expires_on) = (lot.held, lot.expires_on);
-        }
-        if has_items && let Some(entry) = get_item(rows, &item.item)? {
-            item.protected = entry.protected;
-            (item.name, item.unit, item.barcode) = (entry.name, entry.unit, entry.barcode);
-        }
     }
-    Ok(())
+
+    /// Sets `name`, `unit`, `barcode` and `protected`.
+    pub fn add_item_fields(&self, stock: &mut [StockItem]) -> Result<(), ViewError> {
+        let mut items = self.items.borrow_mut();
+        for row in stock.iter_mut().filter(|_| self.has_items) {
+            let entry = match items.get(&row.item) {
+                Some(entry) => entry.clone(),
+                None if items.len() == Self::MAX_CACHED_ITEM_COUNT => {
+                    get_item(self.rows, &row.item)?
+                }
+                None => items
+                    .entry(row.item.clone())
+                    .or_insert(get_item(self.rows, &row.item)?)
+                    .clone(),
+            };
+            if let Some(entry) = entry {
+                (row.name, row.unit, row.barcode, row.protected) =
+                    (entry.name, entry.unit, entry.barcode, entry.protected);
+            }
+        }
+        Ok(())
+    }
+
+    /// Also sets `held` and `expires_on`.
+    pub fn add_all_fields(&self, stock: &mut [StockItem]) -> Result<(), ViewError> {
+        for row in stock.iter_mut().filter(|_| self.has_lots) {
+            if let Some(lot) = get_lot(self.rows, &row.item, &row.lot)? {
+                (row.held, row.expires_on) = (lot.held, lot.expires_on);
+            }
+        }
+        self.add_item_fields(stock)
+    }
 }
 
 /// Lists losses in transit by destination site, item and lot.
