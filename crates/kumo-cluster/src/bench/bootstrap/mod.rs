@@ -26,7 +26,9 @@ use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, compare_digests, verify_cluster};
-use crate::workload::{DataKind, OperationLines, StandardWorkload, Workload, WorkloadArgs};
+use crate::workload::{
+    DataKind, OperationLines, StandardWorkload, Workload, WorkloadArgs, is_relative_reversal,
+};
 
 const WRITE_RATE: u32 = 28;
 /// The history alternates between process starts and this many operations.
@@ -316,7 +318,9 @@ impl Benchmark<'_> {
         let write = |(stream, &node): (&Arc<Mutex<OperationLines>>, &usize)| {
             let (client, saved) = (cluster.get_client(node).clone(), self.saved.clone());
             let stream = stream.clone();
-            let lines = std::iter::from_fn(move || stream.lock().next());
+            // A leading reversal refers to the previous step, whose ids are no longer known.
+            let lines = std::iter::from_fn(move || stream.lock().next())
+                .skip_while(|line| line.as_deref().is_ok_and(is_relative_reversal));
             let lines = Box::new(lines.take(operation_count.div_ceil(streams.len())));
             async move { saved.write_confirmed(&client, lines).await }
         };
