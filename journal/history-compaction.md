@@ -18,6 +18,7 @@ of that is signatures, ids and hashes: about 115 bytes for the certificate, 115 
 | As appended | 391 | 5.0 µs | 2.7 ms |
 | Compacted | 19.3 | 10.8 µs | 4.0 ms |
 
+Client-chosen keys give 25.2 bytes, the rich workload 28.1, and one entry per checkpoint 24.2 instead of 999.
 Compaction takes 14 µs per operation, or 34 s a day. The newest 20,000 to 60,000 entries stay as they were appended.
 
 ## What had to change

@@ -236,8 +236,7 @@ impl LocalWriter {
         let key = IssuedKey {
             series: writer.head().log.to_series(),
             sequences: self.next_sequence..self.next_sequence + operation_count as u64,
-            // The reply waits for no sync, so a power loss may take any later checkpoint.
-            checkpoint_count: context.storage.history().durable_checkpoint_count(),
+            checkpoint_count: context.storage.checkpoint_count(),
         };
         self.next_sequence = key.sequences.end;
         Ok(Idempotency {

@@ -25,13 +25,9 @@ use crate::{
 
 impl Replica {
     pub(super) fn answer_request(&mut self, id: RequestId, request: Request) {
-        match self.route_request(id, request).transpose() {
-            // Issuing a key saves nothing, so a write waits for the disk only once.
-            Some(reply @ Ok(Reply::IssuedKey(_))) => self.context.env.send_reply(id, reply),
-            // A refusal waits too, since it reveals state, such as the view of a precheck.
-            Some(reply) => (self.context.env)
-                .defer_until_durable(&self.context.storage, Waiter::Reply(id, reply)),
-            None => {}
+        // A refusal waits too, since it reveals state, such as the view of a precheck.
+        if let Some(reply) = self.route_request(id, request).transpose() {
+            (self.context.env).defer_until_durable(&self.context.storage, Waiter::Reply(id, reply));
         }
     }
 
