@@ -296,7 +296,7 @@ These checked a release build from after those fixes, with data on tmpfs, 3 to 1
 
 ## Release 0.2.0 on separate machines
 
-[The guarantees](../docs/guarantees.md#results) have the method. Each machine ran its part of one seeded schedule by its monotonic
+[The last section](#the-previews-final-run) has the method. Each machine ran its part of one seeded schedule by its monotonic
 clock, and logged when each fault began and ended; the declarations were built from those logs. A partition routes packets into an
 unconnected veth pair, since a blackhole route gives the sender an error. The scripts are not in the repository.
 
@@ -357,3 +357,60 @@ within 14 s of a power loss of a majority. All 345 remaining nodes had one lengt
 - **The postponed receipt of eec86e5 and 9d43839** fails no saved write, and P5 does not cover a retry. But any fault of the node within 60 s satisfies it, which
   is nearly always true in this schedule, so the answer at the end is its only real test. A named cause of a stall is likewise almost always accepted;
   the diagnosis rule mainly finds stalls with no message.
+
+## The preview's final run
+
+The 0.2.0 preview ran the [fault check](../docs/testing.md#running-the-fault-check) on 28 virtual machines, with 15 hubs,
+360 devices and 1,840 s of faults. It found **no violation of P1 to P5 within the limits above, no lost write and no
+crash**. It reported one
+failure to converge: the hosting service lost a machine with 30 devices and their keys after 7 minutes of faults. The
+other 345 nodes converged.
+
+The cluster grew from one hub on 0.1.0. Its nodes and then its rules were upgraded under load, while one of two trucks
+of 30 devices stayed offline for 19 minutes. The options were `--data rich --rate 1000 --truck-devices 60`. Round trips
+were 100 ms between hubs, and 600 ms with 1% loss to camps. Each truck had 512 kbit/s up, and 2 Mbit/s down from a hub.
+
+| Observed | Count |
+| --- | ---: |
+| Requests and `confirmed` events | 1,100,372 |
+| Acknowledged operations; entries under rules version 1 | 2,695,672; 165,174 |
+| Write requests accepted without a majority | 83,909 |
+| Membership changes accepted; refused | 3,041; 352 |
+| Confirmed entries; digests; row reads compared | 6,183,010; 115,876; 72,135 |
+| Tentative digests compared; tails reordered by the reference | 4,439; 9,936 |
+
+| Fault | Count |
+| --- | ---: |
+| Truck absence and return | 17 |
+| Power loss that drops unsynced writes: one hub; 8 hubs; camps; a truck; everything | 3; 4; 2; 4; 4 |
+| Starts of a truck with no uplink, after a power loss | 5 |
+| Kill; pause; simulated reboot of the leader | 4 each |
+| Pause of 7 hubs; of a camp for 150 s, through membership changes | 4 each |
+| Two-way; one-way; three-way; bridge partition | 8; 4; 4; 4 |
+| Dropping links; blocked UDP; full disks; slow disks; clock jumps of 1 to 20 years | 4 each |
+| Nodes wiped; restored; corrupted; hubs replaced with their identity kept | 17; 43; 31; 5 |
+
+| Excused record | Justification | Count |
+| --- | --- | ---: |
+| An acknowledged entry is missing | Its only copy was destroyed. | 0 |
+| A retry saves a second entry; is accepted with another body | The idempotency key was lost with the disk. | 367; 112 |
+| A receipt's write precedes an entry that its node had shown | The device was wiped or restored in between. | 8 |
+| A device reports a lower confirmed length | It lost its disk in between. | 4 |
+| A node shows an own write without its dependency | Its disk was damaged. | 0 |
+| A guaranteed receipt is rejected, of 49,384 | Its writer was revoked; lost its disk. | 14; 1 |
+| No response; `stopping` | The node was stopped, paused or lost, or had a full disk. | 70,134; 3 |
+| `catching_up`, with no view | The node had just started, or lost its disk. | 3,811 |
+| `catching_up`, for an own outcome | A snapshot skipped it, within 60 s of a fault. | 190 |
+| `storage_failed` | The disk was full. | 4,848 |
+| `not_writer`; an operation is `writer_revoked` | An admin had removed or demoted the device. | 97; 1,466 |
+| A precheck or a membership change gives 409; `idempotency_mismatch`; `no_quorum` | Documented refusals | 16,915; 7,213; 112 |
+| History is `pruned`; `min_confirmed_length` times out | Documented answers | 8,112; 978 |
+| A status sample shows a write unconfirmed for 20 s | It names a cause that matches the faults. | 68,333 |
+
+This run did not cover:
+
+- Upgrading hubs one at a time: all 15 restarted together. The same build passed `kumo check --upgrade-from` with 15 hubs
+  on one machine.
+- A device that returns on 0.1.0 after the rules upgrade, a hub with a new key, and restored disk images.
+- Stolen keys, non-members, waivers, bundles, `trust-disk` and `kumo recover`, which have [other tests](../docs/testing.md).
+- The limit on how far a view trails its node, and whether the ledger's rules are right: the replay runs the production rules.
