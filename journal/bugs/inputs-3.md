@@ -6,6 +6,6 @@
   the entries of 65,536 positions at once.
 - **Fix:** a batch with more than 8 buckets is stored once, in the shared bucket. Above 64 MiB the file is empty, and
   cards stream history.
-- **Test:** `the_card_index_has_one_copy_of_a_batch_with_many_items`,
+- **Test:** `the_posting_index_has_one_copy_of_a_batch_with_many_items`,
   `a_segment_above_the_byte_limit_has_an_empty_file_that_reads_keep`.
 - **Cost:** every card reads such batches, and the history of such segments. Existing files are not rebuilt.

@@ -6,8 +6,6 @@ use kumo_view::{Rows, Slot, Transaction, ViewError};
 
 use crate::entry_keys::list_entry_keys;
 
-type WriteListener<'a> = &'a dyn Fn(&[u8], Option<&[u8]>);
-
 /// A [`Transaction`] that keeps its writes in memory.
 #[derive(Default)]
 pub struct RowOverlay<'a> {
@@ -19,8 +17,6 @@ pub struct RowOverlay<'a> {
     pub keys: Vec<Vec<u8>>,
     /// The last failure to read `base`.
     pub failure: Option<ViewError>,
-    /// Gets each key that is written, with its new value.
-    pub write_listener: Option<WriteListener<'a>>,
 }
 
 impl<'a> RowOverlay<'a> {
@@ -40,9 +36,6 @@ impl<'a> RowOverlay<'a> {
 
     fn write_row(&mut self, slot: Slot, value: Option<&[u8]>) {
         let key = &self.keys[slot.index()];
-        if let Some(listener) = self.write_listener {
-            listener(key, value);
-        }
         self.rows.insert(key.clone(), value.map(<[u8]>::to_vec));
     }
 }

@@ -21,6 +21,7 @@ mod migration;
 pub mod names;
 pub mod operation;
 mod outdated;
+pub mod postings;
 mod prepare;
 pub mod query;
 pub mod reason;

@@ -14,7 +14,7 @@ use kumo_view::{Application, ViewKind, ViewReader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
-use crate::searches::{SearchPermits, maintain_index};
+use crate::searches::SearchPermits;
 use crate::{DataDirectory, NodeError, Settings, SetupError};
 
 /// How to start a [`Node`].
@@ -156,7 +156,6 @@ impl Node {
             tokio::spawn(serve_enrolments(Arc::downgrade(&inner), requests));
         }
         let create_weak_node = || WeakNode(Arc::downgrade(&inner));
-        tokio::spawn(maintain_index(create_weak_node()));
         tokio::spawn(crate::hub_queries::serve_searches(create_weak_node()));
         tokio::spawn(crate::rules_upgrade::upgrade_rules_when_supported(
             create_weak_node(),

@@ -12,7 +12,6 @@ use kumo_replica::RequestError;
 use kumo_view::{HistorySearch, HistoryService, SearchContext, ViewError, ViewKind, ViewReader};
 use tokio::sync::Semaphore;
 
-use crate::node::WeakNode;
 use crate::{MAX_ANSWER_BYTES, Node, NodeError};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,7 +19,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const PING_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a confirmer waits until its view has a device's confirmed prefix.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
-const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Limits the blocking threads that read history. Writes have their own, so that no search delays one.
 pub(crate) struct SearchPermits {
@@ -169,42 +167,6 @@ impl Node {
             )
         })
         .await
-    }
-
-    /// Returns the position up to which the index reaches after one more step.
-    async fn extend_index(&self, start: u64) -> Result<u64, NodeError> {
-        let reader = self.read_view(ViewKind::Confirmed)?;
-        let is_confirmer = reader
-            .chain()
-            .confirmers()
-            .find_index(&self.public_key())
-            .is_some();
-        if !is_confirmer || reader.application().get_history_service().is_none() {
-            return Ok(start);
-        }
-        self.scan_history(&reader, move |context| {
-            get_service(context.reader)?.extend_index(start, context)
-        })
-        .await
-    }
-}
-
-/// Keeps a confirmer's index current, without keeping the node alive.
-pub(crate) async fn maintain_index(node: WeakNode) {
-    let (mut indexed_length, mut is_idle) = (0, true);
-    loop {
-        if is_idle {
-            tokio::time::sleep(INDEXING_INTERVAL).await;
-        }
-        let Some(node) = node.upgrade() else { return };
-        let length = node
-            .extend_index(indexed_length)
-            .await
-            .unwrap_or_else(|error| {
-                tracing::debug!(indexed_length, %error, "history is not indexed yet");
-                indexed_length
-            });
-        is_idle = std::mem::replace(&mut indexed_length, length) == length;
     }
 }
 

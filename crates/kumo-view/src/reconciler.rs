@@ -1,12 +1,11 @@
 //! The interface of an application's background work on the leader.
 
-use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use kumo_clock::{HubSamples, Timestamp};
-use kumo_log::{PublicKey, Slice};
 
-use crate::{Outcome, Rows, ViewError, Writer};
+use crate::{OrderedHistory, Rows, ViewError, Writer};
 
 /// Derives corrections from confirmed history, which the rules cannot read.
 ///
@@ -18,14 +17,14 @@ pub trait Reconciler: Send {
     /// [`plan_operations`](Self::plan_operations) has work.
     fn observe_history(
         &mut self,
-        history: &dyn ConfirmedHistory,
+        history: &ConfirmedHistory<'_>,
         now: Duration,
     ) -> Result<Option<Duration>, ViewError>;
 
     /// Returns the operations to save. `history` is that of the last [`observe_history`](Self::observe_history).
     fn plan_operations(
         &mut self,
-        history: &dyn ConfirmedHistory,
+        history: &ConfirmedHistory<'_>,
         clocks: &HubClocks,
         now: Duration,
     ) -> Result<Vec<Vec<u8>>, ViewError>;
@@ -41,19 +40,14 @@ pub struct HubClocks {
 }
 
 /// One confirmed view, and the entries that produced it.
-pub trait ConfirmedHistory {
+#[derive(Clone, Copy)]
+pub struct ConfirmedHistory<'a> {
     /// The rows after the last checkpoint.
-    fn rows(&self) -> &dyn Rows;
-
+    pub rows: &'a dyn Rows,
+    /// The entries.
+    pub order: &'a dyn OrderedHistory,
     /// This node, as the writer of an entry that follows the last checkpoint.
-    fn writer(&self) -> &Writer;
-
-    /// The indexes of the checkpoints that were applied with the present rules version.
-    fn checkpoint_indexes(&self) -> Range<u64>;
-
-    /// The entries of the checkpoint with `index`, and their writers.
-    fn read_checkpoint(&self, index: u64) -> Result<Vec<(PublicKey, Slice)>, ViewError>;
-
-    /// The outcome of each entry of `slice`, which is from [`read_checkpoint`](Self::read_checkpoint).
-    fn read_outcomes(&self, slice: &Slice) -> Result<Vec<Outcome>, ViewError>;
+    pub writer: &'a Writer,
+    /// The directory of [`HistoryService::extend_index`](crate::HistoryService::extend_index).
+    pub data_directory: &'a Path,
 }

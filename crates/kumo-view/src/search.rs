@@ -33,9 +33,14 @@ pub trait HistoryService: Send + Sync {
         context: SearchContext<'_>,
     ) -> Result<Vec<u8>, ViewError>;
 
-    /// On a confirmer, indexes some confirmed entries from position `start` on, and returns the position after them.
-    fn extend_index(&self, start: u64, _context: SearchContext<'_>) -> Result<u64, ViewError> {
-        Ok(start)
+    /// On a confirmer, does one step of indexing the confirmed `order`. Returns false if there was nothing to do.
+    fn extend_index(
+        &self,
+        _order: &dyn crate::OrderedHistory,
+        _data_directory: &Path,
+        _is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<bool, ViewError> {
+        Ok(false)
     }
 
     /// Whether a write of `operations` needs [`check_write`](Self::check_write). It must not block.

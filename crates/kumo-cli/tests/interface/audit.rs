@@ -167,6 +167,26 @@ pub fn read_all_pages(node: &TestNode, path: &str) -> Vec<Value> {
     }
 }
 
+/// Returns the path of the first run of the posting index, once that is current.
+fn wait_for_index_file(hub: &TestNode) -> std::path::PathBuf {
+    let (directory, mut names) = (hub.data_directory().join("data/posting-index"), Vec::new());
+    wait_until("the hub has indexed its history", || {
+        let entries = std::fs::read_dir(&directory)
+            .into_iter()
+            .flatten()
+            .flatten();
+        names = entries
+            .map(|entry| entry.file_name().into_string().unwrap())
+            .collect();
+        names.sort();
+        names
+            .last()
+            .and_then(|name| name.split(['-', '.']).nth(1)?.parse().ok())
+            .is_some_and(|end: u64| end > 65_536 - 1024)
+    });
+    directory.join(&names[0])
+}
+
 pub fn list_fields(items: &[Value], field: &str) -> Value {
     items.iter().map(|item| item[field].clone()).collect()
 }
@@ -198,8 +218,7 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
     assert_eq!(stolen_entries.len(), 3);
 
     hub.write_until_snapshot();
-    let segment_path = hub.data_directory().join("data/card-index/00000000.v3");
-    wait_until("the hub has indexed its history", || segment_path.exists());
+    let segment_path = wait_for_index_file(&hub);
     let relay = hub.start_member("relay", &["writer"]);
     let mut tablet = hub.initialize_peer();
     let member =
@@ -222,7 +241,7 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
         .assert_error(404, "not_found", "nobody");
 
     let intact_bytes = std::fs::read(&segment_path).unwrap();
-    for index in (0..intact_bytes.len()).step_by(29) {
+    for index in (0..intact_bytes.len()).step_by(7) {
         let mut bytes = intact_bytes.clone();
         bytes[index] ^= 1;
         std::fs::write(&segment_path, bytes).unwrap();
@@ -265,7 +284,7 @@ fn searches_continue_into_unconfirmed_entries() {
 }
 
 #[test]
-fn the_card_index_has_one_copy_of_a_batch_with_many_items() {
+fn the_posting_index_has_one_copy_of_a_batch_with_many_items() {
     const LINE_COUNT: u64 = 300;
     let hub = TestNode::start_founder();
     let operations = Vec::from_iter((0..LINE_COUNT).map(|index| {
@@ -277,8 +296,7 @@ fn the_card_index_has_one_copy_of_a_batch_with_many_items() {
     }));
     hub.write_confirmed(&[json!({"type": "batch", "operations": operations})]);
     hub.write_until_snapshot();
-    let path = hub.data_directory().join("data/card-index/00000000.v3");
-    wait_until("the hub has indexed its history", || path.exists());
+    let path = wait_for_index_file(&hub);
     let byte_count = path.metadata().unwrap().len();
     assert!(byte_count < 4 << 20, "the file has {byte_count} bytes");
     assert_eq!(

@@ -55,14 +55,9 @@ fn a_hub_opens_with_its_view_delta_its_card_index_and_its_fleet_records() {
         [0, 1, 2].map(|index| &lines[index]["balance"]),
         [100, 90, 70]
     );
-    let index_path = hub.data_directory().join("data/card-index/00000000.v1");
-    let rebuilt_path = index_path.with_extension("v3");
-    crate::support::wait_until("the card index has format 3", || rebuilt_path.exists());
-    assert!(!index_path.exists());
-    // A read deletes a file that it cannot decode.
-    let bytes = fs::read(&rebuilt_path).unwrap();
+    let index_path = hub.data_directory().join("data/card-index");
+    crate::support::wait_until("the earlier index is deleted", || !index_path.exists());
     assert_eq!(hub.get_items("/v1/stock-card?site=north&item=rice"), lines);
-    assert_eq!(fs::read(&rebuilt_path).unwrap(), bytes);
 
     let tablet = get_fleet_item(&hub);
     assert_eq!(

@@ -1,6 +1,7 @@
 //! The `kumo bench` commands, and the parts that benchmarks share.
 
 mod bootstrap;
+mod cards;
 mod follow;
 mod merge;
 mod outage;
@@ -36,6 +37,8 @@ pub enum BenchCommand {
     Merge(Box<merge::MergeArgs>),
     /// Times and verifies the start of empty and of restarted devices on a long history.
     Bootstrap(Box<bootstrap::BootstrapArgs>),
+    /// Times and verifies stock cards and monthly reports on a hub, as its history grows.
+    Cards(Box<cards::CardsArgs>),
     /// Measures the sustained rate of confirmed operations.
     Throughput(Box<throughput::ThroughputArgs>),
     /// Measures the wake-ups and disk writes of nodes that follow a steady rate of writes.
@@ -63,6 +66,7 @@ impl BenchCommand {
         match self {
             Self::Merge(args) => args.run(is_json),
             Self::Bootstrap(args) => args.run(is_json),
+            Self::Cards(args) => args.run(is_json),
             Self::Throughput(args) => args.run(is_json),
             Self::Follow(args) => args.run(is_json),
             Self::Tail(command) => command.run(is_json),

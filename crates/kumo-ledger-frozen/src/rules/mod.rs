@@ -26,7 +26,7 @@ use kumo_view::{Conflict, Context, Reason, Slot, Transaction};
 pub(crate) use self::correction::apply_correction;
 pub(crate) use self::exact::{ExactExecutor, preview_exact_correction};
 pub use self::import::IMPORT_MARKER_PREFIX;
-pub(crate) use self::import::{find_marker, is_marker_key};
+pub(crate) use self::import::is_marker_key;
 pub(crate) use self::instance::{compute_instance_checksum, compute_stock_checksum};
 pub(crate) use self::keys::declare_keys;
 pub(crate) use self::resolution::{LEGACY_TABLE, Tombstone};

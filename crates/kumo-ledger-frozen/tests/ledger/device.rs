@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use kumo_ledger_frozen::audit::{Movement, ReplayScope, StockCard};
+use kumo_ledger_frozen::audit::{may_affect_stock, may_change_stock, replay_movements};
+use kumo_ledger_frozen::formats::{RowOverlay, decode_key};
 use kumo_ledger_frozen::query::{
     self, ConflictGroupItem, ConflictItem, GroupAction, HandoffItem, StockItem,
 };
@@ -362,68 +363,39 @@ impl Device {
         .items
     }
 
-    /// Returns the sum of the changes on the stock card. Checks that the card has the same lines after each of
-    /// up to 16 confirmed prefixes, and in a replay of all entries.
+    /// Returns the sum of the changes on the stock card, from a replay of only the entries and rows that affect stock.
     pub fn compute_card_balance(&self, site: &str, item: &str) -> i64 {
-        let (expected, _) = self.replay_card(|| StockCard::new(site, item), 0);
-        let mut full_card = StockCard::new(site, item).with_scope(ReplayScope::with_all_entries());
-        assert_eq!(
-            self.list_movements(&mut full_card, 0),
-            expected,
-            "{site} {item}"
-        );
-        assert!(!full_card.needs_wider_scope());
-        full_card.finish().unwrap();
-        let mut confirmed = Replay::new(&Ledger);
-        for (position, (entry, writer, _)) in self.order.iter().enumerate() {
-            if position % (1 + self.order.len() / 16) == 0 {
-                let start_card = || StockCard::resume(site, item, &confirmed).unwrap();
-                let (actual, _) = self.replay_card(start_card, position);
-                for (actual, expected) in actual.iter().zip(&expected[position..]) {
-                    assert_eq!(actual, expected, "{site} {item} from {position}");
-                }
-            }
-            let id = entry.id;
-            confirmed.apply_operation(
-                &Context::new(id, writer),
-                &entry.bytes,
-                entry.writer_applied,
-            );
-        }
-        expected.concat().iter().map(|line| line.change).sum()
-    }
-
-    /// Widens the scope only while the card asks for it. Returns its movements and its final row count.
-    pub fn replay_card<'a>(
-        &self,
-        start_card: impl Fn() -> StockCard<'a>,
-        start: usize,
-    ) -> (Vec<Vec<Movement>>, usize) {
-        let mut card = start_card();
-        loop {
-            let result = (self.list_movements(&mut card, start), card.count_rows());
-            if !card.needs_wider_scope() {
-                card.finish().unwrap();
-                return result;
-            }
-            card = start_card().with_scope(card.build_wider_scope().unwrap());
-        }
-    }
-
-    /// Returns the movements of each entry from the position `start` on.
-    fn list_movements(&self, card: &mut StockCard<'_>, start: usize) -> Vec<Vec<Movement>> {
-        let mut movements = vec![Vec::new(); self.order.len() - start];
-        for (index, (entry, writer, outcome)) in self.order[start..].iter().enumerate() {
-            let id = entry.id;
-            let context = Context::new(id, writer);
+        let (mut overlay, mut movements) = (RowOverlay::default(), Vec::new());
+        for (entry, writer, outcome) in self
+            .order
+            .iter()
+            .filter(|(entry, ..)| may_change_stock(&entry.bytes))
+        {
+            let context = Context::new(entry.id, writer);
+            overlay.begin_entry(&entry.bytes);
             match outcome.reason() {
-                _ if !card.is_relevant(&entry.bytes) => {}
-                Some(_) if !entry.writer_applied => {}
-                Some(reason) => card.record_rejection(&context, &entry.bytes, reason),
-                None => movements[index] = card.record_operation(&context, &entry.bytes),
+                None => movements.extend(replay_movements(&context, &entry.bytes, &mut overlay)),
+                Some(reason) if !entry.writer_applied => {
+                    Ledger.record_expected_rejection(&entry.bytes, reason, &context, &mut overlay)
+                }
+                Some(reason)
+                    if Ledger.record_rejection(&entry.bytes, reason, &context, &mut overlay) =>
+                {
+                    let row = overlay
+                        .rows
+                        .entry(kumo_view::Conflict::encode_key(entry.id).to_vec())
+                        .or_default();
+                    kumo_view::Conflict::new(&context, &entry.bytes, reason)
+                        .write_value(row.insert(Vec::new()));
+                }
+                Some(_) => {}
+            }
+            for key in overlay.keys.iter().filter(|key| !may_affect_stock(key)) {
+                overlay.rows.remove(key);
             }
         }
-        movements
+        movements.retain(|movement| decode_key::<3>(&movement.key).unwrap()[..2] == [site, item]);
+        movements.iter().map(|movement| movement.change).sum()
     }
 }
 

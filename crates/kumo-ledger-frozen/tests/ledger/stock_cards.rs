@@ -1,6 +1,5 @@
 //! Stock cards of histories in which several items share waybill names.
 
-use kumo_ledger_frozen::audit::StockCard;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -56,24 +55,6 @@ fn a_card_has_the_handoff_whose_name_another_item_used_before() {
         // This acceptance makes the card replay the rice's handoffs too.
         hub.write(build_step("accept", "T1", ROUTES[0], "insulin", 5));
         assert_eq!(hub.compute_card_balance("camp", "insulin"), 35);
-    }
-}
-
-#[test]
-fn a_card_keeps_no_row_of_a_closed_handoff() {
-    for rules_version in [3, 4] {
-        let mut hub = create_hub(rules_version);
-        hub.write(build_step("accept", "early", ROUTES[0], "rice", 1));
-        let row_counts = [0..12, 12..120].map(|indexes| {
-            for index in indexes {
-                let (name, route) = (format!("W{index}"), ROUTES[index % 4]);
-                hub.write(build_step("offer", &name, route, ITEMS[index % 3], 1));
-                let verb = if index % 4 == 0 { "cancel" } else { "accept" };
-                hub.write(json!({"type": format!("handoff.{verb}"), "handoff": name}));
-            }
-            hub.replay_card(|| StockCard::new("camp", "rice"), 0).1
-        });
-        assert_eq!(row_counts[0], row_counts[1]);
     }
 }
 

@@ -3,20 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
-use kumo_ledger_frozen::audit::Movement;
 use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
-use super::card_index::{CardEntry, CardIndex, list_segments};
-use super::card_lines::{build_earlier_line, build_line, start_line};
+use super::card_lines::build_line;
 use super::card_page::{CardLine, CardPage, format_status};
-use super::earlier_card::{EarlierReplay, MovementSink, find_raise_position};
-use super::postings::{Change, CountMark, PostingReplay, ReplayHistory, RowMap, encode_key_range};
-use super::service::{Query, decode_answer, encode_message};
-use crate::has_earlier_rules;
-use crate::operation::Action;
+use super::service::{Query, decode_answer, encode_message, select_postings};
+use crate::postings::{Header, Posting, PostingFlags, PostingIndex, encode_key_range};
 use crate::query::{Page, scan_prefix};
 use crate::rows::{StockRow, Table, decode_key};
+use crate::{has_earlier_rules, tag};
+
+/// A late movement is attributed to one of this many counts of its lot.
+const MAX_RECENT_COUNTS: usize = 16;
 
 /// Lists every change of one item at one site, with running balances.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,7 +34,9 @@ pub struct CardSearch {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct PartialCard {
     page: CardPage,
-    history: ReplayHistory,
+    /// By lot, the time in Unix seconds and the line index of each recent count.
+    counts: BTreeMap<String, Vec<(i64, u64)>>,
+    row_histories: Option<String>,
     /// By lot, the line that last took a balance below 0.
     shortfall_lines: BTreeMap<String, CardLine>,
 }
@@ -53,31 +54,15 @@ impl HistorySearch for CardSearch {
         context: SearchContext<'_>,
     ) -> Result<Page<CardLine>, ViewError> {
         let (mut card, reader) = (decode_answer::<PartialCard>(answer)?, context.reader);
-        let (confirmed, tail) = (
-            reader.to_confirmed(),
-            reader.confirmed_length()..reader.length(),
-        );
-        if has_earlier_rules(reader) {
-            if !card.page.is_full() {
-                self.match_balances(&mut card, &confirmed)?;
-                let replay = EarlierReplay {
-                    initial_rows: Some(&confirmed),
-                    final_rows: Some(reader),
-                    ..self.start_earlier_replay(tail, context)
-                };
-                card.page = replay.replay_into(&card.page)?.0;
-            }
-            return Ok(card.page.into());
-        }
+        let confirmed = reader.to_confirmed();
         self.match_balances(&mut card, &confirmed)?;
-        let replay = PostingReplay::new(
-            reader,
-            self.encode_keys(),
-            Some(&confirmed),
-            RowMap::new(),
-            std::mem::take(&mut card.history),
-        );
-        self.replay_postings(replay, tail, &mut card, context)?;
+        let request = select_postings(context, self.encode_keys(), reader.length());
+        let tail = request.replay_suffix(
+            confirmed.length(),
+            &confirmed,
+            card.row_histories.as_deref(),
+        )?;
+        card.add_postings(&tail, &request.keys.start, reader)?;
         for (lot, balance) in card.page.balances().clone() {
             if balance < 0 {
                 let CardLine {
@@ -101,76 +86,25 @@ impl HistorySearch for CardSearch {
 }
 
 impl CardSearch {
-    /// Replays the confirmed positions below `end`.
+    /// Reads the confirmed positions below `end`.
     pub(super) fn search_confirmed(
         &self,
         end: u64,
         context: SearchContext<'_>,
     ) -> Result<PartialCard, ViewError> {
-        let (reader, mut card) = (context.reader, PartialCard::default());
-        let (confirmed, raise_position) =
-            (reader.to_confirmed(), find_raise_position(reader, end)?);
-        let final_rows =
-            (has_earlier_rules(reader) && end == reader.confirmed_length()).then_some(&confirmed);
-        let replay = EarlierReplay {
-            final_rows,
-            ..self.start_earlier_replay(0..raise_position, context)
-        };
-        let earlier_rows;
-        (card.page, earlier_rows) =
-            replay.replay_into(&CardPage::new(self.skipped_count, self.limit))?;
-        if !has_earlier_rules(reader) {
-            let rows = replay.migrate_rows(earlier_rows, |entry, movement| {
-                card.page.add_movement(reader, entry, movement);
-                card.shortfall_lines
-                    .insert(movement.lot.clone(), start_line(reader, entry));
-            })?;
-            let replay = PostingReplay::new(
-                reader,
-                self.encode_keys(),
-                None,
-                rows,
-                ReplayHistory::default(),
-            );
-            self.replay_postings(replay, raise_position..end, &mut card, context)?;
-        }
-        Ok(card)
+        select_postings(context, self.encode_keys(), end).read_index(|index| {
+            let mut card = PartialCard {
+                page: CardPage::new(self.skipped_count, self.limit),
+                row_histories: Some(index.export_row_histories(&self.encode_keys())?),
+                ..PartialCard::default()
+            };
+            card.add_postings(index, &self.encode_keys().start, context.reader)
+                .map(|()| card)
+        })
     }
 
     fn encode_keys(&self) -> Range<Vec<u8>> {
         encode_key_range(&[&self.site, &self.item])
-    }
-
-    fn start_earlier_replay<'a>(
-        &'a self,
-        positions: Range<u64>,
-        context: SearchContext<'a>,
-    ) -> EarlierReplay<'a> {
-        EarlierReplay::new(&self.site, &self.item, positions, context)
-    }
-
-    fn replay_postings(
-        &self,
-        mut replay: PostingReplay<'_>,
-        positions: Range<u64>,
-        card: &mut PartialCard,
-        context: SearchContext<'_>,
-    ) -> Result<(), ViewError> {
-        let (index, reader) = (CardIndex::new(context.data_directory), context.reader);
-        for positions in list_segments(positions).take_while(|_| !context.is_cancelled()) {
-            index.visit_entries(
-                reader,
-                positions,
-                Some(vec![self.site.clone().into_bytes()]),
-                |entry| {
-                    replay.replay_entry(entry, |change, history| {
-                        card.add_change(reader, change, history)
-                    })
-                },
-            )?;
-        }
-        card.history = replay.into_history()?;
-        Ok(())
     }
 
     /// Makes the card end at the balances of `rows`. A difference is a defect of the hub or its data, and gets its own line.
@@ -219,74 +153,88 @@ pub(super) fn read_balances(
 }
 
 impl PartialCard {
-    fn add_change(
+    fn add_postings(
         &mut self,
+        index: &PostingIndex<'_>,
+        item_key: &[u8],
         reader: &ViewReader,
-        change: &Change<'_>,
-        history: &mut ReplayHistory,
     ) -> Result<(), ViewError> {
-        let (effect, [_, _, lot]) = (change.effect, decode_key(&change.effect.key)?);
-        let had_shortfall = self
-            .page
-            .balances()
-            .get(&lot)
-            .is_some_and(|balance| *balance < 0);
-        let (time_ms, variance) = match change.operation.action {
-            Action::Reconcile { .. } => (i64::MAX, effect.applied_delta),
-            _ => {
-                let line_index = self
-                    .page
-                    .push_line(&lot, effect.nominal_delta, || build_line(reader, change));
-                if let Action::Count(_) = change.operation.action {
-                    history.add_count(
-                        &effect.key,
-                        CountMark {
-                            time_ms: change.time_ms,
-                            line_index,
-                        },
+        let (mut sources, confirmed_length) =
+            (index.create_source_reader(), reader.confirmed_length());
+        index
+            .create_item_reader()
+            .visit_postings(item_key, |header, posting| {
+                let mut failure = None;
+                let mut build_line = || match sources.read_source(header) {
+                    Ok(source) => build_line(reader, &source, header, posting),
+                    Err(error) => {
+                        failure = Some(error);
+                        CardLine::default()
+                    }
+                };
+                if !posting.flags.contains(PostingFlags::NO_EFFECT) {
+                    self.add_posting(
+                        header,
+                        posting,
+                        header.position < confirmed_length,
+                        &mut build_line,
                     );
                 }
-                (change.time_ms, effect.applied_delta - effect.nominal_delta)
+                failure.map_or(Ok(()), Err)
+            })
+    }
+
+    fn add_posting(
+        &mut self,
+        header: &Header,
+        posting: &Posting<'_>,
+        is_confirmed: bool,
+        build_line: &mut dyn FnMut() -> CardLine,
+    ) {
+        let (lot, time) = (
+            String::from_utf8_lossy(posting.lot),
+            header.timestamp + posting.time_offset,
+        );
+        if posting.type_tag != tag::STOCK_RECONCILE {
+            let line_index = self
+                .page
+                .push_line(&lot, posting.nominal_delta, &mut *build_line);
+            if posting.type_tag == tag::STOCK_COUNT
+                && !posting.flags.contains(PostingFlags::EARLIER_RULES)
+            {
+                let counts = self.counts.entry(lot.to_string()).or_default();
+                counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS - 1));
+                counts.push((time, line_index));
             }
-        };
-        match (variance != 0).then(|| history.find_count(&effect.key, time_ms)) {
-            None => {}
-            Some(Some(count)) => self.page.amend_line(
-                &lot,
-                count.line_index,
-                variance,
-                change.entry.position < reader.confirmed_length(),
-            ),
-            Some(None) => {
-                _ = self.page.push_line(&lot, variance, || CardLine {
-                    operation_type: "stock.adjust".into(),
-                    other_site: None,
-                    ..build_line(reader, change)
-                })
+        }
+        if posting.variance() != 0 {
+            match self
+                .counts
+                .get(&*lot)
+                .and_then(|counts| posting.find_count(time, counts, |&(time, _)| time))
+            {
+                Some(&(_, line_index)) => {
+                    self.page
+                        .amend_line(&lot, line_index, posting.variance(), is_confirmed)
+                }
+                None => {
+                    _ = self.page.push_line(&lot, posting.variance(), || CardLine {
+                        operation_type: "stock.adjust".into(),
+                        other_site: None,
+                        ..build_line()
+                    })
+                }
             }
         }
         if self
             .page
             .balances()
-            .get(&lot)
+            .get(&*lot)
             .is_none_or(|balance| *balance > 0)
         {
-            self.shortfall_lines.remove(&lot);
-        } else if !had_shortfall {
-            self.shortfall_lines.insert(lot, build_line(reader, change));
+            self.shortfall_lines.remove(&*lot);
+        } else if !self.shortfall_lines.contains_key(&*lot) {
+            self.shortfall_lines.insert(lot.into_owned(), build_line());
         }
-        Ok(())
-    }
-}
-
-impl MovementSink for CardPage {
-    fn is_full(&self) -> bool {
-        CardPage::is_full(self)
-    }
-
-    fn add_movement(&mut self, reader: &ViewReader, entry: &CardEntry<'_>, movement: &Movement) {
-        self.push_line(&movement.lot, movement.change, || {
-            build_earlier_line(reader, entry, movement)
-        });
     }
 }

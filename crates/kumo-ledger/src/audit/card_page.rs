@@ -158,6 +158,14 @@ impl CardPage {
     }
 
     fn add_to_balance(&mut self, lot: &str, delta: i64) -> i64 {
+        if let Some(balance) = self
+            .balances
+            .get_mut(lot)
+            .filter(|balance| balance.saturating_add(delta) != 0)
+        {
+            *balance = balance.saturating_add(delta);
+            return *balance;
+        }
         let (lot, balance) = self
             .balances
             .remove_entry(lot)

@@ -4,15 +4,12 @@
 //! for pruned entries. The functions here read only local history.
 
 mod card;
-mod card_index;
 mod card_lines;
 mod card_page;
 mod competitors;
-mod earlier_card;
 mod earlier_writes;
 mod entry_json;
 mod page;
-mod postings;
 mod report;
 mod scan;
 mod service;
@@ -25,7 +22,6 @@ pub use self::card::CardSearch;
 pub use self::card_page::{CardLine, LineOrigin};
 pub use self::competitors::list_competitors;
 pub use self::entry_json::{EntryWriter, get_writer_name};
-pub(crate) use self::postings::declare_slots;
 pub use self::report::{PeriodItem, PeriodSearch};
 pub(crate) use self::scan::visit_history;
 pub use self::service::LedgerHistory;

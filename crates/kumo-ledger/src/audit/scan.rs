@@ -26,6 +26,14 @@ pub fn visit_history(
     Ok(())
 }
 
+/// Divides `positions` into steps.
+pub fn list_steps(positions: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = positions.end;
+    positions
+        .step_by(STEP_ENTRY_COUNT as usize)
+        .map(move |start| start..end.min(start + STEP_ENTRY_COUNT))
+}
+
 /// Removes one step from the end of `positions`, and returns what `select` gives for its entries, newest first.
 ///
 /// It fails with [`ViewError::Pruned`] only if the last of `positions` is pruned.

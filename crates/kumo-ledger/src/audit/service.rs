@@ -1,11 +1,14 @@
 //! Answers the confirmed part of each search. Queries and answers are JSON.
 
-use kumo_view::{HistoryService, Reason, SearchContext, ViewError, ViewReader};
+use std::ops::Range;
+use std::path::Path;
+
+use kumo_view::{HistoryService, OrderedHistory, Reason, SearchContext, ViewError, ViewReader};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::card_index::{CardIndex, SEGMENT_LENGTH};
 use super::{CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes, stale_counts};
+use crate::postings::{IndexRequest, RunLengths};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Query {
@@ -15,7 +18,7 @@ pub(super) enum Query {
     Unmarked(UnmarkedSearch),
 }
 
-/// The ledger's searches, and its index of stock cards.
+/// The ledger's searches, and its posting index.
 pub struct LedgerHistory;
 
 impl HistoryService for LedgerHistory {
@@ -35,18 +38,13 @@ impl HistoryService for LedgerHistory {
         })
     }
 
-    fn extend_index(&self, start: u64, context: SearchContext<'_>) -> Result<u64, ViewError> {
-        if start + SEGMENT_LENGTH > context.reader.confirmed_length() {
-            return Ok(start);
-        }
-        let (index, segment) = (
-            CardIndex::new(context.data_directory),
-            start / SEGMENT_LENGTH,
-        );
-        if !index.has_segment(segment) {
-            index.build_segment(context.reader, segment)?;
-        }
-        Ok(start + SEGMENT_LENGTH)
+    fn extend_index(
+        &self,
+        order: &dyn OrderedHistory,
+        data_directory: &Path,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<bool, ViewError> {
+        crate::postings::extend_index(order, data_directory, RunLengths::default(), is_cancelled)
     }
 
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {
@@ -65,6 +63,22 @@ impl HistoryService for LedgerHistory {
             stale_counts::mark_stale_counts(operations, now_ms, reader)?;
         }
         earlier_writes::check_write(operations, precheck, reader)
+    }
+}
+
+/// Selects the postings of the stock `keys` below position `end`.
+pub(super) fn select_postings(
+    context: SearchContext<'_>,
+    keys: Range<Vec<u8>>,
+    end: u64,
+) -> IndexRequest<'_> {
+    IndexRequest {
+        history: context.reader,
+        data_directory: context.data_directory,
+        lengths: RunLengths::default(),
+        keys,
+        end,
+        cancellation: context.cancellation,
     }
 }
 

@@ -10,8 +10,8 @@ use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use super::card_index::list_segments;
 use super::page::PartialPage;
+use super::scan::list_steps;
 use super::scan::{get_operation, visit_history};
 use super::service::{Query, decode_answer, encode_message};
 use crate::names::clean_name;
@@ -70,7 +70,7 @@ impl UnmarkedSearch {
         mut page: PartialPage,
         context: SearchContext<'_>,
     ) -> Result<PartialPage, ViewError> {
-        for step in list_segments(self.start.max(positions.start)..positions.end) {
+        for step in list_steps(self.start.max(positions.start)..positions.end) {
             if page.is_full || context.is_cancelled() {
                 break;
             }

@@ -167,6 +167,6 @@ impl Preparer<'_> {
             .executor
             .transaction
             .resolve_key(&DecisionRow::encode_key(decision.id));
-        self.executor.read_record(slot)
+        self.executor.read_decision_row(slot)
     }
 }

@@ -8,7 +8,7 @@ use kumo_view::{Context, Rows, ViewError, ViewReader, Writer};
 
 use super::{OtherChangeItem, StockChangeItem, convert_text, frozen};
 use crate::Executor;
-use crate::audit::declare_slots;
+
 use crate::rows::{StockRow, Table, TransitRow, decode_key, decode_record};
 
 /// Returns what correcting `group` in its order does to stock, and to shipments and losses.
@@ -25,7 +25,9 @@ pub(super) fn preview_correction(
     for record in group {
         let bytes = frozen::encode_decisions("conflict.correct", &[record.id], None, None)
             .expect("only an annotation can be invalid");
-        declare_slots(&mut overlay, &bytes);
+        let mut keys = kumo_view::KeyList::default();
+        kumo_view::Application::declare_keys(&crate::Ledger, &bytes, &mut keys);
+        overlay.keys = keys.iter().map(<[u8]>::to_vec).collect();
         // The write reports a correction that is rejected.
         let _ =
             Executor::new(&bytes, &Context::new(record.id, &writer), &mut overlay).apply_entry();

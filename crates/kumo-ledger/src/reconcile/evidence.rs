@@ -25,7 +25,7 @@ pub(crate) fn build_clock_operation() -> Vec<u8> {
     bytes
 }
 
-pub(super) fn read_evidence(operation: &[u8]) -> Option<ClockEvidence> {
+pub(crate) fn read_evidence(operation: &[u8]) -> Option<ClockEvidence> {
     ClockEvidence::decode(split_evidence(operation)?.1)
 }
 

@@ -5,34 +5,31 @@
 
 mod evidence;
 mod plan;
+mod records;
 mod replay;
-mod scan;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use kumo_clock::WriterClock;
-use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, Rows, ViewError};
+use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, ViewError};
 
-pub(crate) use self::evidence::{attach_evidence, build_clock_operation};
-use crate::operation::{Action, Operation, visit_operations};
-use crate::rows::{RecountCauses, StockKey, StockRow, Table};
+pub(crate) use self::evidence::{attach_evidence, build_clock_operation, read_evidence};
+use crate::operation::visit_operations;
+use crate::postings::{IndexRequest, RunLengths, encode_key_range, visit_stock_keys};
+use crate::rows::{RecountCauses, StockRow, Table};
 
 /// How long a row must get no new flag before it is replayed.
 pub const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(5);
-/// How long such a row waits for the other rows, so that one scan serves a whole merge and does not slow it.
-const MAX_BATCH_DELAY: Duration = Duration::from_secs(120);
-/// The most entries that one scan reads: two default periods. A row that needs more stays flagged.
-const MAX_SCANNED_ENTRIES: usize = 1 << 25;
-/// The most postings and counts in memory, about 150 MB. Past it, the largest rows wait for another scan.
-const MAX_RECORD_COUNT: usize = 1 << 20;
-/// The entries that a new leader searches for an `occurred_at` that its predecessor may not have checked.
-const INITIAL_ENTRY_COUNT: usize = 1 << 19;
-/// The last checkpoints of a period, whose latest timestamp counts as the time of its end.
-const PERIOD_END_CHECKPOINT_COUNT: usize = 64;
-/// With more changed rows, reading the whole stock table is faster than reading each.
-const MAX_POINT_READS: usize = 1 << 16;
+/// How long such a row waits for the end of a merge, which would flag it again and which its reconcile would slow.
+const MAX_MERGE_DELAY: Duration = Duration::from_secs(120);
+/// More confirmed entries per second than this are a merge.
+const MIN_MERGE_RATE: u128 = 1000;
+/// A merge has ended after this time at a lower rate.
+const MERGE_END_INTERVAL: Duration = Duration::from_millis(1500);
+/// After more new entries, reading the whole stock table is faster than reading their rows.
+const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
 
 /// The counters of a row that a reconcile depends on.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,265 +51,179 @@ impl RowVersion {
     }
 }
 
-/// A row that is flagged, or has a new movement with `occurred_at`.
+/// A row that has the cause [`RecountCauses::CONCURRENT`].
 #[derive(Clone)]
 struct WatchedRow {
+    /// It includes the line that the last replay planned.
     version: RowVersion,
     /// When it last changed, if it has not been replayed since.
     changed_at: Option<Duration>,
-    /// Whether its last replay planned a line, which `version` includes.
-    awaits_reconcile: bool,
     /// The clocks whose new evidence may change the result of its last replay.
     unverified_clocks: BTreeSet<WriterClock>,
-}
-
-/// What newly confirmed entries name.
-#[derive(Default)]
-struct NewEntries {
-    /// Their stock rows, up to one more than [`MAX_POINT_READS`].
-    keys: foldhash::HashSet<Vec<u8>>,
-    /// The rows of their movements with `occurred_at`, and the earliest such time of each.
-    dates: BTreeMap<Vec<u8>, u64>,
-    sampled_clocks: BTreeSet<WriterClock>,
-    key_buffer: Vec<u8>,
-}
-
-impl NewEntries {
-    fn read_history(history: &dyn ConfirmedHistory, start: Option<u64>) -> Result<Self, ViewError> {
-        let mut entries = Self::default();
-        let mut remaining_count = start.map_or(INITIAL_ENTRY_COUNT, |_| MAX_SCANNED_ENTRIES);
-        for index in history.checkpoint_indexes().rev() {
-            if Some(index) < start || remaining_count == 0 {
-                break;
-            }
-            for (writer, slice) in history.read_checkpoint(index)? {
-                remaining_count = remaining_count.saturating_sub(slice.entries.len());
-                for (_, _, bytes) in scan::iter_operations(&slice) {
-                    // A malformed entry changes no row, so what it names is only read in vain.
-                    let _ = visit_operations(bytes, |operation| entries.insert_rows(operation));
-                    let evidence =
-                        evidence::read_evidence(bytes).filter(|evidence| evidence.sample.is_some());
-                    entries
-                        .sampled_clocks
-                        .extend(evidence.map(|evidence| WriterClock {
-                            writer,
-                            clock: evidence.clock,
-                        }));
-                }
-            }
-        }
-        Ok(entries)
-    }
-
-    fn insert_rows(&mut self, operation: &Operation<'_>) {
-        match &operation.action {
-            Action::Move(movement) => {
-                let occurred_at = movement.options.occurred_at;
-                movement
-                    .postings()
-                    .for_each(|posting| self.insert_row(posting.key, occurred_at));
-            }
-            Action::Count(count) => self.insert_row(count.stock, None),
-            Action::Reconcile { lines, .. } => lines
-                .iter()
-                .for_each(|line| self.insert_row(line.stock, None)),
-            Action::Decide(decision) => {
-                let operations = decision.target.iter().flat_map(|target| &target.operations);
-                operations.for_each(|operation| self.insert_rows(operation));
-            }
-            _ => {}
-        }
-    }
-
-    fn insert_row(&mut self, stock: StockKey<'_>, occurred_at: Option<u64>) {
-        let key = write_stock_key(stock, &mut self.key_buffer);
-        if self.keys.len() <= MAX_POINT_READS && !self.keys.contains(key) {
-            self.keys.insert(key.to_vec());
-        }
-        if let Some(time) = occurred_at {
-            let earliest = self.dates.entry(key.to_vec()).or_insert(time);
-            *earliest = time.min(*earliest);
-        }
-    }
 }
 
 /// The ledger's [`Reconciler`]. Its memory is proportional to the number of flagged rows.
 #[derive(Clone, Default)]
 pub struct StockReconciler {
-    max_record_count: Option<usize>,
-    observed_checkpoint_count: Option<u64>,
-    /// A period, and the result of [`Self::read_collected_time_ms`] in it.
-    collected_time: Option<(i64, i64)>,
+    observed_length: Option<u64>,
+    observed_at: Duration,
+    /// The time from which no merge is in progress.
+    merge_end: Duration,
     rows: BTreeMap<Vec<u8>, WatchedRow>,
 }
 
 impl StockReconciler {
-    /// Returns a reconciler whose scans keep about `max_record_count` postings and counts, instead of 2^20.
-    pub fn with_record_limit(max_record_count: usize) -> Self {
-        Self {
-            max_record_count: Some(max_record_count),
-            ..Self::default()
-        }
-    }
-
-    fn observe_row(
-        &mut self,
-        key: &[u8],
-        row: &StockRow,
-        is_dated: bool,
-        period: i64,
-        now: Duration,
-    ) {
-        // A replay cannot improve a row that has only other causes, and would misplace a stale count.
-        let is_replayable = (row.was_counted() || is_dated || self.rows.contains_key(key))
-            && (row.causes.is_empty() || row.causes.contains(RecountCauses::CONCURRENT));
+    fn observe_row(&mut self, key: &[u8], row: &StockRow, period: i64, now: Duration) {
         let is_unchanged =
             |watched: &WatchedRow| RowVersion::new(row, watched.version.period) == watched.version;
-        let watched = self.rows.get(key);
-        let has_changed = match watched {
-            Some(watched) => {
-                !is_unchanged(watched) && (!row.causes.is_empty() || watched.awaits_reconcile)
-            }
-            None => !row.causes.is_empty(),
-        };
-        if is_replayable && (is_dated || has_changed) {
-            let watched = WatchedRow {
-                version: RowVersion::new(row, period),
-                changed_at: Some(now),
-                awaits_reconcile: false,
-                unverified_clocks: BTreeSet::new(),
-            };
-            self.rows.insert(key.to_vec(), watched);
-        } else if row.causes.is_empty()
-            && watched.is_some_and(|watched| watched.changed_at.is_none())
-        {
+        // A replay cannot improve a row that has only other causes, and would misplace a stale count.
+        if !row.causes.contains(RecountCauses::CONCURRENT) {
             self.rows.remove(key);
+        } else if !self.rows.get(key).is_some_and(is_unchanged) {
+            self.rows.insert(
+                key.to_vec(),
+                WatchedRow {
+                    version: RowVersion::new(row, period),
+                    changed_at: Some(now),
+                    unverified_clocks: BTreeSet::new(),
+                },
+            );
         }
     }
 
-    /// Estimates when the period before the previous one ended. A row that was last counted earlier may have been
-    /// collected, so its writer's node cannot compare an `occurred_at` with that count.
-    fn read_collected_time_ms(&mut self, history: &dyn ConfirmedHistory) -> Result<i64, ViewError> {
-        let periods = &history.writer().periods;
-        if let Some((_, time_ms)) = self
-            .collected_time
-            .filter(|&(period, _)| period == periods.current())
-        {
-            return Ok(time_ms);
-        }
-        let mut time_ms = i64::MIN;
-        let indexes = history.checkpoint_indexes().rev();
-        for index in indexes
-            .skip_while(|&index| periods.find_period(index) >= periods.current() - 1)
-            .take(PERIOD_END_CHECKPOINT_COUNT)
-        {
-            for (_, slice) in history.read_checkpoint(index)? {
-                time_ms = slice
-                    .entries
-                    .iter()
-                    .map(|entry| entry.timestamp_ms)
-                    .fold(time_ms, i64::max);
-            }
-        }
-        self.collected_time = Some((periods.current(), time_ms));
-        Ok(time_ms)
-    }
-
-    fn observe_flagged_rows(
+    fn observe_all_rows(
         &mut self,
-        rows: &dyn Rows,
-        period: i64,
+        history: &ConfirmedHistory<'_>,
         now: Duration,
     ) -> Result<(), ViewError> {
-        let table = Table::Stock as u8;
-        rows.scan(&[table], Some(&[table + 1]), &mut |key, value| {
-            if let Ok(row) = StockRow::decode(value) {
-                self.observe_row(key, &row, false, period, now);
+        let (table, mut old_rows) = (Table::Stock as u8, std::mem::take(&mut self.rows));
+        old_rows.retain(|_, watched| watched.unverified_clocks.is_empty());
+        history
+            .rows
+            .scan(&[table], Some(&[table + 1]), &mut |key, value| {
+                if let Ok(row) = StockRow::decode(value)
+                    && row.causes.contains(RecountCauses::CONCURRENT)
+                {
+                    self.rows.extend(old_rows.remove_entry(key));
+                    self.observe_row(key, &row, history.writer.periods.current(), now);
+                }
+                ControlFlow::Continue(())
+            })
+    }
+
+    /// Examines the rows and the clocks that the entries at `positions` name.
+    fn observe_entries(
+        &mut self,
+        history: &ConfirmedHistory<'_>,
+        positions: Range<u64>,
+        now: Duration,
+    ) -> Result<(), ViewError> {
+        let (mut keys, mut sampled_clocks) = (BTreeSet::new(), BTreeSet::new());
+        history.order.visit_entries(positions, &mut |entry| {
+            // A malformed entry changes no row, so what it names is only read in vain.
+            let _ = visit_operations(entry.operation, |operation| {
+                visit_stock_keys(operation, &mut |stock| {
+                    _ = keys.insert(Table::Stock.encode_key(&stock.names()))
+                });
+            });
+            let evidence =
+                read_evidence(entry.operation).filter(|evidence| evidence.sample.is_some());
+            sampled_clocks.extend(evidence.map(|evidence| WriterClock {
+                writer: entry.writer,
+                clock: evidence.clock,
+            }));
+            Ok(())
+        })?;
+        for key in &keys {
+            self.observe_row(
+                key,
+                &read_row(history, key)?,
+                history.writer.periods.current(),
+                now,
+            );
+        }
+        if !sampled_clocks.is_empty() {
+            for watched in self
+                .rows
+                .values_mut()
+                .filter(|watched| !watched.unverified_clocks.is_disjoint(&sampled_clocks))
+            {
+                watched.changed_at = Some(now);
             }
-            ControlFlow::Continue(())
-        })
+        }
+        Ok(())
     }
 }
 
 impl Reconciler for StockReconciler {
     fn observe_history(
         &mut self,
-        history: &dyn ConfirmedHistory,
+        history: &ConfirmedHistory<'_>,
         now: Duration,
     ) -> Result<Option<Duration>, ViewError> {
-        let start = self
-            .observed_checkpoint_count
-            .replace(history.checkpoint_indexes().end);
-        let mut entries = NewEntries::read_history(history, start)?;
-        let period = history.writer().periods.current();
-        if start.is_none() || entries.keys.len() > MAX_POINT_READS {
-            self.observe_flagged_rows(history.rows(), period, now)?;
-            entries.keys = entries.dates.keys().cloned().collect();
+        let (end, elapsed) = (
+            history.order.length(),
+            now.saturating_sub(std::mem::replace(&mut self.observed_at, now)),
+        );
+        let start = self.observed_length.replace(end);
+        let entry_count = end.saturating_sub(start.unwrap_or(end));
+        match start.filter(|_| entry_count <= MAX_OBSERVED_ENTRIES) {
+            Some(start) => self.observe_entries(history, start..end, now)?,
+            None => self.observe_all_rows(history, now)?,
         }
-        for key in &entries.keys {
-            let row = read_row(history, key)?;
-            let is_dated = match entries.dates.get(key) {
-                Some(&time) => {
-                    row.was_counted()
-                        || time as i64 * 1000 <= self.read_collected_time_ms(history)?
-                }
-                None => false,
-            };
-            self.observe_row(key, &row, is_dated, period, now);
+        if 1000 * u128::from(entry_count) > MIN_MERGE_RATE * elapsed.as_millis() {
+            self.merge_end = now + MERGE_END_INTERVAL;
         }
-        for watched in self.rows.values_mut() {
-            if !watched
-                .unverified_clocks
-                .is_disjoint(&entries.sampled_clocks)
-            {
-                watched.changed_at = Some(now);
-            }
-        }
-        let change_times = self.rows.values().filter_map(|watched| watched.changed_at);
-        let bounds = change_times.clone().min().zip(change_times.max());
-        Ok(bounds.map(|(first, last)| last.min(first + MAX_BATCH_DELAY) + DEBOUNCE_INTERVAL))
+        let first_change = self
+            .rows
+            .values()
+            .filter_map(|watched| watched.changed_at)
+            .min();
+        Ok(first_change.map(|time| {
+            self.merge_end
+                .clamp(time + DEBOUNCE_INTERVAL, time + MAX_MERGE_DELAY)
+        }))
     }
 
     fn plan_operations(
         &mut self,
-        history: &dyn ConfirmedHistory,
+        history: &ConfirmedHistory<'_>,
         clocks: &HubClocks,
         now: Duration,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
-        let mut rows = BTreeMap::new();
-        for (key, watched) in &self.rows {
-            if watched
+        let mut rows = Vec::new();
+        for (key, _) in self.rows.extract_if(.., |_, watched| {
+            watched
                 .changed_at
                 .is_some_and(|time| time + DEBOUNCE_INTERVAL <= now)
-            {
-                rows.insert(key.clone(), read_row(history, key)?);
-            }
+        }) {
+            let row = read_row(history, &key)?;
+            rows.extend(
+                row.causes
+                    .contains(RecountCauses::CONCURRENT)
+                    .then_some((key, row)),
+            );
         }
-        let mut plan = plan::plan_reconciles(
-            history,
-            &rows,
-            clocks,
-            self.max_record_count.unwrap_or(MAX_RECORD_COUNT),
-        )?;
-        plan.deferred_keys
-            .iter()
-            .for_each(|key| _ = rows.remove(key));
+        let request = IndexRequest {
+            history: history.order,
+            data_directory: history.data_directory,
+            lengths: RunLengths::default(),
+            keys: encode_key_range(&[]),
+            end: history.order.length(),
+            cancellation: &false.into(),
+        };
+        let mut plan =
+            request.read_index(|index| plan::plan_reconciles(history, index, &rows, clocks))?;
         for (key, row) in rows {
-            let is_reconciled = plan.reconciled_keys.contains(&key);
-            if row.causes.is_empty() && !is_reconciled {
-                self.rows.remove(&key);
-                continue;
-            }
             // If the line has no effect, the row lacks this increment, and is replayed again.
-            let mut version = RowVersion::new(&row, history.writer().periods.current());
-            version.flags += u64::from(is_reconciled);
+            let mut version = RowVersion::new(&row, history.writer.periods.current());
+            version.flags += u64::from(plan.reconciled_keys.contains(&key));
             let unverified_clocks = plan.unverified_clocks.remove(&key).unwrap_or_default();
             self.rows.insert(
                 key,
                 WatchedRow {
                     version,
                     changed_at: None,
-                    awaits_reconcile: is_reconciled,
                     unverified_clocks,
                 },
             );
@@ -321,16 +232,9 @@ impl Reconciler for StockReconciler {
     }
 }
 
-fn read_row(history: &dyn ConfirmedHistory, key: &[u8]) -> Result<StockRow, ViewError> {
-    Ok(match history.rows().get(key)? {
+fn read_row(history: &ConfirmedHistory<'_>, key: &[u8]) -> Result<StockRow, ViewError> {
+    Ok(match history.rows.get(key)? {
         Some(value) => StockRow::decode(&value)?,
-        None => StockRow::new(history.writer().periods.current()),
+        None => StockRow::new(history.writer.periods.current()),
     })
-}
-
-/// Replaces the content of `buffer` by the key of the row of `stock`.
-fn write_stock_key<'a>(stock: StockKey<'_>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-    buffer.clear();
-    Table::Stock.write_key(buffer, &[stock.site, stock.item, stock.lot]);
-    buffer
 }

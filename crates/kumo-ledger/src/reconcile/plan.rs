@@ -1,53 +1,127 @@
 //! Turns the replays of rows into `stock.reconcile` operations.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_clock::WriterClock;
+use foldhash::HashMap;
+use kumo_clock::{ClockMap, WriterClock};
 use kumo_log::EntryId;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, ViewError};
 
 use super::RowVersion;
+use super::records::{PostingRecord, Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
-use super::scan::{PostingRecord, Scan};
 use crate::operation::{Action, decode_operations, get_writer_period};
+use crate::postings::{PostingIndex, get_item_key};
 use crate::rows::{RecountCauses, StockRow, Table, WriterPeriod, decode_key};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, tag};
 
-/// What one scan of history yields.
+/// The entries whose clock evidence is read: two default periods. An older entry is unverified.
+const EVIDENCE_ENTRY_COUNT: u64 = 1 << 25;
+
+/// The result of replaying some rows.
 #[derive(Default)]
 pub(super) struct Plan {
     pub operations: Vec<Vec<u8>>,
     /// The rows that `operations` name.
     pub reconciled_keys: BTreeSet<Vec<u8>>,
-    /// The rows that need another scan.
-    pub deferred_keys: Vec<Vec<u8>>,
     /// For each row that further evidence may decide, the clocks whose evidence matters.
     pub unverified_clocks: BTreeMap<Vec<u8>, BTreeSet<WriterClock>>,
+    /// The encoded lines of the reconciles.
+    lines: Vec<Vec<u8>>,
+    /// The rows whose flag is cleared, and their concurrent counts.
+    certain_keys: BTreeSet<Vec<u8>>,
+    count_ids: BTreeSet<EntryId>,
 }
 
-/// Replays the stock `rows`, which are those of `history`.
+/// Replays the stock `rows`, which are those of `history` by ascending key.
 pub(super) fn plan_reconciles(
-    history: &dyn ConfirmedHistory,
-    rows: &BTreeMap<Vec<u8>, StockRow>,
-    clocks: &HubClocks,
-    max_record_count: usize,
+    history: &ConfirmedHistory<'_>,
+    index: &PostingIndex<'_>,
+    rows: &[(Vec<u8>, StockRow)],
+    hub_clocks: &HubClocks,
 ) -> Result<Plan, ViewError> {
-    let mut scan = Scan::read_history(
-        history,
-        rows.keys().cloned(),
-        &clocks.samples,
-        max_record_count,
-    )?;
-    let period = history.writer().periods.current();
-    let (mut plan, mut lines) = (Plan::default(), Vec::new());
-    let (mut certain_keys, mut count_ids) = (BTreeSet::new(), BTreeSet::new());
-    for (key, records) in std::mem::take(&mut scan.complete_rows) {
-        let (row, mut changes) = (&rows[&key], Vec::new());
-        for mut posting in records.postings {
+    let (mut clocks, mut sources) = (ClockMap::new(&hub_clocks.samples), HashMap::default());
+    for (position, source) in index
+        .list_sources(history.order.length().saturating_sub(EVIDENCE_ENTRY_COUNT))?
+        .into_iter()
+        .rev()
+    {
+        source
+            .evidence
+            .inspect(|&evidence| clocks.insert_evidence(source.writer, evidence));
+        sources.insert(position, source);
+    }
+    let (mut plan, mut item_reader, mut source_reader) = (
+        Plan::default(),
+        index.create_item_reader(),
+        index.create_source_reader(),
+    );
+    for rows in rows.chunk_by(|(first, _), (second, _)| get_item_key(first) == get_item_key(second))
+    {
+        let lots = rows
+            .iter()
+            .map(|(key, _)| decode_key(key).map(|[_, _, lot]| lot))
+            .collect::<Result<Vec<_>, _>>()?;
+        let (mut records, mut open_count) = (
+            Vec::from_iter(rows.iter().map(|_| RowRecords::default())),
+            rows.len(),
+        );
+        item_reader.visit_postings_backwards(
+            get_item_key(&rows[0].0),
+            &mut |header, posting| {
+                if let Ok(index) = lots.binary_search_by_key(&posting.lot, String::as_bytes)
+                    && records[index].progress == Progress::Open
+                {
+                    if records[index].needs_posting(header, posting) {
+                        let source = match sources.entry(header.source) {
+                            Entry::Occupied(entry) => entry.into_mut(),
+                            Entry::Vacant(entry) => {
+                                entry.insert(source_reader.read_source(header)?)
+                            }
+                        };
+                        records[index].add_posting(header, posting, source);
+                    }
+                    open_count -= usize::from(records[index].progress != Progress::Open);
+                }
+                Ok(open_count > 0)
+            },
+        )?;
+        for ((key, row), records) in rows.iter().zip(records) {
+            if records.progress != Progress::Failed
+                && records
+                    .find_start()
+                    .is_none_or(|start| start >= history.writer.periods.rules_start())
+            {
+                plan.add_row(
+                    history,
+                    key,
+                    row,
+                    records,
+                    Timeline::new(&clocks, hub_clocks),
+                )?;
+            }
+        }
+    }
+    plan.encode_operations(history)?;
+    Ok(plan)
+}
+
+impl Plan {
+    fn add_row(
+        &mut self,
+        history: &ConfirmedHistory<'_>,
+        key: &[u8],
+        row: &StockRow,
+        mut records: RowRecords,
+        mut timeline: Timeline<'_>,
+    ) -> Result<(), ViewError> {
+        let mut changes = Vec::new();
+        for mut posting in std::mem::take(&mut records.postings) {
             posting.change.origin.follows_every_count = !has_missed_count(history, row, &posting);
-            if is_in_effect(history, &scan, &posting)? {
+            if is_in_effect(history, &records, &posting)? {
                 changes.push(posting.change);
             } else if is_open_conflict(history, posting.change.origin.id)? {
                 // Its correction will post it, so its order must be certain too.
@@ -57,58 +131,64 @@ pub(super) fn plan_reconciles(
                 });
             }
         }
-        let mut timeline = Timeline::new(&scan.clocks, clocks);
-        let estimate = timeline
-            .estimate_balance(&records.counts, &changes)
-            .map(|estimate| Estimate {
-                is_certain: estimate.is_certain && !records.has_duplicate,
-                ..estimate
-            });
-        plan.unverified_clocks
-            .insert(key.clone(), timeline.unverified_clocks);
-        if estimate.is_some_and(|estimate| estimate.is_certain)
-            && row.causes == RecountCauses::CONCURRENT
-        {
-            certain_keys.insert(key.clone());
-            count_ids.extend(records.counts.iter().map(|count| count.origin.id));
+        let mut estimate = match timeline.estimate_balance(&records.counts, &changes) {
+            Some(estimate) => estimate,
+            None if row.was_counted() => return Ok(()),
+            // The rules could not tell whether a collected row had a count.
+            None => Estimate {
+                balance: row.balance.into(),
+                is_certain: true,
+            },
+        };
+        estimate.is_certain &= !records.has_duplicate;
+        self.unverified_clocks
+            .insert(key.to_vec(), timeline.unverified_clocks);
+        if estimate.is_certain && row.causes == RecountCauses::CONCURRENT {
+            self.certain_keys.insert(key.to_vec());
+            self.count_ids.extend(records.concurrent_count_ids);
         }
-        if let Some((delta, needs_recount)) =
-            estimate.and_then(|estimate| choose_effect(row, estimate))
-        {
-            lines.push(encode_line(
-                &key,
-                RowVersion::new(row, period),
+        if let Some((delta, needs_recount)) = choose_effect(row, estimate) {
+            self.lines.push(encode_line(
+                key,
+                RowVersion::new(row, history.writer.periods.current()),
                 delta,
                 needs_recount,
             )?);
-            plan.reconciled_keys.insert(key);
+            self.reconciled_keys.insert(key.to_vec());
         }
+        Ok(())
     }
-    plan.deferred_keys = scan.deferred_keys;
-    for lines in lines.chunks(MAX_LIST_LENGTH) {
-        let mut operation = Vec::new();
-        write_integer(&mut operation, tag::STOCK_RECONCILE, 0);
-        write_integer(&mut operation, tag::PERIOD, encode_zigzag(period));
-        write_integer(&mut operation, tag::LIST_LENGTH, lines.len() as u64);
-        operation.extend(lines.iter().flatten());
-        plan.operations.push(operation);
+
+    fn encode_operations(&mut self, history: &ConfirmedHistory<'_>) -> Result<(), ViewError> {
+        for lines in self.lines.chunks(MAX_LIST_LENGTH) {
+            let mut operation = Vec::new();
+            write_integer(&mut operation, tag::STOCK_RECONCILE, 0);
+            write_integer(
+                &mut operation,
+                tag::PERIOD,
+                encode_zigzag(history.writer.periods.current()),
+            );
+            write_integer(&mut operation, tag::LIST_LENGTH, lines.len() as u64);
+            operation.extend(lines.iter().flatten());
+            self.operations.push(operation);
+        }
+        for &id in &self.count_ids {
+            self.operations
+                .extend(build_count_correction(history, id, &self.certain_keys)?);
+        }
+        Ok(())
     }
-    for id in count_ids {
-        plan.operations
-            .extend(build_count_correction(history, id, &certain_keys)?);
-    }
-    Ok(plan)
 }
 
 /// Returns the operation that closes the conflict `id`, if that has only counts of the rows with `certain_keys`.
 /// Their replays have used those counts, so nothing is left for a clerk to decide.
 fn build_count_correction(
-    history: &dyn ConfirmedHistory,
+    history: &ConfirmedHistory<'_>,
     id: EntryId,
     certain_keys: &BTreeSet<Vec<u8>>,
 ) -> Result<Option<Vec<u8>>, ViewError> {
     let key = Conflict::encode_key(id);
-    let Some(value) = history.rows().get(&key)? else {
+    let Some(value) = history.rows.get(&key)? else {
         return Ok(None);
     };
     let bytes = Conflict::decode(&key, &value)?.operation;
@@ -118,7 +198,7 @@ fn build_count_correction(
     // The correction of an outdated entry would flag its rows.
     if !is_decided
         || history
-            .writer()
+            .writer
             .periods
             .is_period_outdated(get_writer_period(bytes))
     {
@@ -154,11 +234,11 @@ fn encode_line(
 
 /// Makes the test that a decision on the entry of `posting` would make.
 fn has_missed_count(
-    history: &dyn ConfirmedHistory,
+    history: &ConfirmedHistory<'_>,
     row: &StockRow,
     posting: &PostingRecord,
 ) -> bool {
-    let periods = &history.writer().periods;
+    let periods = &history.writer.periods;
     let period = periods.find_period(posting.change.origin.checkpoint_count);
     row.has_missed_count(
         posting.observed_counts,
@@ -171,16 +251,15 @@ fn has_missed_count(
 
 /// Whether the balance must include `posting` if it followed the last count.
 fn is_in_effect(
-    history: &dyn ConfirmedHistory,
-    scan: &Scan,
-
+    history: &ConfirmedHistory<'_>,
+    records: &RowRecords,
     posting: &PostingRecord,
 ) -> Result<bool, ViewError> {
     let origin = &posting.change.origin;
     Ok(match posting.outcome {
-        _ if scan.void_ids.contains(&origin.id) => false,
+        _ if records.void_ids.contains(&origin.id) => false,
         Outcome::Applied => true,
-        Outcome::Rejected(_) if scan.corrected_ids.contains(&origin.id) => true,
+        Outcome::Rejected(_) if records.corrected_ids.contains(&origin.id) => true,
         // The correction of an open conflict posts nothing if the conflict has missed a count.
         Outcome::Rejected(_) => {
             !origin.follows_every_count && is_open_conflict(history, origin.id)?
@@ -190,21 +269,12 @@ fn is_in_effect(
 
 /// Returns the delta and the flag of the line for `row`, or `None` if it would change nothing.
 fn choose_effect(row: &StockRow, estimate: Estimate) -> Option<(i64, bool)> {
-    let is_concurrent = row.causes.contains(RecountCauses::CONCURRENT);
     let delta = estimate.balance - i128::from(row.balance);
-    if delta.abs().max(estimate.balance.abs()) > MAX_QUANTITY.into() {
-        return None;
-    }
-    let effect = match estimate.is_certain {
-        _ if !is_concurrent && !row.causes.is_empty() => return None,
-        true => (delta as i64, false),
-        // The counters of an unflagged row have ordered its entries, which only an `occurred_at` can put in doubt.
-        false if row.causes.is_empty() => (0, estimate.has_ambiguous_date || delta != 0),
-        false => (delta as i64, is_concurrent),
-    };
-    (effect != (0, is_concurrent)).then_some(effect)
+    let is_in_range = delta.abs().max(estimate.balance.abs()) <= MAX_QUANTITY.into();
+    (is_in_range && (delta != 0 || estimate.is_certain))
+        .then_some((delta as i64, !estimate.is_certain))
 }
 
-fn is_open_conflict(history: &dyn ConfirmedHistory, id: EntryId) -> Result<bool, ViewError> {
-    Ok(history.rows().get(&Conflict::encode_key(id))?.is_some())
+fn is_open_conflict(history: &ConfirmedHistory<'_>, id: EntryId) -> Result<bool, ViewError> {
+    Ok(history.rows.get(&Conflict::encode_key(id))?.is_some())
 }

@@ -23,7 +23,7 @@ pub(super) struct Origin {
     pub checkpoint_count: u64,
     pub timestamp_ms: i64,
     pub clock: Option<WriterClock>,
-    pub has_unverified_date: bool,
+
     /// For a posting, whether the row's counters show that its writer had seen every count.
     pub follows_every_count: bool,
 }
@@ -35,15 +35,6 @@ impl Origin {
         self.follows_every_count
             || other.checkpoint_index < self.checkpoint_count
             || (self.id.log == other.id.log && get_offset(other) < get_offset(self))
-    }
-
-    /// Replaces the timestamp by a count's `occurred_at`, which only a confirmed clock can be compared with.
-    pub fn with_count_date(self, occurred_at: Option<u64>, has_unconfirmed_clock: bool) -> Self {
-        occurred_at.map_or(self, |seconds| Self {
-            timestamp_ms: self.timestamp_ms.min(seconds as i64 * 1000),
-            has_unverified_date: has_unconfirmed_clock,
-            ..self
-        })
     }
 
     fn to_timestamp(self) -> Option<Timestamp> {
@@ -74,8 +65,6 @@ pub(super) struct Estimate {
     pub balance: i128,
     /// Whether every order that the clocks allow gives `balance`.
     pub is_certain: bool,
-    /// Whether an `occurred_at` may be on another side of a count than its writer's node has assumed.
-    pub has_ambiguous_date: bool,
 }
 
 /// Whether one event physically followed another.
@@ -126,7 +115,6 @@ impl<'a> Timeline<'a> {
                 let alternative = self.replay_changes(count, changes);
                 estimate.is_certain &=
                     alternative.is_certain && alternative.balance == estimate.balance;
-                estimate.has_ambiguous_date |= alternative.has_ambiguous_date;
             }
         }
         Some(estimate)
@@ -136,7 +124,6 @@ impl<'a> Timeline<'a> {
         let mut estimate = Estimate {
             balance: count.counted.into(),
             is_certain: true,
-            has_ambiguous_date: false,
         };
         for change in changes {
             let mut order = self.compare_entries(&count.origin, &change.origin);
@@ -145,8 +132,6 @@ impl<'a> Timeline<'a> {
                 && (order.is_later || !order.is_certain)
             {
                 let date_order = self.compare_date(&count.origin, &change.origin, occurred_at_ms);
-                estimate.has_ambiguous_date |=
-                    date_order.is_none_or(|order| !order.is_certain && !order.is_later);
                 order = date_order.unwrap_or(Order {
                     is_later: occurred_at_ms >= count.origin.timestamp_ms,
                     is_certain: false,

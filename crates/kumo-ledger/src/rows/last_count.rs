@@ -36,6 +36,14 @@ pub(crate) struct Recording<'a> {
 }
 
 impl Recording<'_> {
+    /// Whether its date may be more than the margin before its entry.
+    #[inline(always)]
+    pub fn is_late(&self) -> bool {
+        self.occurred_at.is_some_and(|time| {
+            self.has_unconfirmed_clock || time + RECORDING_MARGIN_SECONDS < self.recorded_at
+        })
+    }
+
     /// Never returns 0.
     fn hash_writer(&self) -> u32 {
         ((xxh3_64(self.writer) >> (u64::BITS - WRITER_HASH_BITS)) as u32).max(1)

@@ -104,7 +104,7 @@ impl Executor<'_> {
         let slot = self
             .transaction
             .resolve_key(&DecisionRow::encode_key(decision.id));
-        let old_row: Option<DecisionRow> = self.read_record(slot);
+        let old_row = self.read_decision_row(slot);
         let only_flags = conflict.is_some_and(|conflict| conflict.only_flags);
         let is_void = decision.kind != DecisionKind::Correct;
         let is_conflicting = old_row.as_ref().is_some_and(|row| {
@@ -174,12 +174,18 @@ impl Executor<'_> {
         }
     }
 
+    /// An expired row reads as missing, so that no posting depends on when the view collects it.
+    pub(crate) fn read_decision_row(&mut self, slot: kumo_view::Slot) -> Option<DecisionRow> {
+        self.read_record::<DecisionRow>(slot)
+            .filter(|row| row.period >= self.period - 1)
+    }
+
     /// Decides an entry that is no open conflict, and whose goods the decision does not embed.
     fn decide_without_target(&mut self, decision: &Decision<'_>) {
         let slot = self
             .transaction
             .resolve_key(&DecisionRow::encode_key(decision.id));
-        let is_in_effect = match self.read_record::<DecisionRow>(slot) {
+        let is_in_effect = match self.read_decision_row(slot) {
             Some(row) => !row.is_void,
             None => {
                 self.writer_period.period != EARLIER_RULES_PERIOD

@@ -52,6 +52,13 @@ impl Executor<'_> {
             row.last_count.record_included_movement();
             causes |= RecountCauses::CONCURRENT;
         }
+        // Only history tells whether the row was counted after that date, and then collected.
+        if !row.was_counted()
+            && recording.is_late()
+            && row.count_period >= -i64::from(self.context.writer.periods.rules_start() > 0)
+        {
+            causes |= RecountCauses::CONCURRENT;
+        }
         if is_included || row.last_count.is_close_to(recording) {
             let is_order_unknown = if is_included {
                 let is_derived_from_date =

@@ -1,6 +1,6 @@
 //! Short histories. Most are counterexamples that the random histories have found.
 
-use kumo_ledger::reconcile::StockReconciler;
+use kumo_ledger::postings::{RunLengths, extend_index};
 use kumo_log::EntryId;
 use serde_json::{Value, json};
 
@@ -295,7 +295,7 @@ fn a_movement_with_the_present_time_follows_the_count_that_its_writer_has_just_s
 }
 
 #[test]
-fn the_checkpoints_that_a_reconciliation_reads_do_not_grow_with_history() {
+fn the_entries_that_a_reconciliation_reads_do_not_grow_with_history() {
     let read_counts = [3, 300].map(|day_count| {
         let mut scenario = Scenario::new();
         for node in [FIRST, SECOND].repeat(day_count) {
@@ -305,9 +305,24 @@ fn the_checkpoints_that_a_reconciliation_reads_do_not_grow_with_history() {
         }
         scenario.write_after(60, FIRST, build_issue(), None);
         scenario.write_after(60, SECOND, build_count(70), None);
-        scenario.fleet.read_checkpoint_count.set(0);
+        let (fleet, lengths) = (
+            &scenario.fleet,
+            RunLengths {
+                min_stored: 1,
+                ..RunLengths::default()
+            },
+        );
+        while extend_index(
+            &fleet.confirmed_order(),
+            fleet.data_directory.path(),
+            lengths,
+            &|| false,
+        )
+        .unwrap()
+        {}
+        fleet.read_entry_count.set(0);
         assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (70, false));
-        scenario.fleet.read_checkpoint_count.get()
+        scenario.fleet.read_entry_count.get()
     });
     assert!(
         read_counts.iter().all(|&count| count <= 8),
@@ -378,9 +393,9 @@ fn opposite_decisions_of_earlier_rules_flag_the_row_after_the_raise() {
 }
 
 #[test]
-fn rows_past_the_memory_limit_wait_for_another_scan_unless_one_alone_exceeds_it() {
+fn rows_with_many_postings_are_reconciled_together() {
     let mut scenario = Scenario::new();
-    scenario.fleet.nodes[0].reconciler = StockReconciler::with_record_limit(100);
+
     let items = [("beans", 40), ("oil", 40), ("salt", 40), ("water", 120)];
     for round in 0..=120 {
         for (item, _) in items
@@ -407,7 +422,7 @@ fn rows_past_the_memory_limit_wait_for_another_scan_unless_one_alone_exceeds_it(
     let rows = items.map(|(item, _)| read_row(scenario.fleet.confirmed_view(), "camp", item));
     assert_eq!(
         rows.map(|row| (row.balance, row.needs_recount())),
-        [(40, false), (40, false), (40, false), (240, true)]
+        [(40, false), (40, false), (40, false), (120, false)]
     );
 }
 

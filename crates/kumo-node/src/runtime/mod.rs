@@ -17,6 +17,7 @@ mod compute_pool;
 mod core_thread;
 mod disk_watchdog;
 mod inbox;
+mod indexer;
 mod peer_queue;
 mod priority;
 mod reconciliation;

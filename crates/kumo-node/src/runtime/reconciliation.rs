@@ -1,22 +1,20 @@
-//! The thread that verifies this node's clock and, on the leader, runs the application's [`Reconciler`].
+//! The thread that verifies this node's clock, indexes a confirmer's history, and runs the leader's [`Reconciler`].
 
 use std::error::Error;
-use std::ops::Range;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use kumo_chain::Role;
 use kumo_clock::{Timestamp, WriterClock};
-use kumo_log::{DecodeError, EntryId, PublicKey, Slice};
+use kumo_log::{EntryId, PublicKey};
 use kumo_replica::{Reply, Request};
-use kumo_view::{
-    CheckpointSource, ConfirmedHistory, HubClocks, Outcome, Reconciler, Rows, ViewError, ViewKind,
-    ViewReader, Writer,
-};
+use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, ViewKind, ViewReader, Writer};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::clock_sampler::{run_sampler, sample_other_hubs};
+use super::indexer::{run_indexer, update_index};
 use super::{LocalWork, Priority, RunState, Runtime, Shared, spawn_thread};
 use crate::recovery::UnmergedWrites;
 use crate::{DataDirectory, NodeError, SetupError, is_confirmed};
@@ -25,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After observing new entries, the thread sleeps this many times as long as that took.
 const IDLE_RATIO: u32 = 4;
 /// Each write waits for the confirmation of the last, so other writes queue behind few bytes on a slow link.
-const WRITE_BYTES: usize = 16 << 10;
+const WRITE_BYTES: usize = 128 << 10;
 /// The pause after a failure. The next attempt reads the whole view again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -53,7 +51,7 @@ pub(super) fn start_thread(
 pub(super) struct BackgroundClient {
     pub shared: Arc<Shared>,
     pub key: PublicKey,
-    directory: DataDirectory,
+    pub directory: DataDirectory,
 }
 
 impl BackgroundClient {
@@ -70,6 +68,7 @@ impl BackgroundClient {
                     _ = run_state.wait_for(|state| *state != RunState::Running) => {}
                     () = run_sampler(&client) => {}
                     () = run_reconcilers(&client) => {}
+                    () = run_indexer(&client) => {}
                 }
             });
         client.shared.clock.save_file();
@@ -105,7 +104,7 @@ impl BackgroundClient {
 
     /// Returns the confirmed history if this node must reconcile. That is the job of the leader or, if the leader
     /// lacks the writer role, of the first confirmer that has it.
-    fn open_history(&self) -> Option<StoredHistory<'_>> {
+    fn open_history(&self) -> Option<StoredHistory> {
         let leader = self.shared.hub_route.borrow().leader?;
         let reader = self.shared.view.read(ViewKind::Confirmed)?;
         let chain = reader.chain();
@@ -113,11 +112,7 @@ impl BackgroundClient {
         let key =
             *candidates.find(|key| chain.membership().get_roles(key).contains(Role::Writer))?;
         let writer = Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
-        (key == self.key && writer.is_confirmer).then(|| StoredHistory {
-            shared: &self.shared,
-            reader,
-            writer,
-        })
+        (key == self.key && writer.is_confirmer).then(|| StoredHistory { reader, writer })
     }
 }
 
@@ -163,18 +158,25 @@ async fn drive_reconciler(
             .open_history()
             .filter(|history| history.writer.rules_version == rules_version)
     };
-    while let Some(history) = open_history() {
+    while let Some(stored) = open_history() {
+        let history = ConfirmedHistory {
+            rows: &stored.reader,
+            order: &stored.reader,
+            writer: &stored.writer,
+            data_directory: &client.directory.data_path(),
+        };
         let now = clock.read_monotonic();
         let due_at = reconciler.observe_history(&history, now)?;
         let idle_duration = POLL_INTERVAL.max(IDLE_RATIO * (clock.read_monotonic() - now));
         let mut operations = Vec::new();
         if due_at.is_some_and(|due_at| due_at <= now) {
             sample_other_hubs(client).await;
+            update_index(client, &stored.reader).await;
             operations = reconciler.plan_operations(&history, &read_hub_clocks(client), now)?;
             let (operation_count, duration) = (operations.len(), clock.read_monotonic() - now);
             tracing::info!(operation_count, ?duration, "planned a reconciliation");
         }
-        drop(history);
+        drop(stored);
         super::allocator::release_thread_memory();
         for operations in group_operations(operations) {
             let id = client.save_operations(operations).await?;
@@ -221,52 +223,7 @@ fn read_hub_clocks(client: &BackgroundClient) -> HubClocks {
     }
 }
 
-struct StoredHistory<'a> {
-    shared: &'a Shared,
+struct StoredHistory {
     reader: ViewReader,
     writer: Writer,
-}
-
-impl ConfirmedHistory for StoredHistory<'_> {
-    fn rows(&self) -> &dyn Rows {
-        &self.reader
-    }
-
-    fn writer(&self) -> &Writer {
-        &self.writer
-    }
-
-    fn checkpoint_indexes(&self) -> Range<u64> {
-        self.shared
-            .history
-            .first_index()
-            .max(self.writer.periods.rules_start())..self.reader.chain().checkpoint_count()
-    }
-
-    fn read_checkpoint(&self, index: u64) -> Result<Vec<(PublicKey, Slice)>, ViewError> {
-        if self.shared.is_stopped() {
-            return Err(ViewError::Load("the node has stopped".into()));
-        }
-        let (_, slices) = self.shared.history.load_checkpoint(index)?;
-        let add_writer = |slice: Slice| {
-            let log = self.reader.chain().logs().get(&slice.log);
-            Ok((
-                log.ok_or(DecodeError::Invalid("log of a confirmed pack"))?
-                    .header
-                    .writer,
-                slice,
-            ))
-        };
-        slices.into_iter().map(add_writer).collect()
-    }
-
-    fn read_outcomes(&self, slice: &Slice) -> Result<Vec<Outcome>, ViewError> {
-        let items = self
-            .reader
-            .read_outcomes(slice.log, slice.start..slice.end())?;
-        Ok(items
-            .iter()
-            .map(|item| item.outcome.decode(self.reader.application()))
-            .collect())
-    }
 }

@@ -4,53 +4,85 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kumo_clock::{Timestamp, WriterClock};
-use kumo_log::{PublicKey, Slice};
-use kumo_view::{ConfirmedHistory, HubClocks, Outcome, Reconciler, Rows, ViewError, Writer};
+use kumo_log::{EntryId, PublicKey};
+use kumo_view::{
+    ConfirmedHistory, EntryVisitor, HubClocks, OrderedEntry, OrderedHistory, Reconciler, ViewError,
+    Writer,
+};
 
 use super::writes::Write;
 use super::{Fleet, Precheck, RULES_VERSION, get_log_index, get_node_key};
 
+/// The order of the first `checkpoint_count` checkpoints.
 struct HubHistory<'a> {
     fleet: &'a Fleet,
     checkpoint_count: usize,
-    writer: Writer,
 }
 
-impl ConfirmedHistory for HubHistory<'_> {
-    fn rows(&self) -> &dyn Rows {
-        &self.fleet.checkpoints[self.checkpoint_count].view
+impl OrderedHistory for HubHistory<'_> {
+    fn length(&self) -> u64 {
+        self.fleet.checkpoints[self.checkpoint_count].chain.length
     }
 
-    fn writer(&self) -> &Writer {
-        &self.writer
-    }
-
-    fn checkpoint_indexes(&self) -> Range<u64> {
+    fn rules_version(&self) -> u32 {
         self.fleet.checkpoints[self.checkpoint_count]
             .chain
-            .period_starts[0]..self.checkpoint_count as u64
+            .rules_version
     }
 
-    fn read_checkpoint(&self, index: u64) -> Result<Vec<(PublicKey, Slice)>, ViewError> {
-        self.fleet.read_checkpoint_count.update(|count| count + 1);
-        let entries = self.fleet.checkpoints[index as usize + 1]
-            .outcomes
-            .iter()
-            .map(|&(id, _)| {
-                let node = self.fleet.logs[get_log_index(id)].node;
-                (get_node_key(node), self.fleet.get_entry(id).slice.clone())
-            });
-        Ok(entries.collect())
+    fn visit_entries(
+        &self,
+        positions: Range<u64>,
+        visit: &mut EntryVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        let Fleet {
+            checkpoints,
+            logs,
+            read_entry_count,
+            ..
+        } = self.fleet;
+        for position in positions {
+            read_entry_count.update(|count| count + 1);
+            let index =
+                checkpoints.partition_point(|checkpoint| checkpoint.chain.length <= position) - 1;
+            let chain = &checkpoints[index].chain;
+            let (id, outcome) = checkpoints[index + 1].outcomes[(position - chain.length) as usize];
+            let fields = self.fleet.get_entry(id).slice.entries.get_content(0);
+            visit(&OrderedEntry {
+                position,
+                checkpoint_index: index as u64,
+                rules_version: chain.rules_version,
+                outcome,
+                ..OrderedEntry::new(id, get_node_key(logs[get_log_index(id)].node), &fields)
+            })?;
+        }
+        Ok(())
     }
 
-    fn read_outcomes(&self, slice: &Slice) -> Result<Vec<Outcome>, ViewError> {
-        Ok(Vec::from_iter(
-            self.fleet.find_confirmed_outcome(slice.get_id(0)),
-        ))
+    fn describe_writer(&self, key: PublicKey, checkpoint_index: u64) -> Writer {
+        let node = (0..self.fleet.nodes.len())
+            .find(|&node| get_node_key(node) == key)
+            .unwrap();
+        self.fleet.build_writer(
+            node,
+            &self.fleet.checkpoints[checkpoint_index as usize].chain,
+        )
+    }
+
+    fn find_timestamp_ms(&self, id: EntryId) -> Result<Option<i64>, ViewError> {
+        Ok((!self.fleet.is_lost(id))
+            .then(|| self.fleet.get_entry(id).slice.entries.get(0).timestamp_ms))
     }
 }
 
 impl Fleet {
+    pub fn confirmed_order(&self) -> impl OrderedHistory {
+        HubHistory {
+            fleet: self,
+            checkpoint_count: self.checkpoints.len() - 1,
+        }
+    }
+
     /// Lets `hub` reconcile the checkpoints that it has, as if it were the leader. Returns the number of its entries.
     pub fn run_reconciler(&mut self, hub: usize) -> usize {
         if self.get_rules_version(hub) < RULES_VERSION {
@@ -74,10 +106,14 @@ impl Fleet {
             node.disk.checkpoint_count,
         );
         let writer = self.build_writer(hub, &self.checkpoints[checkpoint_count].chain);
-        let history = HubHistory {
-            fleet: self,
-            checkpoint_count,
-            writer,
+        let history = ConfirmedHistory {
+            rows: &self.checkpoints[checkpoint_count].view,
+            order: &HubHistory {
+                fleet: self,
+                checkpoint_count,
+            },
+            writer: &writer,
+            data_directory: self.data_directory.path(),
         };
         let operations = match reconciler
             .observe_history(&history, Duration::ZERO)

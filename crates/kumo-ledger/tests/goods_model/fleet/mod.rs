@@ -111,8 +111,10 @@ pub struct Fleet {
     pub fault: Option<Fault>,
     /// The events so far, if they are recorded.
     pub trace: Option<Vec<String>>,
-    /// The checkpoints that reconcilers have read.
-    pub read_checkpoint_count: Cell<usize>,
+    /// The entries of history that were read.
+    pub read_entry_count: Cell<usize>,
+    /// The directory in which reconcilers look for the posting index.
+    pub data_directory: Rc<tempfile::TempDir>,
     logs: Vec<Log>,
     /// The state after each number of checkpoints.
     checkpoints: Vec<Rc<Checkpoint>>,
@@ -151,7 +153,8 @@ impl Fleet {
             max_checkpoint_length: 8,
             fault,
             trace: None,
-            read_checkpoint_count: Cell::default(),
+            data_directory: Rc::new(tempfile::tempdir().unwrap()),
+            read_entry_count: Cell::default(),
             logs: Vec::new(),
             checkpoints: vec![Rc::new(genesis)],
         };

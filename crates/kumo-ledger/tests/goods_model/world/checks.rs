@@ -7,6 +7,7 @@ use kumo_ledger::rows::{StockRow, Table, TransitRow};
 use kumo_log::EntryId;
 use kumo_view::reference::Replay;
 use kumo_view::{Conflict, Outcome};
+use rand::RngExt;
 use serde_json::json;
 
 use super::{Feature, Record, RecordKind, RowKey, World, iter_row_keys};
@@ -93,6 +94,8 @@ impl World {
         self.close_conflicts()?;
         self.check_merge()?;
         self.check_transit()?;
+        let has_files = self.fleet.random.random_bool(0.2);
+        self.check_postings(has_files)?;
         for outcome in self.fleet.iter_confirmed_outcomes() {
             self.statistics.add_events(
                 outcome.reason().map_or("applied", |reason| reason.name()),
@@ -115,7 +118,7 @@ impl World {
     /// The invariant: a row whose movements are all recorded equals its shelf, or something tells a clerk to check it.
     fn check_shelves(&mut self, stage: Stage) -> Result<(), String> {
         let view = self.fleet.confirmed_view();
-        let excused_keys = self.list_excused_keys(stage);
+        let excused_keys = self.list_excused_keys();
         for key @ (site, item) in iter_row_keys().filter(|key| !excused_keys.contains(key)) {
             let (row, shelf) = (read_row(view, site, item), self.shelves[&key]);
             let mut causes = row.recount_causes();
@@ -136,7 +139,7 @@ impl World {
     }
 
     /// The rows that an open conflict names, or whose records are incomplete.
-    fn list_excused_keys(&self, stage: Stage) -> BTreeSet<RowKey> {
+    fn list_excused_keys(&self) -> BTreeSet<RowKey> {
         let conflicts = list_conflicts(self.fleet.confirmed_view());
         let is_excused = |record: &&Record| {
             let is_incomplete = match record.kind {
@@ -144,14 +147,7 @@ impl World {
                 RecordKind::Erroneous => self.is_saved(record) && !self.is_reversed(record),
                 RecordKind::Count | RecordKind::FalseReceipt => false,
             };
-            // Only the reconciler can tell that an `occurred_at` precedes the count of a collected row.
-            let is_collected =
-                |key: &RowKey| !read_row(self.fleet.confirmed_view(), key.0, key.1).was_counted();
-            let awaits_reconciler =
-                stage == Stage::Merged && record.is_late && record.keys.iter().any(is_collected);
-            is_incomplete
-                || awaits_reconciler
-                || record.attempts.iter().any(|id| conflicts.contains(id))
+            is_incomplete || record.attempts.iter().any(|id| conflicts.contains(id))
         };
         let mut keys = BTreeSet::from_iter(
             self.records

@@ -5,6 +5,7 @@ mod decisions;
 mod deferred;
 mod infrastructure;
 mod movements;
+mod postings;
 mod shipments;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,153 @@
+//! The files of the index. A missing or damaged one is built again from history.
+
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use kumo_view::{OrderedHistory, ViewError};
+
+use super::run::{Run, convert_io_error};
+use super::{PostingIndex, RunLengths, encode_key_range};
+
+const DIRECTORY_NAME: &str = "posting-index";
+/// The directory of the index that earlier releases kept.
+const EARLIER_DIRECTORY_NAME: &str = "card-index";
+const EXTENSION: &str = ".v1";
+/// A merge can delete a file between the listing and the attempt to open it.
+const MAX_LISTING_COUNT: usize = 3;
+
+/// Adds one run to the index in `data_directory`, or merges some. `history` must be confirmed. Returns false if there
+/// was nothing to do. Only one thread may call this for a directory.
+pub fn extend_index(
+    history: &dyn OrderedHistory,
+    data_directory: &Path,
+    lengths: RunLengths,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<bool, ViewError> {
+    let _ = fs::remove_dir_all(data_directory.join(EARLIER_DIRECTORY_NAME));
+    let directory = data_directory.join(DIRECTORY_NAME);
+    let entry_counts = Vec::from_iter(
+        list_runs(&directory)
+            .into_iter()
+            .map(|positions| positions.end - positions.start),
+    );
+    let has_batch = |indexed_length| history.length() >= indexed_length + lengths.min_stored;
+    if !has_batch(entry_counts.iter().sum::<u64>())
+        && lengths.find_merge_start(&entry_counts).is_none()
+    {
+        return Ok(false);
+    }
+    let index = PostingIndex {
+        history,
+        lengths,
+        keys: encode_key_range(&[]),
+        base: None,
+        runs: open_runs(data_directory),
+        end: history.length(),
+    };
+
+    let _ = fs::create_dir(&directory);
+    let temporary_path = directory.join("building");
+    let mut file = CancellableFile {
+        file: File::create(&temporary_path).map_err(convert_io_error)?,
+        is_cancelled,
+    };
+    let result = match index.find_merge_start(0) {
+        Some(start) => index.write_merged_run(start, &mut file),
+        None => index.write_next_run(&mut file),
+    };
+    let result = result.and_then(|positions| {
+        // A power loss must not cost days of replay.
+        if positions.end - positions.start >= RunLengths::default().sealed {
+            file.file.sync_all().map_err(convert_io_error)?;
+        }
+        drop(file);
+        fs::rename(&temporary_path, get_path(&directory, &positions)).map_err(convert_io_error)
+    });
+    let used_paths = Vec::from_iter(
+        list_runs(&directory)
+            .iter()
+            .map(|positions| get_path(&directory, positions)),
+    );
+    for path in iter_paths(&directory).filter(|path| !used_paths.contains(path)) {
+        let _ = fs::remove_file(path);
+    }
+    result.map(|()| true)
+}
+
+/// Opens the stored runs, up to the first that is missing or damaged.
+pub(super) fn open_runs(data_directory: &Path) -> Vec<Run> {
+    let (directory, mut runs) = (data_directory.join(DIRECTORY_NAME), Vec::new());
+    for _ in 0..MAX_LISTING_COUNT {
+        let listed = list_runs(&directory);
+        let open_run = |positions| {
+            Run::open_file(get_path(&directory, positions))
+                .ok()
+                .filter(|run| run.positions() == *positions)
+        };
+        runs = listed.iter().map_while(open_run).collect();
+        if runs.len() == listed.len() {
+            break;
+        }
+    }
+    runs
+}
+
+/// Returns the positions of the longest runs that follow each other from position 0.
+fn list_runs(directory: &Path) -> Vec<Range<u64>> {
+    let parse_name = |path: PathBuf| {
+        let (start, end) = path
+            .file_name()?
+            .to_str()?
+            .strip_suffix(EXTENSION)?
+            .split_once('-')?;
+        Some(start.parse().ok()?..end.parse().ok()?)
+    };
+    let (mut runs, mut length) = (
+        Vec::<Range<u64>>::from_iter(iter_paths(directory).filter_map(parse_name)),
+        0,
+    );
+    runs.sort_unstable_by_key(|positions| (positions.start, Reverse(positions.end)));
+    runs.retain(|positions| {
+        let is_next = positions.start == length && !positions.is_empty();
+        length = if is_next { positions.end } else { length };
+        is_next
+    });
+    runs
+}
+
+fn iter_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path())
+}
+
+fn get_path(directory: &Path, positions: &Range<u64>) -> PathBuf {
+    directory.join(format!(
+        "{:012}-{:012}{EXTENSION}",
+        positions.start, positions.end
+    ))
+}
+
+/// Fails its writes after a cancellation, which ends a long merge.
+struct CancellableFile<'a> {
+    file: File,
+    is_cancelled: &'a dyn Fn() -> bool,
+}
+
+impl Write for CancellableFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match (self.is_cancelled)() {
+            true => Err(io::Error::other("the indexing was cancelled")),
+            false => self.file.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}

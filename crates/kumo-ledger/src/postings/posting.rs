@@ -1,0 +1,286 @@
+//! What one operation says about one stock row, and its encoding.
+
+use std::ops::RangeInclusive;
+
+use kumo_clock::ClockEvidence;
+use kumo_log::codec::{self, decode_zigzag, encode_zigzag, read_bytes, read_varint, write_varint};
+use kumo_log::{DecodeError, EntryId, LogId, PublicKey};
+use kumo_view::OutcomeCode;
+use serde::{Deserialize, Serialize};
+
+use crate::tag;
+
+/// The fields that are stored as differences from the previous posting of an item.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Header {
+    pub position: u64,
+    pub checkpoint_index: u64,
+    /// The entry's timestamp, in Unix seconds.
+    pub timestamp: i64,
+    /// The position of the entry's [`Source`].
+    pub source: u64,
+    /// The entry's index in its log.
+    pub entry_index: u64,
+}
+
+impl Header {
+    fn to_integers(self) -> [u64; 5] {
+        [
+            self.position,
+            self.checkpoint_index,
+            self.timestamp as u64,
+            self.source,
+            self.entry_index,
+        ]
+    }
+
+    /// Converts an offset of a [`Posting`] to milliseconds since 1970.
+    pub fn compute_time_ms(&self, offset_seconds: i64) -> i64 {
+        self.timestamp
+            .saturating_add(offset_seconds)
+            .saturating_mul(1000)
+    }
+}
+
+/// The entries of one log from one clock evidence to the next.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Source {
+    pub log: LogId,
+    pub writer: PublicKey,
+    pub evidence: Option<ClockEvidence>,
+}
+
+/// Properties of a [`Posting`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PostingFlags(u8);
+
+bitflags::bitflags! {
+    impl PostingFlags: u8 {
+        /// It has no line on a card: its entry was rejected, or is a decision that posted nothing.
+        const NO_EFFECT = 1;
+        const HAS_DATE = 1 << 1;
+        /// The client has listed the site in `before_count`.
+        const BEFORE_COUNT = 1 << 2;
+        const UNCONFIRMED_CLOCK = 1 << 3;
+        /// Another attempt of its request may have been written earlier.
+        const MAY_BE_RETRY = 1 << 4;
+        /// A rejection leaves its idempotency key unused, so that a retry is no duplicate.
+        const MAY_BE_REPEATED = 1 << 5;
+        /// Rules version 1 to 4 executed it.
+        const EARLIER_RULES = 1 << 6;
+    }
+}
+
+/// A movement, count or reconcile of one row. For a decision, it describes the target's operation.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Posting<'a> {
+    /// The change of the shelf. For a count or a reconcile, it is that of the balance.
+    pub nominal_delta: i64,
+    /// The checkpoints before the entry's own that its writer had not seen.
+    pub missed_checkpoint_count: u64,
+    pub observed_counts: u64,
+    pub lot: &'a [u8],
+    pub type_tag: u8,
+    pub flags: PostingFlags,
+    pub outcome: OutcomeCode,
+    pub operation_index: u32,
+    /// The change of the balance minus `nominal_delta`. It is not 0 if a count includes the movement.
+    pub count_correction: i64,
+    /// What it adds to the row's losses in transit.
+    pub loss: i64,
+    /// When it happened, in seconds after the entry's timestamp.
+    pub time_offset: i64,
+    /// The same for the count that gets its [variance](Self::variance).
+    pub variance_time_offset: i64,
+    pub counted: Option<u64>,
+    pub decision: Option<DecisionDetails<'a>>,
+    pub reason: Option<&'a [u8]>,
+    pub operator: Option<&'a [u8]>,
+    pub note: Option<&'a [u8]>,
+    pub other_site: Option<&'a [u8]>,
+    pub shipment: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DecisionDetails<'a> {
+    pub type_tag: u8,
+    pub target_id: EntryId,
+    /// The writer of the conflict that it closes.
+    pub conflict_writer: Option<&'a str>,
+}
+
+impl DecisionDetails<'_> {
+    pub fn is_void(&self) -> bool {
+        self.type_tag != tag::CONFLICT_CORRECT
+    }
+}
+
+impl<'a> Posting<'a> {
+    #[inline]
+    pub fn decode(body: &'a [u8]) -> Result<Self, DecodeError> {
+        postcard::from_bytes(body).map_err(|_| DecodeError::Invalid("posting"))
+    }
+
+    /// Returns the element of `counts` that gets the [variance](Self::variance): the first count that included what
+    /// happened at `time`, or else the latest.
+    pub fn find_count<'b, T>(
+        &self,
+        time: i64,
+        counts: &'b [T],
+        get_time: impl Fn(&T) -> i64,
+    ) -> Option<&'b T> {
+        let later_counts = counts
+            .iter()
+            .filter(|count| self.type_tag != tag::STOCK_RECONCILE && get_time(count) >= time);
+        later_counts
+            .min_by_key(|count| get_time(count))
+            .or_else(|| counts.iter().max_by_key(|count| get_time(count)))
+    }
+
+    /// What it adds to the variance of an earlier count.
+    pub fn variance(&self) -> i64 {
+        match self.type_tag {
+            tag::STOCK_RECONCILE => self.nominal_delta,
+            _ => self.count_correction,
+        }
+    }
+}
+
+/// Consecutive postings of one item.
+#[derive(Default)]
+pub(super) struct Chunk {
+    pub bytes: Vec<u8>,
+    last_header: Header,
+}
+
+impl Chunk {
+    pub fn push_posting(&mut self, header: Header, body: &[u8]) {
+        let previous = if self.bytes.is_empty() {
+            Header::default()
+        } else {
+            self.last_header
+        };
+        for (integer, previous) in header.to_integers().into_iter().zip(previous.to_integers()) {
+            write_varint(
+                &mut self.bytes,
+                encode_zigzag(integer.wrapping_sub(previous) as i64),
+            );
+        }
+        write_varint(&mut self.bytes, body.len() as u64);
+        self.bytes.extend_from_slice(body);
+        self.last_header = header;
+    }
+}
+
+/// Returns the header and the encoded [`Posting`] of each element of a [`Chunk`].
+pub(super) fn iter_chunk(
+    mut bytes: &[u8],
+) -> impl Iterator<Item = Result<(Header, &[u8]), DecodeError>> {
+    let mut integers = [0_u64; 5];
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| {
+            for integer in &mut integers {
+                *integer = integer.wrapping_add_signed(decode_zigzag(read_varint(&mut bytes)?));
+            }
+            let ([position, checkpoint_index, timestamp, source, entry_index], length) =
+                (integers, read_varint(&mut bytes)?);
+            Ok((
+                Header {
+                    position,
+                    checkpoint_index,
+                    timestamp: timestamp as i64,
+                    source,
+                    entry_index,
+                },
+                read_bytes(&mut bytes, length)?,
+            ))
+        })
+    })
+}
+
+/// Sums of postings, by the columns of a report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Totals {
+    pub received: i64,
+    pub issued: i64,
+    pub lost: i64,
+    pub adjusted: i64,
+}
+
+impl Totals {
+    /// Returns the parts of `posting`, each with its time in milliseconds since 1970.
+    pub(super) fn split_posting(
+        header: &Header,
+        posting: &Posting<'_>,
+    ) -> impl Iterator<Item = (i64, Self)> + use<> {
+        let sign = if posting.decision.is_some_and(|decision| decision.is_void()) {
+            -1
+        } else {
+            1
+        };
+        let (mut totals, delta) = (Self::default(), posting.nominal_delta);
+        match posting.type_tag {
+            tag::STOCK_RECONCILE => {}
+            tag::STOCK_COUNT | tag::STOCK_ADJUST => totals.adjusted = delta,
+            _ if sign * delta < 0 => totals.issued = -delta,
+            _ => {
+                (totals.received, totals.lost) = (
+                    delta.saturating_add(sign * posting.loss),
+                    sign * posting.loss,
+                )
+            }
+        }
+        let variance = Self {
+            adjusted: posting.variance(),
+            ..Self::default()
+        };
+        let part_count = match posting.flags.contains(PostingFlags::NO_EFFECT) {
+            true => 0,
+            false => 1 + usize::from(variance.adjusted != 0),
+        };
+        [
+            (header.compute_time_ms(posting.time_offset), totals),
+            (
+                header.compute_time_ms(posting.variance_time_offset),
+                variance,
+            ),
+        ]
+        .into_iter()
+        .take(part_count)
+    }
+
+    /// Adds each column of `other`.
+    pub fn add_totals(&mut self, other: &Self) {
+        self.received = self.received.saturating_add(other.received);
+        self.issued = self.issued.saturating_add(other.issued);
+        self.lost = self.lost.saturating_add(other.lost);
+        self.adjusted = self.adjusted.saturating_add(other.adjusted);
+    }
+
+    /// The change of the balance.
+    pub fn net_change(&self) -> i64 {
+        self.received
+            .saturating_sub(self.issued)
+            .saturating_sub(self.lost)
+            .saturating_add(self.adjusted)
+    }
+}
+
+/// The postings of one item in one run.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ItemSummary {
+    pub times_ms: RangeInclusive<i64>,
+    pub totals: Totals,
+}
+
+impl ItemSummary {
+    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode("item summary", value)
+    }
+
+    pub fn add_part(&mut self, time_ms: i64, totals: &Totals) {
+        self.times_ms = time_ms.min(*self.times_ms.start())..=time_ms.max(*self.times_ms.end());
+        self.totals.add_totals(totals);
+    }
+}

@@ -1,0 +1,293 @@
+//! Reads postings, totals, sources and the replay's rows across runs.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use kumo_log::{DecodeError, codec};
+use kumo_view::{RowVisitor, Rows, ViewError};
+
+use super::posting::{ItemSummary, iter_chunk};
+use super::replay_rows::{LOG_TABLE, ROW_HISTORY_TABLE};
+use super::run::{Cursor, RecordVisitor, Run, visit_merged_records};
+use super::{Header, Posting, PostingIndex, Section, Source, Totals};
+
+/// Returns false to end the visit.
+type PostingVisitor<'a> = dyn FnMut(&Header, &Posting<'_>) -> Result<bool, ViewError> + 'a;
+
+impl PostingIndex<'_> {
+    pub(crate) fn create_item_reader(&self) -> ItemReader<'_> {
+        ItemReader {
+            cursors: self.runs.iter().map(Run::create_cursor).collect(),
+            end: self.end,
+        }
+    }
+
+    pub(crate) fn create_source_reader(&self) -> SourceReader<'_> {
+        SourceReader {
+            cursors: self
+                .runs
+                .iter()
+                .map(|run| (run.positions().end, run.create_cursor()))
+                .collect(),
+        }
+    }
+
+    /// Reads the rows after the last run, or after `next_run`.
+    pub(super) fn create_row_reader<'b>(&'b self, next_run: Option<&'b Run>) -> RowReader<'b> {
+        let runs = Vec::from_iter(next_run.into_iter().chain(self.iter_row_runs()));
+        RowReader {
+            state: RefCell::new((
+                Vec::new(),
+                runs.iter().map(|run| run.create_cursor()).collect(),
+            )),
+            base: self.base,
+            runs,
+        }
+    }
+
+    /// Returns the sources from position `start` on, with their positions.
+    pub(crate) fn list_sources(&self, start: u64) -> Result<Vec<(u64, Source)>, ViewError> {
+        let keys = Section::Sources.encode_key(&start.to_be_bytes())
+            ..Section::Sources.encode_key(&self.end.to_be_bytes());
+        let mut sources = Vec::new();
+        visit_merged_records(
+            self.runs.iter().filter(|run| run.positions().end > start),
+            &keys,
+            &mut |key, value| {
+                sources.push((
+                    u64::from_be_bytes(codec::read_array(&mut &key[1..])?),
+                    codec::decode("source", value)?,
+                ));
+                Ok(true)
+            },
+        )?;
+        Ok(sources)
+    }
+
+    /// Calls `visit` with an item key and totals of that item, each with a time. No totals span an end of `times_ms`.
+    /// If `visit` returns false, it needs no greater key.
+    pub fn visit_totals(
+        &self,
+        times_ms: &Range<i64>,
+        mut visit: impl FnMut(&[u8], &[(i64, Totals)]) -> bool,
+    ) -> Result<(), ViewError> {
+        let classify_time = |time_ms: &i64| (*time_ms < times_ms.start, *time_ms < times_ms.end);
+        let mut parts = Vec::new();
+        for run in self
+            .runs
+            .iter()
+            .filter(|run| run.positions().start < self.end)
+        {
+            let has_summaries =
+                run.entry_count() >= self.lengths.summarized && run.positions().end <= self.end;
+            let section = if has_summaries {
+                Section::Summaries
+            } else {
+                Section::Postings
+            };
+            let mut postings = run.create_cursor();
+            visit_merged_records(
+                [run].into_iter(),
+                &section.encode_range(&self.keys),
+                &mut |key, value| {
+                    if !has_summaries {
+                        return Ok(visit(&key[1..], self.split_chunk(value, &mut parts)?));
+                    }
+                    let summary = ItemSummary::decode(value)?;
+                    if classify_time(summary.times_ms.start())
+                        == classify_time(summary.times_ms.end())
+                    {
+                        return Ok(visit(
+                            &key[1..],
+                            &[(*summary.times_ms.start(), summary.totals)],
+                        ));
+                    }
+                    let (posting_key, mut is_needed) =
+                        (Section::Postings.encode_key(&key[1..]), true);
+                    postings.seek_key(&posting_key)?;
+                    while is_needed && postings.key() == Some(&posting_key) {
+                        is_needed =
+                            visit(&key[1..], self.split_chunk(postings.value(), &mut parts)?);
+                        postings.read_next_record()?;
+                    }
+                    Ok(is_needed)
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    fn split_chunk<'b>(
+        &self,
+        chunk: &[u8],
+        parts: &'b mut Vec<(i64, Totals)>,
+    ) -> Result<&'b [(i64, Totals)], ViewError> {
+        parts.clear();
+        for posting in iter_chunk(chunk) {
+            let (header, body) = posting?;
+            if header.position < self.end {
+                parts.extend(Totals::split_posting(&header, &Posting::decode(body)?));
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Returns what a replay of later entries needs besides the view's rows.
+    pub(crate) fn export_row_histories(&self, keys: &Range<Vec<u8>>) -> Result<String, ViewError> {
+        let [start, end] =
+            [&keys.start, &keys.end].map(|key| [&[ROW_HISTORY_TABLE], &key[..]].concat());
+        let mut rows = Vec::new();
+        visit_newest_rows(
+            self.iter_row_runs(),
+            &Section::Rows.encode_range(&(start..end)),
+            &mut |key, value| {
+                rows.push((key[1..].to_vec(), value.to_vec()));
+                Ok(true)
+            },
+        )?;
+        Ok(hex::encode(codec::encode(&rows)))
+    }
+}
+
+/// Reads the postings of items. Ascending item keys are the fastest.
+pub(crate) struct ItemReader<'a> {
+    cursors: Vec<Cursor<'a>>,
+    end: u64,
+}
+
+impl ItemReader<'_> {
+    /// Visits the postings of `item_key` in their order.
+    pub fn visit_postings(
+        &mut self,
+        item_key: &[u8],
+        mut visit: impl FnMut(&Header, &Posting<'_>) -> Result<(), ViewError>,
+    ) -> Result<(), ViewError> {
+        let key = Section::Postings.encode_key(item_key);
+        for cursor in &mut self.cursors {
+            cursor.seek_key(&key)?;
+            while cursor.key() == Some(&key) {
+                for posting in iter_chunk(cursor.value()) {
+                    let (header, body) = posting?;
+                    if header.position < self.end {
+                        visit(&header, &Posting::decode(body)?)?;
+                    }
+                }
+                cursor.read_next_record()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits the postings of `item_key` from the last to the first.
+    pub fn visit_postings_backwards(
+        &mut self,
+        item_key: &[u8],
+        visit: &mut PostingVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        let key = Section::Postings.encode_key(item_key);
+        for cursor in self.cursors.iter_mut().rev() {
+            let mut chunks = Vec::new();
+            cursor.seek_key(&key)?;
+            while cursor.key() == Some(&key) {
+                chunks.push(cursor.value().to_vec());
+                cursor.read_next_record()?;
+            }
+            for chunk in chunks.iter().rev() {
+                let postings = iter_chunk(chunk).collect::<Result<Vec<_>, _>>()?;
+                for (header, body) in postings
+                    .iter()
+                    .rev()
+                    .filter(|(header, _)| header.position < self.end)
+                {
+                    if !visit(header, &Posting::decode(body)?)? {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct SourceReader<'a> {
+    /// Each run's end position and cursor.
+    cursors: Vec<(u64, Cursor<'a>)>,
+}
+
+impl SourceReader<'_> {
+    pub fn read_source(&mut self, header: &Header) -> Result<Source, ViewError> {
+        let key = Section::Sources.encode_key(&header.source.to_be_bytes());
+        if let Some((_, cursor)) = self
+            .cursors
+            .iter_mut()
+            .find(|(end, _)| header.source < *end)
+        {
+            cursor.seek_key(&key)?;
+            if cursor.key() == Some(&key) {
+                return Ok(codec::decode("source", cursor.value())?);
+            }
+        }
+        Err(DecodeError::Invalid("source of a posting").into())
+    }
+}
+
+/// The replay's rows after the last run.
+pub(super) struct RowReader<'a> {
+    runs: Vec<&'a Run>,
+    base: Option<&'a dyn Rows>,
+    /// A buffer for keys, and the cursors from the newest run to the oldest.
+    state: RefCell<(Vec<u8>, Vec<Cursor<'a>>)>,
+}
+
+impl Rows for RowReader<'_> {
+    fn get(&self, row_key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        let (key, cursors) = &mut *self.state.borrow_mut();
+        key.clear();
+        key.push(Section::Rows as u8);
+        key.extend_from_slice(row_key);
+        for cursor in cursors {
+            cursor.seek_key(key)?;
+            if cursor.key() == Some(key) {
+                return Ok(cursor.value().get(1..).map(<[u8]>::to_vec));
+            }
+        }
+        self.base.map_or(Ok(None), |base| base.get(row_key))
+    }
+
+    /// Omits the replay's own tables. Only the raise scans rows, and no replay with a base has one.
+    fn scan(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        let end = end.map_or(Section::Rows.full_range().end, |end| {
+            Section::Rows.encode_key(end)
+        });
+        visit_newest_rows(
+            self.runs.iter().copied(),
+            &(Section::Rows.encode_key(start.max(&[LOG_TABLE + 1]))..end),
+            &mut |key, value| {
+                Ok(value
+                    .get(1..)
+                    .is_none_or(|row| visit(&key[1..], row).is_continue()))
+            },
+        )
+    }
+}
+
+/// Visits the first record of each key of `runs`, which are ordered from the newest to the oldest.
+pub(super) fn visit_newest_rows<'a>(
+    runs: impl Iterator<Item = &'a Run>,
+    keys: &Range<Vec<u8>>,
+    visit: &mut RecordVisitor<'_>,
+) -> Result<(), ViewError> {
+    let mut last_key = Vec::new();
+    visit_merged_records(runs, keys, &mut |key, value| {
+        if key == last_key {
+            return Ok(true);
+        }
+        key.clone_into(&mut last_key);
+        visit(key, value)
+    })
+}

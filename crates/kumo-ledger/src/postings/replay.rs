@@ -1,0 +1,292 @@
+//! Executes a batch again, with its known outcomes, and collects the postings.
+//!
+//! A movement's postings follow from its bytes. What a count, a reconcile or a decision changes depends on the rows.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use kumo_clock::ClockEvidence;
+use kumo_log::{EntryId, PublicKey, codec};
+use kumo_view::{
+    Application, Conflict, Context, OrderedEntry, OrderedHistory, Transaction, ViewError, Writer,
+};
+
+use super::batch::{Batch, encode_log_key};
+use super::merge::PostingWriter;
+use super::replay_rows::ReplayRows;
+use super::run::{Run, RunWriter, convert_io_error};
+use super::{Header, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key};
+use crate::rows::{StockRow, Table, decode_key};
+use crate::{Executor, Ledger, StockEffect, tag};
+
+pub(super) struct Replay<'a> {
+    history: &'a dyn OrderedHistory,
+    batch: &'a Batch,
+    pub rows: ReplayRows<'a>,
+    /// The header of the current entry's postings.
+    pub header: Header,
+    /// The number of each item key.
+    items: HashMap<Box<[u8]>, u32>,
+    /// Each posting's item, header, and range in `bodies`.
+    postings: Vec<(u32, Header, Range<usize>)>,
+    bodies: Vec<u8>,
+    /// The current operation's losses that no posting has taken, by stock key.
+    pub losses: HashMap<Vec<u8>, i64>,
+    pub key_buffer: Vec<u8>,
+    sources: Vec<(u64, Source)>,
+    timestamps_ms: OnceCell<HashMap<EntryId, i64>>,
+}
+
+/// An entry after its execution.
+pub(super) struct ExecutedEntry<'a> {
+    pub entry: OrderedEntry<'a>,
+    pub effects: &'a [StockEffect],
+    /// The rows of the conflicts that its decisions named, before the execution.
+    pub conflict_rows: &'a [(EntryId, Vec<u8>)],
+    pub is_conflict: bool,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(history: &'a dyn OrderedHistory, batch: &'a Batch, rows: ReplayRows<'a>) -> Self {
+        Self {
+            history,
+            batch,
+            rows,
+            header: Header::default(),
+            items: HashMap::default(),
+            postings: Vec::new(),
+            bodies: Vec::new(),
+            losses: HashMap::default(),
+            key_buffer: Vec::new(),
+            sources: Vec::new(),
+            timestamps_ms: OnceCell::new(),
+        }
+    }
+
+    pub fn replay_batch(&mut self) -> Result<(), ViewError> {
+        let (batch, mut writers) = (self.batch, HashMap::<PublicKey, Writer>::default());
+        for (item, operation) in batch.entries.iter().zip(batch.operations.iter()) {
+            let entry = OrderedEntry {
+                operation,
+                ..item.entry
+            };
+            if entry.checkpoint_index != self.header.checkpoint_index {
+                writers.clear();
+            }
+            self.start_entry(&entry, item.log_row, item.evidence.as_deref().copied())?;
+            if let Some(slots) = &item.slots {
+                self.rows
+                    .slots
+                    .extend(&batch.slots[slots.start as usize..slots.end as usize]);
+                let writer = writers.entry(entry.writer).or_insert_with(|| {
+                    self.history
+                        .describe_writer(entry.writer, entry.checkpoint_index)
+                });
+                self.replay_entry(entry, &entry.build_context(writer))?;
+            }
+        }
+        self.rows.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Sets the header, and starts a source if `entry` has `evidence` or its log has no source.
+    fn start_entry(
+        &mut self,
+        entry: &OrderedEntry<'_>,
+        log_row: u32,
+        evidence: Option<ClockEvidence>,
+    ) -> Result<(), ViewError> {
+        let slot = kumo_view::Slot::declared(0);
+        self.rows.slots.clear();
+        self.rows.slots.push(log_row);
+        let source = match self.rows.get(slot).filter(|_| evidence.is_none()) {
+            Some(mut value) => codec::read_varint(&mut value)?,
+            None => {
+                self.sources.push((
+                    entry.position,
+                    Source {
+                        log: entry.id.log,
+                        writer: entry.writer,
+                        evidence,
+                    },
+                ));
+                self.rows.put(slot, &codec::encode(&entry.position));
+                entry.position
+            }
+        };
+        self.rows.slots.clear();
+        self.header = Header {
+            position: entry.position,
+            checkpoint_index: entry.checkpoint_index,
+            timestamp: entry.timestamp_ms.div_euclid(1000),
+            source,
+            entry_index: entry.id.index,
+        };
+        Ok(())
+    }
+
+    fn replay_entry(
+        &mut self,
+        entry: OrderedEntry<'_>,
+        context: &Context<'_>,
+    ) -> Result<(), ViewError> {
+        self.rows.is_rejected_by_writer = entry.outcome.is_applied() && !entry.is_applied_by_writer;
+        let is_conflict = self.record_rejection(&entry, context);
+        if self.rows.has_earlier_rules {
+            return self.add_earlier_postings(&entry, context);
+        }
+        let operations = crate::operation::decode_operations(entry.operation).unwrap_or_default();
+        let (conflict_rows, mut effects) = (self.copy_conflict_rows(&operations), Vec::new());
+        if entry.outcome.is_applied() {
+            let mut executor = Executor::new(entry.operation, context, &mut self.rows);
+            let has_only_movements = operations
+                .iter()
+                .all(|operation| matches!(operation.action, crate::operation::Action::Move(_)));
+            executor.effects = (!has_only_movements).then_some(&mut effects);
+            // A check may fail on a row that the replay does not keep.
+            let _ = executor.apply_entry();
+        }
+        self.add_postings(
+            &ExecutedEntry {
+                entry,
+                effects: &effects,
+                conflict_rows: &conflict_rows,
+                is_conflict,
+            },
+            &operations,
+        )
+    }
+
+    /// Does what the view does if `entry` is rejected. Returns whether it is a conflict.
+    fn record_rejection(&mut self, entry: &OrderedEntry<'_>, context: &Context<'_>) -> bool {
+        let Some(reason) = entry.outcome.reason() else {
+            return false;
+        };
+        if !entry.is_applied_by_writer {
+            Ledger.record_expected_rejection(entry.operation, reason, context, &mut self.rows);
+            return false;
+        }
+        let is_conflict = Ledger.record_rejection(entry.operation, reason, context, &mut self.rows);
+        if is_conflict {
+            let (slot, mut value) = (
+                self.rows.resolve_key(&Conflict::encode_key(entry.id)),
+                Vec::new(),
+            );
+            Conflict::new(context, entry.operation, reason).write_value(&mut value);
+            self.rows.put(slot, &value);
+        }
+        is_conflict
+    }
+
+    /// Converts the rows after `last_entry`, which ends the earlier rules. A shortfall becomes a negative balance, and
+    /// gets a posting of that entry.
+    pub fn migrate_rows(
+        &mut self,
+        index: &PostingIndex<'_>,
+        last_entry: &OrderedEntry<'_>,
+    ) -> Result<(), ViewError> {
+        let mut bytes = Vec::new();
+        let mut writer = RunWriter::new(&mut bytes, 0..0)?;
+        self.rows.write_changes(&mut writer)?;
+        writer.write_footer().map_err(convert_io_error)?;
+        let changes = Run::from_bytes(bytes)?;
+        let log_row = self.rows.insert_key(&encode_log_key(last_entry));
+        self.start_entry(last_entry, log_row, None)?;
+        self.rows.has_earlier_rules = false;
+        crate::migration::migrate_rows(
+            &index.create_row_reader(Some(&changes)),
+            &mut |key, value| {
+                self.rows.slots.clear();
+                let slot = self.rows.resolve_key(key);
+                let Some(value) = value else {
+                    return self.rows.delete(slot);
+                };
+                self.rows.put(slot, value);
+                if key[0] == Table::Stock as u8
+                    && self.rows.is_selected(key)
+                    && let Ok(StockRow {
+                        balance: nominal_delta @ ..0,
+                        ..
+                    }) = StockRow::decode(value)
+                    && let Ok([_, _, lot]) = decode_key(key)
+                {
+                    self.push_posting(
+                        key,
+                        &Posting {
+                            nominal_delta,
+                            lot: lot.as_bytes(),
+                            type_tag: tag::STOCK_ADJUST,
+                            flags: PostingFlags::EARLIER_RULES,
+                            ..Posting::default()
+                        },
+                    );
+                }
+            },
+        )?;
+        self.rows.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Returns the timestamp of the earlier entry `id` in Unix seconds, unless the node has pruned it.
+    pub fn find_timestamp(&self, id: EntryId) -> Result<Option<i64>, ViewError> {
+        let timestamps_ms = self.timestamps_ms.get_or_init(|| {
+            self.batch
+                .entries
+                .iter()
+                .map(|item| (item.entry.id, item.entry.timestamp_ms))
+                .collect()
+        });
+        let timestamp_ms = match timestamps_ms.get(&id) {
+            Some(&timestamp_ms) => Some(timestamp_ms),
+            None => self.history.find_timestamp_ms(id)?,
+        };
+        Ok(timestamp_ms.map(|timestamp_ms| timestamp_ms.div_euclid(1000)))
+    }
+
+    pub fn push_posting(&mut self, stock_key: &[u8], posting: &Posting<'_>) {
+        let (item_key, next_item, start) = (
+            get_item_key(stock_key),
+            self.items.len() as u32,
+            self.bodies.len(),
+        );
+        let item = self
+            .items
+            .get(item_key)
+            .copied()
+            .unwrap_or_else(|| *self.items.entry(item_key.into()).or_insert(next_item));
+        postcard::to_extend(posting, &mut self.bodies).expect("a vector accepts every write");
+        self.postings
+            .push((item, self.header, start..self.bodies.len()));
+    }
+
+    pub fn write_records(mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
+        let mut items = Vec::from_iter(self.items);
+        items.sort_unstable();
+        let mut ranks = vec![0; items.len()];
+        (0_u32..)
+            .zip(&items)
+            .for_each(|(rank, (_, item))| ranks[*item as usize] = rank);
+        let mut order = Vec::from_iter(
+            self.postings
+                .iter()
+                .map(|(item, ..)| ranks[*item as usize])
+                .zip(0_u32..),
+        );
+        order.sort_unstable();
+        let (mut posting_writer, mut key) =
+            (PostingWriter::default(), vec![Section::Postings as u8]);
+        for (rank, index) in order {
+            let (_, header, range) = &self.postings[index as usize];
+            key.truncate(1);
+            key.extend_from_slice(&items[rank as usize].0);
+            posting_writer.push_posting(writer, &key, *header, &self.bodies[range.clone()])?;
+        }
+        posting_writer.finish_item(writer)?;
+        self.rows.write_changes(writer)?;
+        self.sources.iter().try_for_each(|(position, source)| {
+            writer.push_record(
+                &Section::Sources.encode_key(&position.to_be_bytes()),
+                &codec::encode(source),
+            )
+        })
+    }
+}

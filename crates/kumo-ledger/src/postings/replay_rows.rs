@@ -1,0 +1,256 @@
+//! The rows that one batch reads and writes. They are a copy of those of the view on which postings depend.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use foldhash::HashMap;
+use kumo_log::{DecodeError, EntryId, codec};
+use kumo_view::{Rows, Slot, Transaction, ViewError};
+use serde::{Deserialize, Serialize};
+
+use super::Section;
+use super::batch::is_site_selected;
+use super::run::RunWriter;
+use crate::rows::{Table, TransitRow};
+
+/// By stock key: a [`RowHistory`].
+pub(super) const ROW_HISTORY_TABLE: u8 = 1;
+/// By log id: the position of its last [`Source`](super::Source).
+pub(super) const LOG_TABLE: u8 = 2;
+/// The most counts, and the most conflicts, in a [`RowHistory`].
+const MAX_HISTORY_LENGTH: usize = 16;
+/// The index of the row that stands for every key on which no posting depends. It never has a value.
+const IGNORED_ROW: usize = 0;
+
+/// The times that later postings of a stock row may get, in Unix seconds.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct RowHistory {
+    /// The position of its last change.
+    pub position: u64,
+    pub count_times: Vec<i64>,
+    /// The timestamps of open conflicts, for a device that has pruned those.
+    pub conflicts: Vec<(EntryId, i64)>,
+}
+
+impl RowHistory {
+    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode("row history", value)
+    }
+}
+
+#[derive(Default)]
+struct Row {
+    key: Rc<[u8]>,
+    value: Option<Vec<u8>>,
+    is_loaded: bool,
+    is_changed: bool,
+}
+
+pub(super) struct ReplayRows<'a> {
+    base: &'a dyn Rows,
+    selected_keys: &'a Range<Vec<u8>>,
+    pub has_earlier_rules: bool,
+    rows: Vec<Row>,
+    indexes: HashMap<Rc<[u8]>, u32>,
+    /// The indexes of the prefetched rows, by ascending key.
+    sorted_indexes: Vec<u32>,
+    /// The row of each slot of the current entry.
+    pub slots: Vec<u32>,
+    pub is_rejected_by_writer: bool,
+    /// The last failure to read `base`.
+    pub failure: Option<ViewError>,
+}
+
+impl<'a> ReplayRows<'a> {
+    pub fn new(base: &'a dyn Rows, selected_keys: &'a Range<Vec<u8>>) -> Self {
+        Self {
+            base,
+            selected_keys,
+            has_earlier_rules: false,
+            rows: vec![Row {
+                is_loaded: true,
+                ..Row::default()
+            }],
+            indexes: HashMap::default(),
+            sorted_indexes: Vec::new(),
+            slots: Vec::new(),
+            is_rejected_by_writer: false,
+            failure: None,
+        }
+    }
+
+    /// Returns the index of the row `key`, without reading it.
+    pub fn insert_key(&mut self, key: &[u8]) -> u32 {
+        if self.is_ignored(key) {
+            return IGNORED_ROW as u32;
+        }
+        self.indexes.get(key).copied().unwrap_or_else(|| {
+            let (key, index) = (Rc::<[u8]>::from(key), self.rows.len() as u32);
+            self.indexes.insert(key.clone(), index);
+            self.rows.push(Row {
+                key,
+                value: None,
+                is_loaded: false,
+                is_changed: false,
+            });
+            index
+        })
+    }
+
+    /// The outcomes are known, so a table that only checks read is not needed.
+    fn is_ignored(&self, key: &[u8]) -> bool {
+        use Table::*;
+        let is_in = |tables: &[Table]| tables.iter().any(|&table| table as u8 == key[0]);
+        match self.has_earlier_rules {
+            true => !kumo_ledger_frozen::audit::may_affect_stock(key),
+            false if is_in(&[Stock]) => !self.is_selected(key),
+            false => is_in(&[
+                Receipts,
+                PolicyCounts,
+                Loss,
+                Reservation,
+                Task,
+                Value,
+                Hold,
+                Item,
+                Lot,
+                MemberSites,
+                Site,
+            ]),
+        }
+    }
+
+    pub fn is_selected(&self, stock_key: &[u8]) -> bool {
+        *self.selected_keys.start <= *stock_key && *stock_key < *self.selected_keys.end
+    }
+
+    /// Reads the inserted rows in one pass over the runs.
+    pub fn prefetch_rows(&mut self) {
+        self.sort_indexes();
+        for offset in 0..self.sorted_indexes.len() {
+            self.load_row(self.sorted_indexes[offset] as usize);
+        }
+    }
+
+    pub fn write_changes(&mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
+        self.sort_indexes();
+        let (mut key, mut value) = (vec![Section::Rows as u8], Vec::new());
+        for row in self
+            .sorted_indexes
+            .iter()
+            .map(|&index| &self.rows[index as usize])
+            .filter(|row| row.is_changed)
+        {
+            key.truncate(1);
+            key.extend_from_slice(&row.key);
+            value.clear();
+            if let Some(bytes) = &row.value {
+                value.push(1);
+                value.extend_from_slice(bytes);
+            }
+            writer.push_record(&key, &value)?;
+        }
+        Ok(())
+    }
+
+    /// Calls `update` with the history of the row `stock_key`, for the entry at `position`.
+    pub fn update_history<T>(
+        &mut self,
+        stock_key: &[u8],
+        position: u64,
+        update: impl FnOnce(&mut RowHistory) -> T,
+    ) -> Result<T, ViewError> {
+        let slot = self.resolve_key(&[&[ROW_HISTORY_TABLE], stock_key].concat());
+        let mut history = self
+            .get(slot)
+            .map(RowHistory::decode)
+            .transpose()?
+            .unwrap_or_default();
+        let result = update(&mut history);
+        history.position = position;
+        history
+            .count_times
+            .drain(..history.count_times.len().saturating_sub(MAX_HISTORY_LENGTH));
+        history
+            .conflicts
+            .drain(..history.conflicts.len().saturating_sub(MAX_HISTORY_LENGTH));
+        self.put(slot, &codec::encode(&history));
+        Ok(result)
+    }
+
+    fn sort_indexes(&mut self) {
+        self.sorted_indexes
+            .extend(self.sorted_indexes.len() as u32..self.rows.len() as u32);
+        self.sorted_indexes
+            .sort_by_key(|&index| &*self.rows[index as usize].key);
+    }
+
+    fn load_row(&mut self, index: usize) {
+        let row = &mut self.rows[index];
+        if !std::mem::replace(&mut row.is_loaded, true) {
+            match self.base.get(&row.key) {
+                Ok(value) => row.value = value,
+                Err(error) => self.failure = Some(error),
+            }
+            self.remove_other_sites(index);
+        }
+    }
+
+    /// Removes the transit lines of the sites that are not selected, because the entries that close them are skipped.
+    fn remove_other_sites(&mut self, index: usize) {
+        let row = &mut self.rows[index];
+        if !self.has_earlier_rules
+            && self.selected_keys.start.len() > 1
+            && [Table::Transit as u8, Table::RejectedDispatch as u8].contains(&row.key[0])
+            && let Some(Ok(mut transit)) = row.value.as_deref().map(TransitRow::decode)
+        {
+            transit.lines.retain(|line| {
+                [line.from, line.to]
+                    .iter()
+                    .any(|site| is_site_selected(self.selected_keys, site))
+            });
+            row.value = (!transit.lines.is_empty()).then(|| transit.encode().to_vec());
+        }
+    }
+
+    fn write_row(&mut self, slot: Slot, value: Option<&[u8]>) {
+        let index = self.slots[slot.index()] as usize;
+        if index != IGNORED_ROW {
+            let row = &mut self.rows[index];
+            (row.is_loaded, row.is_changed) = (true, true);
+            match value {
+                Some(value) => value.clone_into(row.value.get_or_insert_default()),
+                None => row.value = None,
+            }
+            self.remove_other_sites(index);
+        }
+    }
+}
+
+impl Transaction for ReplayRows<'_> {
+    fn resolve_key(&mut self, key: &[u8]) -> Slot {
+        let index = self.insert_key(key);
+        self.slots.push(index);
+        Slot::declared(self.slots.len() - 1)
+    }
+
+    fn get(&mut self, slot: Slot) -> Option<&[u8]> {
+        let index = self.slots[slot.index()] as usize;
+        self.load_row(index);
+        self.rows[index].value.as_deref()
+    }
+
+    fn put(&mut self, slot: Slot, value: &[u8]) {
+        self.write_row(slot, Some(value));
+    }
+
+    fn delete(&mut self, slot: Slot) {
+        self.write_row(slot, None);
+    }
+
+    fn mark_escrowed(&mut self) {}
+
+    fn is_rejected_by_writer(&self) -> bool {
+        self.is_rejected_by_writer
+    }
+}

@@ -1,0 +1,199 @@
+//! Reads a row's postings backwards, and collects what its replay needs.
+//!
+//! A count's writer had seen every entry before its `checkpoint_count`, so a row needs none of those. The work
+//! therefore depends on how long the writers were away, and not on the age of the database.
+
+use std::collections::BTreeSet;
+
+use kumo_clock::WriterClock;
+use kumo_log::EntryId;
+use kumo_view::{Outcome, Reason};
+
+use super::replay::{Change, Count, Origin};
+use crate::postings::{Header, Posting, PostingFlags, Source};
+use crate::rows::RECORDING_MARGIN_SECONDS;
+use crate::{Ledger, reason, tag};
+
+/// A row with more postings since its last counts stays flagged. They take about 45 MB.
+const MAX_POSTING_COUNT: usize = 1 << 18;
+
+/// A posting, whether or not it is in effect.
+pub(super) struct PostingRecord {
+    pub change: Change,
+    pub outcome: Outcome,
+    pub observed_counts: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Progress {
+    /// Earlier postings are needed, if there are any.
+    #[default]
+    Open,
+    Complete,
+    /// The row cannot be replayed.
+    Failed,
+}
+
+/// The entries of one row, from the end of history back to its last counts.
+#[derive(Default)]
+pub(super) struct RowRecords {
+    pub progress: Progress,
+    /// The counts that are not void, and that were applied or concurrent.
+    pub counts: Vec<Count>,
+    /// The entries of those that were rejected.
+    pub concurrent_count_ids: Vec<EntryId>,
+    pub postings: Vec<PostingRecord>,
+    /// Whether an entry may have two attempts. The attempt that counts may then have the time of the retry.
+    pub has_duplicate: bool,
+    pub corrected_ids: BTreeSet<EntryId>,
+    pub void_ids: BTreeSet<EntryId>,
+    /// The fewest and the most checkpoints that the writer of one of `counts` had seen.
+    seen_checkpoints: Option<(u64, u64)>,
+    /// The first checkpoint that may have a rejected attempt of an entry that the counts' writers had not seen.
+    first_attempt_index: Option<u64>,
+}
+
+impl RowRecords {
+    /// The first checkpoint that the row needs, once it has a count.
+    pub fn find_start(&self) -> Option<u64> {
+        let (min_seen, _) = self.seen_checkpoints?;
+        Some(min_seen.min(self.first_attempt_index.unwrap_or(min_seen)))
+    }
+
+    /// Sets `progress` for the preceding `posting`, and returns whether the row needs that.
+    pub fn needs_posting(&mut self, header: &Header, posting: &Posting<'_>) -> bool {
+        if self
+            .find_start()
+            .is_some_and(|start| header.checkpoint_index < start)
+        {
+            self.progress = Progress::Complete;
+        } else if self.postings.len() >= MAX_POSTING_COUNT {
+            self.progress = Progress::Failed;
+        } else if posting.flags.contains(PostingFlags::EARLIER_RULES) {
+            // A count of earlier rules is no base of a replay, so no date may precede it.
+            let end_ms = header.compute_time_ms(RECORDING_MARGIN_SECONDS as i64);
+            let may_precede = |PostingRecord { change, .. }: &PostingRecord| {
+                change.origin.checkpoint_count <= header.checkpoint_index
+                    || change
+                        .occurred_at_ms
+                        .is_some_and(|time_ms| time_ms <= end_ms)
+            };
+            if posting.counted.is_some() {
+                self.progress = if self.postings.iter().any(may_precede) {
+                    Progress::Failed
+                } else {
+                    Progress::Complete
+                };
+            }
+            return false;
+        }
+        self.progress == Progress::Open
+    }
+
+    pub fn add_posting(&mut self, header: &Header, posting: &Posting<'_>, source: &Source) {
+        if let Some(decision) = posting.decision {
+            let ids = if decision.is_void() {
+                &mut self.void_ids
+            } else {
+                &mut self.corrected_ids
+            };
+            ids.insert(decision.target_id);
+            return;
+        }
+        if posting.type_tag == tag::STOCK_RECONCILE {
+            return;
+        }
+        let (origin, outcome, flags) = (
+            build_origin(header, posting, source),
+            posting.outcome.decode(&Ledger),
+            posting.flags,
+        );
+        // A removed writer's duplicate has the reason `writer_revoked`.
+        self.has_duplicate |= matches!(
+            outcome,
+            Outcome::Rejected(Reason::DUPLICATE | Reason::WRITER_REVOKED)
+        );
+        self.has_duplicate |=
+            flags.contains(PostingFlags::MAY_BE_REPEATED) && !outcome.is_applied();
+        let is_unseen = self
+            .seen_checkpoints
+            .is_none_or(|(min_seen, _)| origin.checkpoint_index >= min_seen);
+        if flags.contains(PostingFlags::MAY_BE_RETRY) && is_unseen {
+            let index = self.first_attempt_index.get_or_insert(u64::MAX);
+            *index = origin.checkpoint_count.min(*index);
+        }
+        let occurred_at_ms = flags
+            .contains(PostingFlags::HAS_DATE)
+            .then(|| header.compute_time_ms(posting.time_offset));
+        match (posting.counted, outcome) {
+            (Some(counted), Outcome::Applied | Outcome::Rejected(reason::CONCURRENT_COUNT)) => {
+                // Only a confirmed clock can be compared with a date.
+                let is_verifiable =
+                    !flags.contains(PostingFlags::HAS_DATE | PostingFlags::UNCONFIRMED_CLOCK);
+                let origin = Origin {
+                    timestamp_ms: occurred_at_ms.unwrap_or(origin.timestamp_ms),
+                    clock: origin.clock.filter(|_| is_verifiable),
+                    ..origin
+                };
+                self.add_count(
+                    Count {
+                        origin,
+                        counted: counted as i64,
+                    },
+                    outcome,
+                );
+            }
+            (Some(_), _) | (None, Outcome::Rejected(Reason::DUPLICATE)) => {}
+            // Only a clerk's `before_count` is kept. The writer's node derived its own from two wall clocks.
+            (None, _) if flags.contains(PostingFlags::BEFORE_COUNT) => {}
+            (None, _) => self.postings.push(PostingRecord {
+                change: Change {
+                    origin,
+                    delta: posting.nominal_delta,
+                    occurred_at_ms,
+                },
+                outcome,
+                observed_counts: posting.observed_counts,
+            }),
+        }
+    }
+
+    /// Adds `count`, unless it is void or a later count's writer had seen it.
+    fn add_count(&mut self, count: Count, outcome: Outcome) {
+        let seen_count = count.origin.checkpoint_count;
+        let (min_seen, max_seen) = self.seen_checkpoints.unwrap_or((seen_count, seen_count));
+        if count.origin.checkpoint_index >= max_seen && !self.void_ids.contains(&count.origin.id) {
+            self.seen_checkpoints = Some((min_seen.min(seen_count), max_seen.max(seen_count)));
+            self.concurrent_count_ids
+                .extend(outcome.reason().map(|_| count.origin.id));
+            self.counts.push(count);
+        }
+    }
+}
+
+fn build_origin(
+    header: &Header,
+    posting: &Posting<'_>,
+    &Source {
+        log,
+        writer,
+        evidence,
+    }: &Source,
+) -> Origin {
+    Origin {
+        id: EntryId {
+            log,
+            index: header.entry_index,
+        },
+        writer,
+        operation_index: posting.operation_index,
+        checkpoint_index: header.checkpoint_index,
+        checkpoint_count: header.checkpoint_index - posting.missed_checkpoint_count,
+        timestamp_ms: header.compute_time_ms(0),
+        clock: evidence.map(|evidence| WriterClock {
+            writer,
+            clock: evidence.clock,
+        }),
+        follows_every_count: false,
+    }
+}

@@ -1,0 +1,105 @@
+//! Compares the posting index with the confirmed view.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use kumo_ledger::postings::{IndexRequest, RunLengths, Totals, encode_key_range, extend_index};
+use kumo_view::OrderedHistory;
+
+use super::{World, iter_row_keys, read_row};
+use crate::fleet::START_MS;
+
+/// With these, a short history has merged, summarized and sealed runs, and entries that no file has.
+const SHORT_RUNS: RunLengths = RunLengths {
+    min_stored: 3,
+    max_batch: 4,
+    summarized: 12,
+    sealed: 24,
+};
+
+/// By item key, the totals before, in and after a period.
+type Report = BTreeMap<Vec<u8>, [Totals; 3]>;
+
+impl World {
+    /// Each row's postings add up to its balance, and do not depend on the selected rows or on the division into runs.
+    pub(super) fn check_postings(&self, has_files: bool) -> Result<(), String> {
+        let (order, empty_directory) = (
+            self.fleet.confirmed_order(),
+            self.fleet.data_directory.path(),
+        );
+        let expected = self.read_report(empty_directory, RunLengths::default(), &[]);
+        for (site, item) in iter_row_keys() {
+            let key = encode_key_range(&[site, item]).start;
+            let sum: i64 = expected
+                .get(&key)
+                .into_iter()
+                .flatten()
+                .map(Totals::net_change)
+                .sum();
+            let balance = read_row(self.fleet.confirmed_view(), site, item).balance;
+            if sum != balance {
+                return Err(format!(
+                    "the postings of {item} at {site} add up to {sum}, and its balance is {balance}"
+                ));
+            }
+            if has_files
+                && self
+                    .read_report(empty_directory, RunLengths::default(), &[site, item])
+                    .get(&key)
+                    != expected.get(&key)
+            {
+                return Err(format!(
+                    "the postings of {item} at {site} differ if they are replayed alone"
+                ));
+            }
+        }
+        if has_files {
+            let directory = tempfile::tempdir().unwrap();
+            while extend_index(&order, directory.path(), SHORT_RUNS, &|| false).unwrap() {}
+            let actual = self.read_report(directory.path(), SHORT_RUNS, &[]);
+            // A sealed run forgets old counts, which only moves a variance in time.
+            let sum_periods = |report: &Report| {
+                Vec::from_iter(report.values().map(|&[mut sum, second, third]| {
+                    sum.add_totals(&second);
+                    sum.add_totals(&third);
+                    (sum, second.received, second.issued)
+                }))
+            };
+            if sum_periods(&actual) != sum_periods(&expected) {
+                return Err(format!(
+                    "the stored index has {:?}; expected {:?}",
+                    actual.values(),
+                    expected.values()
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_report(&self, data_directory: &Path, lengths: RunLengths, names: &[&str]) -> Report {
+        let (history, third_ms) = (
+            self.fleet.confirmed_order(),
+            (self.fleet.now_ms - START_MS) / 3,
+        );
+        let (times_ms, mut report) = (START_MS + third_ms..START_MS + 2 * third_ms, Report::new());
+        let request = IndexRequest {
+            history: &history,
+            data_directory,
+            lengths,
+            keys: encode_key_range(names),
+            end: history.length(),
+            cancellation: &false.into(),
+        };
+        let result = request.read_index(|index| {
+            index.visit_totals(&times_ms, |key, parts| {
+                for (time_ms, totals) in parts {
+                    let period = usize::from(*time_ms >= times_ms.start)
+                        + usize::from(*time_ms >= times_ms.end);
+                    report.entry(key.to_vec()).or_default()[period].add_totals(totals);
+                }
+                true
+            })
+        });
+        result.map(|()| report).unwrap()
+    }
+}
