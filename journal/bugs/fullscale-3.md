@@ -13,5 +13,19 @@
   leader, and each follower fetched its proposal. It now takes over only once a link has proved fast. Together they give 13 s.
 - Renewing the offers 2 s after the upload gave 52 s under rules 5: twelve hubs still lacked the last 194 KB, and fetched them here. The offers now wait for the confirmation.
 - **Cost.** With three or more hubs, the takeover after a partition waits for the first rate sample, about a megabyte.
-- **Not covered:** the upload uses plain batches, not the adaptive codec of a device. A hub that already leads still sends its packs to every follower.
-  The round-trip rule has no test, and nothing was measured on real processes.
+
+## On real processes
+
+`kumo bench slow-hub` then showed that the bug remained for a connected hub: 42.3 s and 2,624 kB, in one run. No request had the 16,384 entries of a backlog, the
+first 512 KiB of each link left the queue before any rate was measured, and links that were dialed before the delay began reported 310 of its 600 ms.
+
+| Option | Result |
+| --- | --- |
+| Better detection of a slow uplink | Not built. Any measurement follows the first copies, and 14 copies of one batch already take 13 s. |
+| Followers always send only to the leader | Not built. It would delete the most code, but a leader that stores nothing would hide all work from the others, and its link would limit throughput. |
+| **Copies within a budget, and beyond it only to the leader, which pushes them on** | 5.4 s and 209 kB; 5.9 s after an outage. One run each at a load average of 120, with links that were dialed under the delay. |
+
+The leader's push precedes its proposal on the same links, so a wrong guess costs a fast hub nothing, and the budget can be small.
+
+- **Tests.** `a_connected_follower_uploads_a_series_of_requests_once`, which fails without the fix, and `its_upload_moves_to_the_next_leader`.
+- **Not covered:** the upload uses plain batches, which take 3 s of the 5.4. A slow hub that leads still sends to every follower until it is replaced.

@@ -38,6 +38,7 @@ mod restore_detection;
 mod restored_state;
 mod retired_logs;
 mod retries;
+mod slow_follower;
 mod slow_leader;
 mod snapshot_rows;
 mod snapshots;
