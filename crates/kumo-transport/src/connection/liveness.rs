@@ -13,6 +13,8 @@ pub(crate) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_UNREPORTED_SILENCE: Duration = Duration::from_secs(8);
 /// The time allowed for an answer, besides multiples of the measured delay.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a device's relay during a transfer. The site's uplink is idle until its devices notice the failure.
+const RELAY_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest measured delay that counts.
 const MAX_DELAY: Duration = Duration::from_secs(20);
 /// How long the peer may be silent after messages were exchanged before it is pinged.
@@ -47,6 +49,8 @@ pub(super) struct Liveness {
     base_round_trip: Duration,
     /// On QUIC the peer's process acknowledges every packet, so all data acts as a ping.
     pub is_quic: bool,
+    /// Whether this end dialed another device.
+    pub is_to_relay: bool,
     /// On QUIC, when the first packet after the last acknowledged one was sent.
     pub unacknowledged_since: Option<Duration>,
     last_acknowledged_at: Duration,
@@ -73,6 +77,7 @@ impl Liveness {
             peak_delay: handshake_time.min(MAX_DELAY),
             base_round_trip: handshake_time,
             is_quic: false,
+            is_to_relay: false,
             unacknowledged_since: None,
             last_acknowledged_at: Duration::ZERO,
             one_way_duration: None,
@@ -251,7 +256,13 @@ impl Liveness {
 
     /// When the peer has failed if no byte arrives until then.
     pub fn get_failure_time(&self) -> Duration {
-        let timeout = MIN_TIMEOUT + 3 * self.peak_delay;
+        let is_relay_transfer =
+            self.is_to_relay && self.interval < MIN_UPLINK_INTERVAL && self.is_transferring();
+        let timeout = if is_relay_transfer {
+            RELAY_TRANSFER_TIMEOUT
+        } else {
+            MIN_TIMEOUT
+        } + 3 * self.peak_delay;
         if self.one_way_duration > Some(timeout) {
             return self.last_heard_at;
         }
@@ -345,7 +356,7 @@ mod tests {
     }
 
     #[test]
-    fn lan_peer_is_pinged_sooner_in_a_transfer_and_has_the_same_timeout() {
+    fn lan_peer_is_pinged_sooner_in_a_transfer_and_only_a_relay_has_a_shorter_timeout() {
         let mut liveness = Liveness::new(SECOND, Duration::ZERO);
         liveness.record_tcp_message(Duration::ZERO, TRANSFER_THRESHOLD.0);
         assert_eq!(liveness.get_ping_time(true), KEEPALIVE_INTERVAL);
@@ -354,6 +365,8 @@ mod tests {
             liveness.get_failure_time(),
             KEEPALIVE_INTERVAL + MIN_TIMEOUT
         );
+        liveness.is_to_relay = true;
+        assert_eq!(liveness.get_failure_time(), KEEPALIVE_INTERVAL + SECOND);
     }
 
     #[test]

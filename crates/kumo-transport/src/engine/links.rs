@@ -112,6 +112,7 @@ impl Engine {
             heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
             is_mesh,
             is_to_hub: is_outbound && !is_mesh && members.confirmers.contains(&peer),
+            is_to_device: is_outbound && !members.confirmers.contains(&peer),
             is_unknown_key: !is_outbound && !members.members.contains(&peer),
         }
     }
