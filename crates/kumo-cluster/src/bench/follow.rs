@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::probe::{ProbeConfig, ProbeKind, Probes};
+use super::probe::{ProbeConfig, ProbeKind, Probes, write_with_retry};
 use super::statistics::Samples;
 use super::threads::{
     ThreadUsages, compute_mean_increases, read_private_bytes, read_thread_usages,
     read_written_bytes,
 };
 use super::{run_on_new_cluster, wait_until_quiet};
+use crate::client::NodeClient;
 use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
-use crate::names::format_camp_name;
+use crate::names::format_truck_name;
 use crate::output::{print_result, print_step};
 use crate::verify::{SavedOperations, verify_cluster};
 use crate::workload::{StandardWorkload, Workload, WorkloadArgs};
@@ -24,6 +25,7 @@ use crate::workload::{StandardWorkload, Workload, WorkloadArgs};
 const CAMP_SIZE: usize = 8;
 const FOLLOWING_CAMP_COUNT: usize = 2;
 const WRITING_CAMP_COUNT: usize = 4;
+const FOLLOWER_WRITE: &str = r#"{"type":"kv.put","key":"bench/follower","value":true}"#;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// The options of `kumo bench follow`.
@@ -38,6 +40,9 @@ pub struct FollowArgs {
     /// Writes per second of the writing camps together.
     #[arg(long, default_value_t = 28)]
     write_rate: u32,
+    /// Has a device of the first following camp write once in this many seconds, and wait for the confirmation.
+    #[arg(long)]
+    follower_write_seconds: Option<u16>,
     /// Seconds of writing before the measurement.
     #[arg(long, default_value_t = 3)]
     warmup_seconds: u32,
@@ -68,6 +73,13 @@ struct FollowReport {
     checkpoints_per_second: f64,
     confirm_latency_ms_p50: f64,
     confirm_latency_ms_p99: f64,
+    /// The traffic of the first following camp, with IP headers.
+    follower_up_kbit_per_second: f64,
+    follower_down_kbit_per_second: f64,
+    /// The confirmed entries that it lacked at the end.
+    follower_lag_entries: u64,
+    /// The longest time from one of its writes until the confirmation.
+    follower_confirm_seconds_max: f64,
     /// The devices of the following camps that have no link to a hub.
     device: NodeCost,
     /// The others.
@@ -101,7 +113,12 @@ impl FollowArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
         self.links.enter_namespace()?;
         let camp_count = FOLLOWING_CAMP_COUNT + WRITING_CAMP_COUNT;
-        let plan = ClusterPlan::new(self.confirmers, camp_count, camp_count * CAMP_SIZE)?;
+        let mut plan = ClusterPlan::new(self.confirmers, camp_count, camp_count * CAMP_SIZE)?;
+        // The following camps are trucks, so that `--truck-link` shapes only their uplinks.
+        plan.trucks = Vec::from_iter(
+            (0..FOLLOWING_CAMP_COUNT)
+                .map(|index| Vec::from_iter(index * CAMP_SIZE..(index + 1) * CAMP_SIZE)),
+        );
         let workload = StandardWorkload::new(&WorkloadArgs {
             seed: self.seed,
             items: Some(self.items),
@@ -139,17 +156,45 @@ impl FollowArgs {
         Ok(saved)
     }
 
+    /// Waits for `--seconds`, with the writes of `follower`. Returns the longest time until one was confirmed.
+    async fn follow_writes(
+        &self,
+        follower: &NodeClient,
+        saved: &SavedOperations,
+    ) -> anyhow::Result<f64> {
+        let (end, mut max_seconds) = (
+            Instant::now() + Duration::from_secs(self.seconds.into()),
+            0_f64,
+        );
+        while let Some(seconds) = self.follower_write_seconds.filter(|_| Instant::now() < end) {
+            let start = Instant::now();
+            let receipt = write_with_retry(follower, FOLLOWER_WRITE, saved).await?;
+            follower.wait_for_confirmation(&receipt.id).await?;
+            max_seconds = max_seconds.max(start.elapsed().as_secs_f64());
+            sleep_until(end.min(start + Duration::from_secs(seconds.into()))).await;
+        }
+        sleep_until(end).await;
+        Ok(max_seconds)
+    }
+
     async fn measure(
         &self,
         cluster: &Arc<Cluster>,
         workload: StandardWorkload,
     ) -> anyhow::Result<FollowReport> {
         let saved = self.prepare_cluster(cluster, &workload).await?;
-        let following_sites = Vec::from_iter((0..FOLLOWING_CAMP_COUNT).map(format_camp_name));
+        let following_sites = Vec::from_iter((0..FOLLOWING_CAMP_COUNT).map(format_truck_name));
         let (followers, writers): (Vec<_>, Vec<_>) = (cluster.list_devices())
             .partition(|node| following_sites.contains(&cluster.get_nodes()[*node].site));
         let idle = read_usages(cluster);
-        cluster.get_emulator().set_shaping(true);
+        super::shape_links(
+            cluster,
+            &[],
+            &Vec::from_iter(cluster.list_devices()),
+            &self.links.build_profile(),
+        )
+        .await?;
+        let (follower, site) = (cluster.get_client(followers[0]), &following_sites[0]);
         let config = ProbeConfig {
             nodes: writers,
             write_rate: self.write_rate,
@@ -163,9 +208,19 @@ impl FollowArgs {
         let admin = cluster.get_client(0);
         let first_checkpoint = admin.get_status().await?.checkpoint_count;
         let (start, before) = (Instant::now(), read_usages(cluster));
-        sleep(Duration::from_secs(self.seconds.into())).await;
+        let packets_before = cluster.get_emulator().get_uplink_packets(site);
+        let follower_confirm_seconds_max = self.follow_writes(follower, &saved).await?;
+        let packets = cluster.get_emulator().get_uplink_packets(site);
         let (period, after) = (start..Instant::now(), read_usages(cluster));
         let checkpoint_count = admin.get_status().await?.checkpoint_count - first_checkpoint;
+        let follower_length = follower
+            .wait_for_confirmed_length(0)
+            .await?
+            .confirmed_length;
+        let hub_length = admin
+            .wait_for_confirmed_length(follower_length)
+            .await?
+            .confirmed_length;
         let (relays, devices) = partition_relays(cluster, followers).await?;
         let probes = probes.finish().await?;
 
@@ -176,7 +231,16 @@ impl FollowArgs {
         let compute_cost =
             |nodes: &[usize]| NodeCost::compute(nodes, [&idle, &before, &after], seconds);
         let latencies = probes.select_latencies(ProbeKind::Confirmation, &period, None);
+        let [up_rate, down_rate] = [0, 1].map(|index| {
+            (packets[index].transmitted_bytes - packets_before[index].transmitted_bytes) as f64
+                / seconds
+                / 125.0
+        });
         Ok(FollowReport {
+            follower_up_kbit_per_second: up_rate,
+            follower_down_kbit_per_second: down_rate,
+            follower_lag_entries: hub_length - follower_length,
+            follower_confirm_seconds_max,
             verified: true,
             checkpoints_per_second: checkpoint_count as f64 / seconds,
             confirm_latency_ms_p50: latencies.get_percentile(50),

@@ -18,6 +18,8 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use crate::client::NodeClient;
+use crate::emulator::LinkProfile;
 use crate::launcher::{Cluster, ClusterConfig};
 use crate::output::{print_result, print_step};
 use crate::tasks::run_command;
@@ -150,6 +152,36 @@ pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
     }
     let directory = std::fs::File::open(cluster.get_directory())?;
     Ok(tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??)
+}
+
+/// Shapes the links, and has the local `devices` dial their hubs again, beside the partition with `sides`. A link that was
+/// dialed without delay runs on TCP, which a camp behind a satellite would not have chosen.
+async fn shape_links(
+    cluster: &Cluster,
+    sides: &[Vec<usize>],
+    devices: &[usize],
+    profile: &LinkProfile,
+) -> anyhow::Result<()> {
+    let emulator = cluster.get_emulator();
+    emulator.set_shaping(true);
+    if profile.camp_uplink.round_trip.is_zero()
+        || profile.uses_tunnel
+        || !cluster.get_nodes()[0].is_local()
+    {
+        return Ok(());
+    }
+    emulator.set_partition(&[sides, &[devices.to_vec()]].concat());
+    emulator.disconnect_partitioned();
+    cluster.wait_until_disconnected().await?;
+    emulator.set_partition(sides);
+    let wait_for_quorum = |client: NodeClient| async move {
+        Ok(client.wait_for_status(|status| status.quorum).await?)
+    };
+    cluster
+        .map_clients(devices.iter().copied(), wait_for_quorum)
+        .await?;
+    sleep(4 * profile.camp_uplink.round_trip).await;
+    Ok(())
 }
 
 /// Makes the peak RSS of local nodes count from now. Where the kernel refuses, it stays the peak since

@@ -11,6 +11,7 @@ use kumo_sync::{
 use super::{
     FleetMonitor, MergeProgress, Transfer, TransferUnit,
     message::{FleetMessage, ProgressReport},
+    progress::MIN_MERGE_ENTRIES,
 };
 use crate::{
     SnapshotProgress,
@@ -135,7 +136,9 @@ impl FleetMonitor {
             LinkKind::Mesh => is_behind,
             LinkKind::Upstream | LinkKind::Lateral => false,
         };
-        let confirmed_length = match is_lagging && !peer.is_diverged() {
+        let is_due = !peer.estimate.is_thin()
+            || target_length >= state.sent_progress.confirmed_length + MIN_MERGE_ENTRIES;
+        let confirmed_length = match is_lagging && is_due && !peer.is_diverged() {
             true => target_length,
             false => state.sent_progress.confirmed_length,
         };

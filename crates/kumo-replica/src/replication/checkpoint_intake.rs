@@ -32,6 +32,7 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct CheckpointIntake {
     coded_stream: FanoutIntake,
+    pub merged_stream: FanoutIntake,
     decoder_loads: BTreeMap<LinkId, DecoderLoad>,
     early: EarlyCheckpoints,
     streams: BTreeMap<Option<LinkId>, Stream>,
@@ -44,6 +45,7 @@ impl CheckpointIntake {
             self.suspended.suspend_download(stream.uncertified);
         }
         self.coded_stream.remove_link(link);
+        self.merged_stream.remove_link(link);
         self.decoder_loads.remove(&link);
         self.early.remove_link(link);
     }

@@ -23,6 +23,7 @@ use crate::{
         checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},
         local_logs::StoredLogs,
+        merged_checkpoints::streams::MergedStreams,
         message_jobs::ReplicationJobOutput,
         uncertified_chain::UncertifiedEnd,
     },
@@ -40,6 +41,8 @@ const MIN_OMITTED_ENTRIES: u64 = 64;
 /// are therefore gathered for this long per member, unless the subscriber waits for one of them.
 const PACING_PER_MEMBER: Duration = Duration::from_millis(2);
 const MAX_PACING: Duration = Duration::from_millis(500);
+/// The same on a thin link, per signature of a certificate. Certificates then take about 1 kbit/s.
+const THIN_PACING_PER_SIGNATURE: Duration = Duration::from_millis(625);
 /// The number of gathered entries that is sent at once.
 const MAX_PACED_ENTRIES: u64 = 256;
 /// The delay before history that could not be read is tried again.
@@ -63,6 +66,7 @@ const TYPICAL_ENTRY_BYTES: usize = 8;
 #[derive(Default)]
 pub(crate) struct CheckpointSupply {
     fanout: CodedFanout,
+    pub merged_streams: MergedStreams,
     /// The index of the first checkpoint for which coding has not been decided.
     next_index: u64,
     congested_until: Duration,
@@ -104,16 +108,41 @@ impl RateExcess {
 
 /// An encoded message of checkpoints.
 #[derive(Clone)]
-struct EncodedCheckpoints {
+pub(crate) struct EncodedCheckpoints {
     bytes: Bytes,
-    checkpoint_count: u64,
+    pub checkpoint_count: u64,
     /// The confirmed length after the last one.
     confirmed_length: u64,
+}
+
+impl EncodedCheckpoints {
+    pub fn new(
+        items: Vec<CheckpointItem>,
+        create_message: impl FnOnce(Vec<CheckpointItem>) -> Message,
+    ) -> Option<Self> {
+        Some(Self {
+            checkpoint_count: items.len() as u64,
+            confirmed_length: items.last()?.checkpoint.confirmed_length,
+            bytes: create_message(items).encode(),
+        })
+    }
+}
+
+/// How a subscriber's next checkpoints are sent.
+enum Delivery {
+    Later,
+    Encoded(EncodedCheckpoints),
+    /// Up to `end_index`. With `is_partial`, packs may omit the entries that the subscriber stores.
+    Packs {
+        end_index: u64,
+        is_partial: bool,
+    },
 }
 
 impl CheckpointSupply {
     pub fn handle_subscribe(&mut self, subscriptions: &mut Subscriptions, link: LinkId) {
         self.fanout.handle_subscribe(link);
+        self.merged_streams.remove_link(link);
         if let Some(index) = self.resume_indexes.remove(&link) {
             subscriptions.resume_subscriber(link, index);
         }
@@ -135,6 +164,7 @@ impl CheckpointSupply {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.fanout.remove_link(link);
+        self.merged_streams.remove_link(link);
         self.paused_links.remove(&link);
         self.pack_periods.remove(&link);
         self.other_backlog_ends.remove(&link);
@@ -174,73 +204,105 @@ impl CheckpointSupply {
         // Most subscribers need the same message, which is read and encoded once.
         let mut messages = BTreeMap::new();
         for (link, subscriber) in subscriptions.get_lagging_subscribers(&context.peers) {
-            let chain = context.storage.chain();
-            let awaited_count =
-                exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
-            let send_time = subscriber.sent_at.saturating_add(match awaited_count {
-                0 => compute_pacing(&context.peers, chain, link, &subscriber),
-                _ => Duration::ZERO,
-            });
-            let is_paused = self.paused_links.contains(&link)
-                && !(context.peers.get(link))
-                    .is_some_and(|peer| subscriber.is_ahead_of_fast_forward(peer));
-            if is_paused || !context.env.is_due(send_time) {
-                continue;
-            }
-            // Both ends encode a partial pack again, which pays on an uplink but not on a site's LAN.
-            let is_partial = subscriber.allows_partial_packs
-                && awaited_count >= MIN_OMITTED_ENTRIES
-                && context.storage.is_confirmer(&context.env.key());
-            let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
-            let is_uploader = is_partial && awaited_count >= MIN_UPLOADER_ENTRIES;
-            let accepts_coded = (self.has_other_backlog(context, link, first_index, awaited_count)
-                || !is_uploader)
-                && context.peers.get(link).is_some_and(|peer| {
-                    self.accepts_coded_checkpoints(context.env.now(), link, peer)
-                });
-            let next = accepts_coded.then(|| {
-                self.fanout
-                    .take_message(context.env.now(), link, first_index)
-            });
-            let end_index = match next {
-                None => u64::MAX,
-                Some(NextMessage::PacksUntil(index)) => index,
-                Some(NextMessage::Encoding) => continue,
-                Some(NextMessage::Coded(bytes, confirmed_length)) => {
-                    let message = EncodedCheckpoints {
-                        bytes,
-                        checkpoint_count: 1,
-                        confirmed_length,
+            let message = match self.select_delivery(context, exchange, link, &subscriber) {
+                Delivery::Later => continue,
+                Delivery::Encoded(message) => Some(message),
+                Delivery::Packs {
+                    end_index,
+                    is_partial,
+                } => {
+                    let (first_index, receiver) =
+                        (subscriber.next_index, is_partial.then_some(link));
+                    let max_bytes = context.peers.get(link).map_or(0, compute_message_bytes);
+                    let encode = || {
+                        encode_checkpoints(
+                            &context.storage,
+                            exchange,
+                            first_index..end_index,
+                            receiver,
+                            max_bytes,
+                        )
                     };
-                    send_checkpoints(
-                        context,
-                        subscriptions,
-                        exchange,
-                        (link, subscriber),
-                        Some(message),
-                    );
-                    continue;
+                    (messages.entry((first_index, end_index, receiver, max_bytes)))
+                        .or_insert_with(encode)
+                        .clone()
                 }
             };
-            let max_bytes = context.peers.get(link).map_or(0, compute_message_bytes);
-            let message = messages
-                .entry((first_index, end_index, receiver, max_bytes))
-                .or_insert_with(|| {
-                    encode_checkpoints(
-                        &context.storage,
-                        exchange,
-                        first_index..end_index,
-                        receiver,
-                        max_bytes,
-                    )
-                });
             send_checkpoints(
                 context,
                 subscriptions,
                 exchange,
                 (link, subscriber),
-                message.clone(),
+                message,
             );
+        }
+    }
+
+    fn select_delivery(
+        &mut self,
+        context: &mut Context,
+        exchange: &EntryExchange,
+        link: LinkId,
+        subscriber: &Subscriber,
+    ) -> Delivery {
+        let Some(peer) = context.peers.get(link) else {
+            return Delivery::Later;
+        };
+        let (now, chain, first_index) = (
+            context.env.now(),
+            context.storage.chain(),
+            subscriber.next_index,
+        );
+        let is_early = subscriber.is_ahead_of_fast_forward(peer);
+        if (self.paused_links.contains(&link) && !is_early) || self.merged_streams.is_encoding(link)
+        {
+            return Delivery::Later;
+        }
+        if let Some(message) = self.merged_streams.take_message(link, first_index) {
+            return Delivery::Encoded(message);
+        }
+        let awaited_count = exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
+        // Both ends encode such packs again, which pays on an uplink but not on a site's LAN.
+        let may_omit =
+            subscriber.allows_partial_packs && context.storage.is_confirmer(&context.env.key());
+        let is_uploader = may_omit && awaited_count >= MIN_UPLOADER_ENTRIES;
+        let is_merged =
+            may_omit && !is_uploader && !is_early && self.merged_streams.is_preferred(link, peer);
+        let pacing = match awaited_count {
+            0 => compute_pacing(peer, chain, subscriber, is_merged),
+            _ => Duration::ZERO,
+        };
+        if !context
+            .env
+            .is_due(subscriber.sent_at.saturating_add(pacing))
+        {
+            return Delivery::Later;
+        }
+        let accepts_coded = self.accepts_coded_checkpoints(now, link, peer)
+            && (self.has_other_backlog(context, link, first_index, awaited_count) || !is_uploader);
+        let end_index =
+            match accepts_coded.then(|| self.fanout.take_message(now, link, first_index)) {
+                None => u64::MAX,
+                Some(NextMessage::PacksUntil(index)) => index,
+                Some(NextMessage::Encoding) => return Delivery::Later,
+                Some(NextMessage::Coded(bytes, confirmed_length)) => {
+                    return Delivery::Encoded(EncodedCheckpoints {
+                        bytes,
+                        checkpoint_count: 1,
+                        confirmed_length,
+                    });
+                }
+            };
+        if is_merged
+            && let Some(items) =
+                read_certified_items(&context.storage, exchange, first_index..end_index)
+        {
+            self.merged_streams.start_job(&mut context.env, link, items);
+            return Delivery::Later;
+        }
+        Delivery::Packs {
+            end_index,
+            is_partial: may_omit && awaited_count >= MIN_OMITTED_ENTRIES,
         }
     }
 
@@ -432,11 +494,24 @@ fn encode_checkpoints(
     let items = read_checkpoint_items(storage, exchange, indexes, receiver, max_bytes)
         .inspect_err(|error| tracing::error!("cannot read checkpoints for a peer: {error}"))
         .ok()?;
-    Some(EncodedCheckpoints {
-        checkpoint_count: items.len() as u64,
-        confirmed_length: items.last()?.checkpoint.confirmed_length,
-        bytes: Message::Checkpoints(items).encode(),
-    })
+    EncodedCheckpoints::new(items, Message::Checkpoints)
+}
+
+/// Reads one message of the checkpoints at `indexes` that follows a certificate and ends with one.
+fn read_certified_items(
+    storage: &ChainStorage,
+    exchange: &EntryExchange,
+    indexes: Range<u64>,
+) -> Option<Vec<CheckpointItem>> {
+    storage
+        .history()
+        .read_header(indexes.start.checked_sub(1)?)
+        .ok()?
+        .1?;
+    let mut items =
+        read_checkpoint_items(storage, exchange, indexes, None, MESSAGE_BYTES / 2).ok()?;
+    items.truncate(items.iter().rposition(|item| item.certificate.is_some())? + 1);
+    Some(items)
 }
 
 /// Reads one message of the checkpoints at `indexes`, until it has `max_bytes`. With a
@@ -481,23 +556,23 @@ pub(crate) fn read_checkpoint_items(
 /// The time between two messages to a subscriber that waits for none of their entries. Behind
 /// queued data it is unlimited, so that a slow link carries few certificates.
 fn compute_pacing(
-    peers: &Peers,
+    peer: &Peer,
     chain: &ChainState,
-    link: LinkId,
     subscriber: &Subscriber,
+    is_merged: bool,
 ) -> Duration {
     let entry_count = chain
         .confirmed_length()
         .saturating_sub(subscriber.sent_length);
     // A new subscriber has been sent nothing, and is served at once.
     let is_paced = subscriber.sent_length > 0 && entry_count < MAX_PACED_ENTRIES;
-    match peers
-        .get(link)
-        .filter(|peer| is_paced && peer.kind != LinkKind::Mesh)
-    {
-        None => Duration::ZERO,
-        Some(peer) if !peer.is_drained() => Duration::MAX,
-        Some(_) => (PACING_PER_MEMBER * chain.membership().member_count() as u32).min(MAX_PACING),
+    match is_paced && peer.kind != LinkKind::Mesh {
+        false => Duration::ZERO,
+        true if !peer.is_drained() => Duration::MAX,
+        true if is_merged && peer.estimate.is_thin() => {
+            THIN_PACING_PER_SIGNATURE * chain.confirmers().majority() as u32
+        }
+        true => (PACING_PER_MEMBER * chain.membership().member_count() as u32).min(MAX_PACING),
     }
 }
 

@@ -10,12 +10,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use kumo_chain::ChainState;
 use kumo_compress::{EntryDecoder, EntryEncoder};
 use kumo_log::{DatabaseId, DecodeError, pack};
 use kumo_sync::{
-    replication::{CheckpointItem, Message},
+    replication::{CheckpointItem, MergedCheckpoints, Message},
     topology::LinkId,
 };
+
+use crate::replication::merged_checkpoints;
 
 /// How long a stream waits for another checkpoint before both ends free their models.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -239,6 +242,18 @@ impl FanoutDecoder {
         item.pack = pack::encode(&slices).bytes;
         self.next_index += 1;
         Ok(())
+    }
+
+    /// See [`merged_checkpoints::decode_items`].
+    pub fn decode_merged(
+        &mut self,
+        chain: &ChainState,
+        message: &MergedCheckpoints,
+    ) -> Result<Vec<CheckpointItem>, DecodeError> {
+        let decoder =
+            (self.decoder).get_or_insert_with(|| Box::new(EntryDecoder::new(*chain.database())));
+        self.next_index += 1;
+        merged_checkpoints::decode_items(decoder, chain, message)
     }
 }
 

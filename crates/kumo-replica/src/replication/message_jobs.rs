@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use kumo_log::batch::{Batch, RunInfo, read_directory};
 use kumo_sync::{
-    replication::{CheckpointItem, EncodedBatch},
+    replication::{CheckpointItem, EncodedBatch, MergedCheckpoints},
     topology::LinkId,
 };
 
@@ -22,6 +22,7 @@ use crate::{
         coded_fanout::{FanoutDecoder, FanoutResult},
         coded_intake::StreamDecoder,
         entry_receiver::{BatchError, EntryReceiver, ReceivedBatch, verify_batch},
+        merged_checkpoints::streams::MergedResult,
     },
 };
 
@@ -49,6 +50,12 @@ impl MessageJob {
 pub(crate) enum ReplicationJobOutput {
     EncodedUpload(EncodedBatch),
     EncodedFanout(FanoutResult),
+    EncodedMerged(MergedResult),
+    DecodedMerged {
+        link: LinkId,
+        decoder: FanoutDecoder,
+        items: Vec<CheckpointItem>,
+    },
     InvalidMessage {
         link: LinkId,
         error: BatchError,
@@ -150,6 +157,24 @@ pub(crate) fn prepare_coded_checkpoint(
             link,
             decoder,
             item,
+        })
+    }))
+}
+
+pub(crate) fn prepare_merged_checkpoints(
+    storage: &ChainStorage,
+    checkpoint_intake: &CheckpointIntake,
+    link: LinkId,
+    message: MergedCheckpoints,
+) -> Option<Job> {
+    let mut decoder = (checkpoint_intake.merged_stream).take_decoder(link, message.stream_index)?;
+    let chain = storage.chain().clone();
+    Some(create_job(link, move || {
+        let items = decoder.decode_merged(&chain, &message)?;
+        Ok(ReplicationJobOutput::DecodedMerged {
+            link,
+            decoder,
+            items,
         })
     }))
 }

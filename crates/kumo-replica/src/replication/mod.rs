@@ -18,6 +18,7 @@ pub(crate) mod forks;
 pub(crate) mod history_repair;
 pub(crate) mod lag;
 pub(crate) mod local_logs;
+pub(crate) mod merged_checkpoints;
 pub(crate) mod message_jobs;
 pub(crate) mod missing_logs;
 pub(crate) mod quotas;
@@ -55,9 +56,10 @@ use crate::{
         fork_search::ForkSearch,
         forks::Forks,
         local_logs::StoredLogs,
+        merged_checkpoints::create_placeholder,
         message_jobs::{
             ReplicationJobOutput, prepare_batch, prepare_checkpoints, prepare_coded_batch,
-            prepare_coded_checkpoint,
+            prepare_coded_checkpoint, prepare_merged_checkpoints,
         },
     },
 };
@@ -294,6 +296,15 @@ impl Replicator {
                 ),
                 Err(error) => context.env.close_link(link, &error),
             },
+            Message::MergedCheckpoints(message) => {
+                let items = vec![create_placeholder(&message)];
+                (self.checkpoint_intake).handle_checkpoints(
+                    context,
+                    &mut self.subscriptions,
+                    link,
+                    items,
+                )
+            }
             Message::CodedCheckpoint { item, .. } => self
                 .checkpoint_intake
                 .discard_coded_checkpoint(context, &mut self.subscriptions, link, item),
@@ -368,6 +379,12 @@ impl Replicator {
                 link,
                 &items,
             ),
+            Message::MergedCheckpoints(message) => self.handle_without_chain(
+                peers,
+                env,
+                link,
+                Message::Checkpoints(vec![create_placeholder(&message)]),
+            ),
             Message::CodedCheckpoint {
                 item: Some(item), ..
             } => self.checkpoint_intake.refuse_checkpoints(
@@ -396,6 +413,17 @@ impl Replicator {
             EncodedFanout(result) => {
                 self.checkpoint_supply
                     .finish_fanout_task(&mut context.peers, &context.env, result)
+            }
+            EncodedMerged(result) => self.checkpoint_supply.merged_streams.finish_job(result),
+            DecodedMerged {
+                link,
+                decoder,
+                items,
+            } => {
+                if context.peers.get(link).is_some() {
+                    self.checkpoint_intake.merged_stream.store_decoder(decoder);
+                    self.finish_job(role, context, CompletedPacks { link, items });
+                }
             }
             InvalidMessage { link, error } => context.env.close_link(link, &error),
             VerifiedBatch { link, batch } => self.handle_batch(role, context, link, batch),
@@ -558,6 +586,12 @@ impl Replicator {
                     true => MessageJob::Urgent(job),
                     false => MessageJob::ForView(job),
                 })
+            }
+            Message::MergedCheckpoints(message)
+                if is_next && self.subscriptions.is_source(link) =>
+            {
+                prepare_merged_checkpoints(&context.storage, &self.checkpoint_intake, link, message)
+                    .map(MessageJob::Urgent)
             }
             Message::CodedCheckpoint { index, item }
                 if is_next && self.subscriptions.is_source(link) =>

@@ -116,3 +116,23 @@ fn a_fresh_write_overtakes_the_backlog_that_the_leader_holds() -> TestResult {
     cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) > 40_000)?;
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_device_follows_28_writes_per_second_at_10_kbit_per_second() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    config.network.fault_probability = 0.1;
+    let mut cluster = start_cluster_with(config)?;
+    cluster.set_uplink_rate(0, 1_250);
+    let receipt = format_stock_operation("receive", 1);
+    for index in 0..1_700 {
+        cluster.write_operations(0, &[&receipt, &receipt], false)?;
+        cluster.run_for(Duration::from_millis(70))?;
+        if index == 1_000 {
+            confirm_roles(&mut cluster, 0, &[(1, ADMIN_ROLES)])?;
+        }
+    }
+    let lag = cluster.chain().confirmed_length() - read_view(&cluster, 1).confirmed_length();
+    assert!(lag < 5 * 28, "the device lacks {lag} entries");
+    assert_eq!(count_events(&cluster, "link closed by a replica"), 0);
+    finish_scenario(&mut cluster)
+}

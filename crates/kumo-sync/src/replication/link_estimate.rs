@@ -6,6 +6,10 @@ use std::time::Duration;
 const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Below this many bytes per second, a model-based codec saves more transfer time than it costs.
 pub(super) const MAX_SLOW_RATE: u64 = 1 << 20;
+/// Below this, the fleet's usual checkpoints would take a sixth of the link or more.
+const MAX_THIN_RATE: u64 = 40_000;
+/// A handshake takes this long on such a link, and so does a round trip over BGAN.
+const MIN_THIN_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A rate sample ends after this long and two round trips, or after [`SAMPLE_BYTES`].
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// More than the transport's first window, which leaves the queue at once on a link of any rate.
@@ -52,6 +56,13 @@ impl LinkEstimate {
     pub fn is_slow(&self) -> bool {
         self.send_rate()
             .map_or(!self.is_local(), |rate| rate < MAX_SLOW_RATE)
+    }
+
+    /// Whether the headers of small messages take much of the link. The round trip decides until the rate is known.
+    pub fn is_thin(&self) -> bool {
+        (self.send_rate()).map_or(self.round_trip >= Some(MIN_THIN_ROUND_TRIP), |rate| {
+            rate < MAX_THIN_RATE
+        })
     }
 
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {

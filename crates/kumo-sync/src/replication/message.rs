@@ -105,6 +105,8 @@ pub enum Message {
     },
     /// Whether the sending confirmer relies on the receiver to push its batches to the other confirmers.
     ForwardBatches(bool),
+    /// Consecutive certified checkpoints, for a thin link.
+    MergedCheckpoints(MergedCheckpoints),
 }
 
 impl Message {
@@ -121,6 +123,7 @@ impl Message {
         match self {
             Self::Checkpoints(_)
             | Self::CompactCheckpoints(_)
+            | Self::MergedCheckpoints(_)
             | Self::WantCompleted { .. }
             | Self::Batch(_)
             | Self::CodedBatch { .. }
@@ -209,6 +212,21 @@ pub struct CheckpointItem {
     pub is_partial: bool,
     /// Verifies this checkpoint and the earlier ones of its epoch.
     pub certificate: Option<Certificate>,
+}
+
+/// Checkpoints without the values that follow from the receiver's chain, in a coded stream of one link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergedCheckpoints {
+    /// The number of earlier messages in the stream. Index 0 starts a new one.
+    pub stream_index: u64,
+    /// The index of the first checkpoint.
+    pub first_index: u64,
+    /// Its parent.
+    pub parent: Hash,
+    /// The checkpoint of each entry, and the cuts, effects and certificates, compressed.
+    pub layout: Bytes,
+    /// The codec's output for one slice per log.
+    pub entries: Bytes,
 }
 
 /// Consecutive entries of one log.

@@ -19,7 +19,9 @@ mod topic;
 
 pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};
 pub use link_estimate::LinkEstimate;
-pub use message::{CheckpointItem, Envelope, LogRange, MESSAGE_FORMAT_VERSION, Message, Status};
+pub use message::{
+    CheckpointItem, Envelope, LogRange, MESSAGE_FORMAT_VERSION, MergedCheckpoints, Message, Status,
+};
 pub use peers::{Access, ChainRelation, Peer, Peers, Transmit};
 pub use probes::{Probe, ProbeAnswer, ProbeCondition, ProbeReply, ProbeRouter};
 pub use subscriptions::{Subscriber, Subscriptions};

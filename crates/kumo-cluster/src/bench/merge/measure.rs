@@ -13,7 +13,7 @@ use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
 use crate::bench::threads::{
     ThreadUsages, read_cpu_seconds, read_thread_usages, read_written_bytes,
 };
-use crate::bench::{reset_peak_memory, wait_until_quiet};
+use crate::bench::{reset_peak_memory, shape_links, wait_until_quiet};
 use crate::client::{NodeClient, Status};
 use crate::emulator::ByteCounts;
 use crate::output::print_step;
@@ -66,7 +66,7 @@ impl Benchmark {
         let cluster = &self.cluster;
         let mut observer = Observer::start(cluster, setup).await?;
         let progress = observer.subscribe();
-        self.shape_links(setup).await?;
+        shape_links(cluster, &setup.sync_groups, &self.fleet, &self.profile).await?;
         let min_length = setup.confirmed_length + setup.backlog_count;
         let wait_for_peers = cluster.map_clients(cluster.list_nodes(), |client| {
             wait_for_peer(client, min_length, progress.clone())

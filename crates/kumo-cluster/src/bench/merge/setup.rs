@@ -100,32 +100,6 @@ impl Benchmark {
         })
     }
 
-    /// Shapes the links, and has the local camps dial their hubs again. A link that was dialed without delay runs on
-    /// TCP, which a camp behind a satellite would not have chosen.
-    pub(super) async fn shape_links(&self, setup: &Setup) -> anyhow::Result<()> {
-        let emulator = self.cluster.get_emulator();
-        emulator.set_shaping(true);
-        if self.profile.camp_uplink.round_trip.is_zero()
-            || self.profile.uses_tunnel
-            || !self.cluster.get_nodes()[0].is_local()
-        {
-            return Ok(());
-        }
-        emulator
-            .set_partition(&[&setup.sync_groups[..], std::slice::from_ref(&self.fleet)].concat());
-        emulator.disconnect_partitioned();
-        self.cluster.wait_until_disconnected().await?;
-        emulator.set_partition(&setup.sync_groups);
-        let wait_for_quorum = |client: NodeClient| async move {
-            Ok(client.wait_for_status(|status| status.quorum).await?)
-        };
-        self.cluster
-            .map_clients(self.fleet.iter().copied(), wait_for_quorum)
-            .await?;
-        tokio::time::sleep(4 * self.profile.camp_uplink.round_trip).await;
-        Ok(())
-    }
-
     /// Fails if the truck has reached a hub around the link emulator.
     async fn check_backlog_is_unknown(
         &self,

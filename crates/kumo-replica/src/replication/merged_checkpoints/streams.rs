@@ -1,0 +1,109 @@
+//! A confirmer's streams of merged checkpoints, one for each thin link.
+
+use std::collections::BTreeMap;
+
+use kumo_compress::EntryEncoder;
+use kumo_sync::{
+    replication::{CheckpointItem, Message, Peer},
+    topology::{LinkId, LinkKind},
+};
+
+use super::encode_items;
+use crate::{
+    context::environment::Environment,
+    replication::{checkpoint_supply::EncodedCheckpoints, message_jobs::ReplicationJobOutput},
+};
+
+/// Each stream keeps a model of several megabytes. Further thin links get packs.
+const MAX_STREAMS: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct MergedStreams {
+    streams: BTreeMap<LinkId, Stream>,
+    job_count: u64,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// `None` before the first job, and while one runs.
+    encoder: Option<Box<EntryEncoder>>,
+    next_index: u64,
+    running_job: Option<u64>,
+    /// The unsent result of the last job, and the index of its first checkpoint.
+    message: Option<(u64, EncodedCheckpoints)>,
+}
+
+/// The result of a job of [`MergedStreams::start_job`].
+pub(crate) struct MergedResult {
+    link: LinkId,
+    job_id: u64,
+    stream: Stream,
+}
+
+impl MergedStreams {
+    /// Whether `link` gets merged checkpoints. Those may never fill it, so a stream lasts until a rate is known.
+    pub fn is_preferred(&self, link: LinkId, peer: &Peer) -> bool {
+        peer.kind != LinkKind::Mesh
+            && match self.streams.contains_key(&link) {
+                true => peer.estimate.is_thin() || peer.estimate.send_rate().is_none(),
+                false => peer.estimate.is_thin() && self.streams.len() < MAX_STREAMS,
+            }
+    }
+
+    pub fn is_encoding(&self, link: LinkId) -> bool {
+        self.streams
+            .get(&link)
+            .is_some_and(|stream| stream.running_job.is_some())
+    }
+
+    /// The next message on `link` starts a new stream.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.streams.remove(&link);
+    }
+
+    /// Starts encoding `items`, the last of which has a certificate.
+    pub fn start_job(&mut self, env: &mut Environment, link: LinkId, items: Vec<CheckpointItem>) {
+        self.job_count += 1;
+        let (job_id, database) = (self.job_count, env.database());
+        let running = Stream {
+            running_job: Some(job_id),
+            ..Stream::default()
+        };
+        let mut stream = self.streams.insert(link, running).unwrap_or_default();
+        env.start_urgent_job(move || {
+            let encoder =
+                (stream.encoder).get_or_insert_with(|| Box::new(EntryEncoder::new(database)));
+            let merged = encode_items(encoder, stream.next_index, &items);
+            stream.next_index += u64::from(merged.is_some());
+            let first_index = items.first().map(|item| item.checkpoint.index);
+            let create_message =
+                |items| merged.map_or(Message::Checkpoints(items), Message::MergedCheckpoints);
+            stream.message = first_index.zip(EncodedCheckpoints::new(items, create_message));
+            ReplicationJobOutput::EncodedMerged(MergedResult {
+                link,
+                job_id,
+                stream,
+            })
+            .into()
+        });
+    }
+
+    pub fn finish_job(&mut self, result: MergedResult) {
+        if let Some(stream) = self.streams.get_mut(&result.link)
+            && stream.running_job == Some(result.job_id)
+        {
+            *stream = result.stream;
+        }
+    }
+
+    /// Takes the encoded message with checkpoint `index`, counted from there. The caller must send it.
+    pub fn take_message(&mut self, link: LinkId, index: u64) -> Option<EncodedCheckpoints> {
+        let (first_index, mut message) = self.streams.get_mut(&link)?.message.take()?;
+        if !(first_index..first_index + message.checkpoint_count).contains(&index) {
+            self.remove_link(link);
+            return None;
+        }
+        message.checkpoint_count -= index - first_index;
+        Some(message)
+    }
+}
