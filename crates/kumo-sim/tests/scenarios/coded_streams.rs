@@ -118,15 +118,15 @@ fn a_fresh_write_overtakes_the_backlog_that_the_leader_holds() -> TestResult {
 }
 
 #[test]
-fn a_device_follows_28_writes_per_second_at_10_kbit_per_second() -> TestResult {
+fn a_device_follows_28_writes_per_second_at_5_kbit_per_second() -> TestResult {
     let mut config = ClusterConfig::new(1, 1);
     config.network.fault_probability = 0.1;
     let mut cluster = start_cluster_with(config)?;
-    cluster.set_uplink_rate(0, 1_250);
+    cluster.set_uplink_rate(0, 625);
     let receipt = format_stock_operation("receive", 1);
     for index in 0..1_700 {
-        cluster.write_operations(0, &[&receipt, &receipt], false)?;
-        cluster.run_for(Duration::from_millis(70))?;
+        cluster.write_operations(0, &[&receipt], false)?;
+        cluster.run_for(Duration::from_millis(35))?;
         if index == 1_000 {
             confirm_roles(&mut cluster, 0, &[(1, ADMIN_ROLES)])?;
         }
@@ -135,4 +135,47 @@ fn a_device_follows_28_writes_per_second_at_10_kbit_per_second() -> TestResult {
     assert!(lag < 5 * 28, "the device lacks {lag} entries");
     assert_eq!(count_events(&cluster, "link closed by a replica"), 0);
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn trucks_that_return_together_get_each_others_entries_coded() -> TestResult {
+    let mut config = ClusterConfig::new(1, 4);
+    (config.network.min_delay, config.network.max_delay) =
+        (Duration::from_millis(300), Duration::from_millis(301));
+    let mut cluster = start_cluster_with(config)?;
+    (1..=4).for_each(|node| cluster.isolate_nodes(&[node]));
+    run_seconds(&mut cluster, 60)?;
+    let operation = format!(
+        r#"{{"type":"kv.put","key":"{}","value":1}}"#,
+        "k".repeat(80)
+    );
+    for node in (1..=4).cycle().take(48) {
+        save_operations(&mut cluster, node, &[&operation; 1_250])?;
+    }
+    let start_length = cluster.chain().confirmed_length();
+    cluster.heal_network();
+    for (sender, receiver) in (1..=4).flat_map(|node| (1..=4).map(move |other| (node, other))) {
+        cluster.block_direction(sender, receiver);
+    }
+    // By then every truck awaits the confirmation of a large upload.
+    cluster.run_until(TIMEOUT, |cluster| {
+        cluster.chain().confirmed_length() > start_length + 30_000
+    })?;
+    let (coded_count, checkpoint_count) = (
+        count_events(&cluster, "coded checkpoint"),
+        cluster.chain().checkpoint_count(),
+    );
+    cluster.run_until(TIMEOUT, |cluster| {
+        cluster.chain().confirmed_length() >= start_length + 60_000
+    })?;
+    run_seconds(&mut cluster, 1)?;
+    let counts = [
+        count_events(&cluster, "coded checkpoint") - coded_count,
+        cluster.chain().checkpoint_count() - checkpoint_count,
+    ];
+    assert!(
+        counts[0] >= 3 * counts[1],
+        "coded messages and checkpoints: {counts:?}"
+    );
+    Ok(())
 }
