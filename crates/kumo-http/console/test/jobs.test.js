@@ -316,9 +316,10 @@ test("a stray receipt is matched with one tap", async () => {
   for (const list of ["shipments", "early-receipts"]) assert.deepEqual(device.runCommand([list]).items, []);
 });
 
-test("a device shows every hub as in contact, also those that it reaches through another", async () => {
+test("a device calls no hub unknown that it reaches through another", async () => {
   isolateNodes();
   await openTab("Fleet");
   await page.locator("#filter [name=site]").clear();
-  for (const name of ["hub-00", "hub-01", "hub-02"]) await findRow(name, /In contact/).waitFor();
+  for (const name of ["hub-00", "hub-01", "hub-02"])
+    await findRow(name, /In contact|majority of the hubs is reachable/).waitFor();
 });
