@@ -43,3 +43,10 @@ would let an only hub answer reads, and accept `trust-disk`, after the first.
 
 A hub replayed up to twice a snapshot's bytes plus 16 MiB, since it needs the history anyway. An empty one answers no read meanwhile, so it now
 gets a snapshot whenever a new device would, and fetches the history afterwards.
+With 12.4 million entries in large checkpoints, it read after 1.9 s and voted after 11.3 s (`kumo bench bootstrap`, one run on a loaded
+machine). The earlier limit was not run for comparison. With today's small snapshots, it would also have selected one at that size.
+
+## Data of earlier releases
+
+Each release wrote 8,193 checkpoints on one hub. This version compacted the first 4,096, was killed, and exported a backup. After a
+wipe and an import, 6,000 sampled history items were unchanged. That was one manual run per release, and is no automated test.
