@@ -111,9 +111,12 @@ impl StockFile {
             ..ImportDraft::default()
         };
         self.add_expiry_dates(rows, policy, &mut draft)?;
+        drop(self.sheet.rows);
         let (empty_receipts, receipts): (Receipts, Receipts) =
             self.receipts.into_iter().partition(is_empty_receipt);
         let mut lots = group_rows(&receipts)?;
+        (draft.row_count, draft.skipped_row_count) = (receipts.len(), receipts.len());
+        drop(receipts);
         if !policy.is_repeat_allowed {
             lots = select_new_lots(
                 rows,
@@ -125,7 +128,6 @@ impl StockFile {
             lots.iter_mut()
                 .for_each(|lot| lot.add_markers(!has_earlier_rules(rows)));
         }
-        (draft.row_count, draft.skipped_row_count) = (receipts.len(), receipts.len());
         for lot in lots {
             draft.skipped_row_count -= lot.row_numbers.len();
             draft.add_operation(lot.row_numbers[0], lot.into_operation());

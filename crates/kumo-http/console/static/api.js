@@ -154,7 +154,7 @@ async function fetchResponse(path, options) {
   const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${token}`, ...options.headers } });
   if (response.status === 401 && clerk?.token) {
     if (getClerk()?.token === token) saveClerk({ name: clerk.name });
-    if (!options.method) return fetchResponse(path, options);
+    if (!options.method || path.startsWith("/v1/drafts/")) return fetchResponse(path, options);
     throw new ApiError(401, { code: "unauthorized", message: "your session has ended; try again, and enter your PIN" });
   }
   if (!response.ok) throw new ApiError(response.status, (await response.json()).error);

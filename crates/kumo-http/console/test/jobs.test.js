@@ -239,7 +239,7 @@ test("a stocktake survives a reload, and a filled sheet counts once", async () =
     await selectFile(sheet);
     await findDialog().getByText(expectedText).waitFor();
     await tapInDialog("Save");
-    await waitForWrite("Count 1 lots");
+    await waitForWrite("Count 1 lot at");
   }
   await mergeWork();
   assert.deepEqual(listQuantities(device, 5), [38, 7, 44, 31, 40]);
