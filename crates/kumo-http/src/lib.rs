@@ -91,6 +91,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(site_reports::draft_amendment))
         .routes(routes!(site_reports::get_site_report))
         .routes(routes!(site_reports::get_recall))
+        .routes(routes!(site_reports::list_movements))
         .routes(routes!(sessions::list_accounts, sessions::add_account))
         .routes(routes!(sessions::remove_account))
         .routes(routes!(sessions::open_session, sessions::close_sessions))

@@ -1,4 +1,4 @@
-//! Reads that combine several searches of history: a site's report, a recall, and the draft of an amendment.
+//! Reads that combine several searches of history: a site's report, a recall, all cards, and the draft of an amendment.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use kumo_chain::Role;
 use kumo_documents::amendment::{Amendment, AmendmentDraft, AmendmentRequest};
 use kumo_documents::collect_items;
 use kumo_documents::report::{self, REPORT_COLUMNS, ReportLine};
-use kumo_ledger::audit::{CardLine, CardSearch, PeriodSearch};
+use kumo_ledger::audit::{CardLine, CardSearch, MovementItem, PeriodSearch};
 use kumo_ledger::names::clean_name;
 use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
 use kumo_node::{Node, NodeError};
@@ -23,8 +23,8 @@ use crate::fleet::FleetItem;
 use crate::imports::convert_document_error;
 use crate::lengths::Lengths;
 use crate::limits::{MAX_JSON_BYTES, MAX_PAGE_LIMIT};
-use crate::read::{Cost, WithLengths, respond_from_view};
-use crate::request::{Parameters, ReadQuery, deserialize_from_text, parse_json};
+use crate::read::{Cost, List, WithLengths, respond_from_scan, respond_from_view};
+use crate::request::{PageQuery, Parameters, ReadQuery, deserialize_from_text, parse_json};
 use crate::state::ApiState;
 
 const DEFAULT_REPORT_DURATION: SignedDuration = SignedDuration::from_hours(30 * 24);
@@ -225,6 +225,26 @@ pub async fn get_recall(
         has_all_outflows: true,
         ..recall
     })
+}
+
+/// Lists the lines of every stock card of the confirmed view, by site and item.
+///
+/// It is a 410 `pruned` on a device that has pruned its history.
+#[utoipa::path(get, path = "/v1/movements", params(ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<MovementItem>))))]
+pub async fn list_movements(
+    State(state): State<ApiState>,
+    Parameters { read, page, .. }: Parameters,
+) -> ApiResult {
+    let reader = read.open_view(&state).await?.to_confirmed();
+    respond_from_scan(&state.node, reader, move |context| {
+        let request = PageRequest {
+            after: page.after.as_deref(),
+            limit: page.limit(),
+        };
+        Ok(kumo_ledger::audit::list_movements(request, context)?)
+    })
+    .await
 }
 
 /// Returns the batch that replaces one quantity of an entry. Nothing is saved.

@@ -8,6 +8,7 @@ mod cluster_tools;
 mod confirmer;
 mod conflicts;
 mod drafts;
+mod export;
 pub mod import;
 mod init;
 mod invite;
@@ -105,6 +106,8 @@ pub enum Command {
     Member(Group<member::MemberCommand>),
     /// Import members, items, sites or opening stock from CSV or .xlsx, all or nothing.
     Import(Group<import::ImportCommand>),
+    /// Copy the confirmed movements and stock into a database for SQL and BI tools.
+    Export(Group<export::ExportCommand>),
     /// Raise the version of the ledger's rules.
     Rules(Group<rules::RulesCommand>),
     /// Show or set the periods after which closed records expire.
@@ -237,6 +240,7 @@ impl Command {
                 &group.connection,
                 is_json,
             )),
+            Self::Export(group) => group.call(is_json, export::export_view),
             Self::Rules(group) => group.call(is_json, rules::run_rules_command),
             Self::Period(group) => group.call(is_json, period::run_period_command),
             Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),

@@ -12,6 +12,7 @@ mod data_format;
 mod derived_reads;
 mod disasters;
 mod events;
+mod export;
 mod fleet;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod forks;

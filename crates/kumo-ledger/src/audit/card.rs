@@ -63,25 +63,7 @@ impl HistorySearch for CardSearch {
             card.row_histories.as_deref(),
         )?;
         card.add_postings(&tail, &request.keys.start, reader)?;
-        for (lot, balance) in card.page.balances().clone() {
-            if balance < 0 {
-                let CardLine {
-                    position,
-                    origin,
-                    status,
-                    ..
-                } = card.shortfall_lines.remove(&lot).unwrap_or_default();
-                let line = CardLine {
-                    position,
-                    origin,
-                    status,
-                    operation_type: "stock.shortfall".into(),
-                    ..CardLine::default()
-                };
-                card.page.push_line(&lot, balance.saturating_neg(), || line);
-            }
-        }
-        Ok(card.page.into())
+        Ok(card.into_page())
     }
 }
 
@@ -101,6 +83,21 @@ impl CardSearch {
             card.add_postings(index, &self.encode_keys().start, context.reader)
                 .map(|()| card)
         })
+    }
+
+    /// Reads the card from an `index` that has every entry of `reader`.
+    pub(super) fn read_whole_view(
+        &self,
+        index: &PostingIndex<'_>,
+        reader: &ViewReader,
+    ) -> Result<Page<CardLine>, ViewError> {
+        let mut card = PartialCard {
+            page: CardPage::new(self.skipped_count, self.limit),
+            ..PartialCard::default()
+        };
+        card.add_postings(index, &self.encode_keys().start, reader)?;
+        self.match_balances(&mut card, reader)?;
+        Ok(card.into_page())
     }
 
     fn encode_keys(&self) -> Range<Vec<u8>> {
@@ -153,6 +150,29 @@ pub(super) fn read_balances(
 }
 
 impl PartialCard {
+    /// Ends the card with a line for each shortfall.
+    fn into_page(mut self) -> Page<CardLine> {
+        for (lot, balance) in self.page.balances().clone() {
+            if balance < 0 {
+                let CardLine {
+                    position,
+                    origin,
+                    status,
+                    ..
+                } = self.shortfall_lines.remove(&lot).unwrap_or_default();
+                let line = CardLine {
+                    position,
+                    origin,
+                    status,
+                    operation_type: "stock.shortfall".into(),
+                    ..CardLine::default()
+                };
+                self.page.push_line(&lot, balance.saturating_neg(), || line);
+            }
+        }
+        self.page.into()
+    }
+
     fn add_postings(
         &mut self,
         index: &PostingIndex<'_>,

@@ -1,0 +1,342 @@
+//! `kumo export`: copies the confirmed view into a SQLite database.
+//!
+//! A later entry can change an earlier line of a stock card, so each update replaces the cards that its entries name.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kumo_http::limits::MAX_PAGE_LIMIT;
+use reqwest::Method;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params_from_iter};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::client::{Client, ResponseError};
+use crate::output::print_result;
+
+/// The ASCII of "kumo".
+const APPLICATION_ID: i32 = 0x6b75_6d6f;
+const SCHEMA_VERSION: i32 = 1;
+const SCHEMA: &str = "
+    CREATE TABLE movements (site TEXT, item TEXT, lot TEXT, position INTEGER, id TEXT, time TEXT, type TEXT, change INTEGER,
+        lot_balance INTEGER, balance INTEGER, counted INTEGER, other_site TEXT, shipment TEXT, reason TEXT, writer TEXT,
+        operator TEXT, note TEXT, reverses TEXT, corrected_by TEXT);
+    CREATE INDEX movements_by_card ON movements (site, item);
+    CREATE TABLE stock (site TEXT, item TEXT, lot TEXT, quantity INTEGER, reserved INTEGER, expires_on TEXT,
+        needs_recount INTEGER NOT NULL ON CONFLICT REPLACE DEFAULT 0, held INTEGER NOT NULL ON CONFLICT REPLACE DEFAULT 0);
+    CREATE TABLE items (item TEXT PRIMARY KEY, name TEXT, unit TEXT, barcode TEXT, protected INTEGER);
+    CREATE TABLE export_state (database_id TEXT, confirmed_length INTEGER, last_entry_id TEXT);";
+const CONCURRENT_REQUEST_COUNT: usize = 4;
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The site and item of a stock card.
+type CardKey = [String; 2];
+
+#[derive(Debug, clap::Subcommand)]
+pub enum ExportCommand {
+    /// Create or update a SQLite database with the tables movements, stock and items.
+    Sqlite {
+        /// The database file.
+        file: PathBuf,
+        /// Keep it up to date until the command is stopped.
+        #[arg(long)]
+        follow: bool,
+    },
+}
+
+pub async fn export_view(
+    client: &Client,
+    ExportCommand::Sqlite { file, follow }: ExportCommand,
+    is_json: bool,
+) -> Result<()> {
+    let mut database =
+        open_database(&file).with_context(|| format!("cannot export to {}", file.display()))?;
+    let mut printed_length = None;
+    loop {
+        let started_at = Instant::now();
+        match update_database(client, &mut database).await {
+            Ok(length) if printed_length.replace(length) == Some(length) => {}
+            Ok(length) => print_result(
+                is_json,
+                &json!({"confirmed_length": length}),
+                &format!("Exported {length} confirmed entries."),
+            )?,
+            Err(error) if printed_length.is_none() => return Err(error),
+            Err(error) => {
+                eprintln!("warning: {error:#}; retrying");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+        if !follow {
+            return Ok(());
+        }
+        // A long update leaves the node some idle time.
+        tokio::time::sleep(
+            started_at
+                .elapsed()
+                .clamp(MIN_POLL_INTERVAL, RETRY_INTERVAL),
+        )
+        .await;
+    }
+}
+
+fn open_database(path: &Path) -> Result<Connection> {
+    let database = Connection::open(path)?;
+    if database.query_row("SELECT count(*) = 0 FROM sqlite_schema", [], |row| {
+        row.get(0)
+    })? {
+        database.execute_batch(&format!(
+            "PRAGMA journal_mode = WAL; BEGIN; PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {SCHEMA_VERSION}; {SCHEMA} COMMIT;"
+        ))?;
+    }
+    let read_pragma = |name| database.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
+    ensure!(
+        read_pragma("application_id")? == APPLICATION_ID
+            && read_pragma("user_version")? == SCHEMA_VERSION,
+        "it is no export of schema version {SCHEMA_VERSION}; give a new file"
+    );
+    Ok(database)
+}
+
+/// Brings `database` to the node's confirmed view in one transaction, and returns that view's length.
+async fn update_database(client: &Client, database: &mut Connection) -> Result<i64> {
+    let status: Value = client.get_json("/v1/status").await?;
+    let request = client.build_request(Method::POST, "/v1/views?view=confirmed");
+    let view = ConfirmedView {
+        client,
+        pinned: client.fetch_json(request).await?,
+    };
+    let result = copy_view(&view, &status, database).await;
+    // The view also expires by itself.
+    let _ = client
+        .send_request(client.build_request(
+            Method::DELETE,
+            &format!("/v1/views/{}", view.pinned.view_id),
+        ))
+        .await;
+    result.map(|()| view.pinned.confirmed_length)
+}
+
+async fn copy_view(
+    view: &ConfirmedView<'_>,
+    status: &Value,
+    database: &mut Connection,
+) -> Result<()> {
+    let (database_id, length) = (status["database_id"].as_str(), view.pinned.confirmed_length);
+    let transaction = database.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    let state: Option<(String, i64, Option<String>)> = transaction
+        .query_row("SELECT * FROM export_state", [], |row| row.try_into())
+        .optional()?;
+    let mut changed_cards = None;
+    if let Some((stored_id, stored_length, last_entry_id)) = state {
+        ensure!(
+            database_id == Some(&stored_id),
+            "the file is an export of the database {stored_id}; give a new file"
+        );
+        ensure!(
+            stored_length <= length,
+            "the file has {stored_length} confirmed entries, and the node only {length}; let it catch up"
+        );
+        if stored_length == length && last_entry_id == view.find_last_entry_id().await? {
+            return Ok(());
+        }
+        changed_cards = view
+            .list_changed_cards(stored_length, last_entry_id)
+            .await?;
+    }
+    if changed_cards.is_none() {
+        copy_list(view, &transaction, "movements").await?;
+    }
+    let cards = changed_cards.unwrap_or_default();
+    let mut responses = stream::iter(&cards)
+        .map(|key| view.read_card(key))
+        .buffered(CONCURRENT_REQUEST_COUNT);
+    while let Some((key, lines)) = responses.try_next().await? {
+        transaction
+            .prepare_cached("DELETE FROM movements WHERE site = ? AND item = ?")?
+            .execute(params_from_iter(key))?;
+        insert_rows(&transaction, "movements", &lines)?;
+    }
+    for table in ["stock", "items"] {
+        copy_list(view, &transaction, table).await?;
+    }
+    transaction.execute("DELETE FROM export_state", [])?;
+    transaction.execute(
+        "INSERT INTO export_state VALUES (?, ?, ?)",
+        (database_id, length, view.find_last_entry_id().await?),
+    )?;
+    Ok(transaction.commit()?)
+}
+
+/// Replaces the rows of `table` by the list of the same name.
+async fn copy_list(view: &ConfirmedView<'_>, database: &Connection, table: &str) -> Result<()> {
+    database.execute(&format!("DELETE FROM {table}"), [])?;
+    view.visit_pages(&format!("/v1/{table}"), json!({}), |rows| {
+        insert_rows(database, table, &rows)
+    })
+    .await
+}
+
+/// Gives each column of `table` the field of the same name.
+fn insert_rows(database: &Connection, table: &str, rows: &[Value]) -> Result<()> {
+    let selection = database.prepare_cached(&format!("SELECT * FROM {table}"))?;
+    let columns = Vec::from_iter(selection.column_names());
+    let mut insertion = database.prepare_cached(&format!(
+        "INSERT INTO {table} VALUES ({})",
+        vec!["?"; columns.len()].join(",")
+    ))?;
+    for row in rows {
+        let convert_field = |column: &&str| match &row[column] {
+            Value::String(text) => ValueRef::Text(text.as_bytes()),
+            Value::Bool(is_true) => ValueRef::Integer((*is_true).into()),
+            value => value.as_i64().map_or(ValueRef::Null, ValueRef::Integer),
+        };
+        insertion.execute(params_from_iter(columns.iter().map(convert_field)))?;
+    }
+    Ok(())
+}
+
+#[derive(Deserialize)]
+struct PinnedView {
+    view_id: u64,
+    confirmed_length: i64,
+}
+
+struct ConfirmedView<'a> {
+    client: &'a Client,
+    pinned: PinnedView,
+}
+
+impl ConfirmedView<'_> {
+    async fn visit_pages(
+        &self,
+        path: &str,
+        mut query: Value,
+        mut visit: impl FnMut(Vec<Value>) -> Result<()>,
+    ) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Page {
+            items: Vec<Value>,
+            next: Option<String>,
+        }
+        (query["view_id"], query["limit"]) = (self.pinned.view_id.into(), MAX_PAGE_LIMIT.into());
+        loop {
+            let page: Page = self
+                .client
+                .fetch_json(self.client.build_request(Method::GET, path).query(&query))
+                .await?;
+            visit(page.items)?;
+            let Some(cursor) = page.next else {
+                return Ok(());
+            };
+            query["after"] = cursor.into();
+        }
+    }
+
+    /// Visits the entries from position `start` on. Returns false if the node has pruned them.
+    async fn visit_history(&self, start: i64, mut visit: impl FnMut(&Value)) -> Result<bool> {
+        let visit_page = |entries: Vec<Value>| {
+            entries.iter().for_each(&mut visit);
+            Ok(())
+        };
+        match self
+            .visit_pages("/v1/history", json!({"from": start.max(0)}), visit_page)
+            .await
+        {
+            Err(error)
+                if error
+                    .downcast_ref::<ResponseError>()
+                    .is_some_and(|error| error.code == "pruned") =>
+            {
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    async fn find_last_entry_id(&self) -> Result<Option<String>> {
+        let mut id = None;
+        self.visit_history(self.pinned.confirmed_length - 1, |entry| {
+            id = entry["id"].as_str().map(str::to_owned)
+        })
+        .await?;
+        Ok(id)
+    }
+
+    /// Returns the cards that the entries after the first `length` name. Returns `None` if any card may have changed, as
+    /// it has if the node now follows a chain whose prefix does not end with `last_entry_id`.
+    async fn list_changed_cards(
+        &self,
+        length: i64,
+        last_entry_id: Option<String>,
+    ) -> Result<Option<BTreeSet<CardKey>>> {
+        let (mut cards, mut is_complete) = (BTreeSet::new(), true);
+        let add_entry = |entry: &Value| match entry["position"] == length - 1 {
+            true => is_complete &= entry["id"].as_str() == last_entry_id.as_deref(),
+            false => is_complete &= collect_cards(&entry["operation"], &[], &mut cards),
+        };
+        let has_history = self.visit_history(length - 1, add_entry).await?;
+        Ok((has_history && is_complete).then_some(cards))
+    }
+
+    async fn read_card<'k>(
+        &self,
+        key @ [site, item]: &'k CardKey,
+    ) -> Result<(&'k CardKey, Vec<Value>)> {
+        let mut lines = Vec::new();
+        let add_page = |page| {
+            lines.extend(page);
+            Ok(())
+        };
+        self.visit_pages(
+            "/v1/stock-card",
+            json!({"site": site, "item": item}),
+            add_page,
+        )
+        .await?;
+        for line in &mut lines {
+            (line["site"], line["item"]) = (json!(site), json!(item));
+        }
+        Ok((key, lines))
+    }
+}
+
+/// Adds the cards that `object` or its elements name to `cards`. Returns false if it has an operation that moves goods
+/// without naming all their sites, as those of earlier rules do.
+fn collect_cards(object: &Value, outer_sites: &[&str], cards: &mut BTreeSet<CardKey>) -> bool {
+    let get_name = |field| {
+        object[field]
+            .as_str()
+            .or_else(|| object[format!("observed_{field}")].as_str())
+    };
+    let sites = Vec::from_iter(
+        ["site", "from", "to"]
+            .into_iter()
+            .filter_map(get_name)
+            .chain(outer_sites.iter().copied()),
+    );
+    if let Some(item) = get_name("item") {
+        cards.extend(sites.iter().map(|site| [site, item].map(str::to_owned)));
+    }
+    let is_complete = match object["type"].as_str() {
+        Some("handoff.accept" | "handoff.cancel") => ["from", "to", "item"]
+            .into_iter()
+            .all(|field| get_name(field).is_some()),
+        Some("conflict.correct") => object["observed_operations"].is_array(),
+        _ => true,
+    };
+    let arrays = object
+        .as_object()
+        .into_iter()
+        .flat_map(|fields| fields.values())
+        .filter_map(Value::as_array);
+    is_complete
+        && arrays
+            .flatten()
+            .all(|element| collect_cards(element, &sites, cards))
+}
