@@ -62,6 +62,7 @@ Timers only repeat requests. The simulator checks 1 and 2 against a complete tab
 - A wiped founder waited for an answer from hubs that only the snapshot named, and so never asked them. The members of a stored snapshot now count as members.
 - That hub was blocked by its own fresh entry, and an only hub has nobody to ask. Guessing once every hub had failed to answer could order an entry twice. A hub's
   control log now states the greatest birth count instead, which costs one log for each start of a hub.
+- A node with refetched history, and only a prefix of its log, showed those entries as applied. Such a checkpoint now counts as pruned until the log is known.
 - After damage, an own write can stay staged until a hub has stated its retired dependency. The checker had assumed that a fast-forward releases it.
 
 ## Limits

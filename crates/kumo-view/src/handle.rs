@@ -230,7 +230,7 @@ impl Shared {
             if checkpoint
                 .logs
                 .iter()
-                .all(|update| chain.logs().contains_key(&update.log))
+                .all(|update| chain.get_log_length(&update.log) >= update.length)
             {
                 batch.push_checkpoint(&checkpoint, slices, chain)?;
             }

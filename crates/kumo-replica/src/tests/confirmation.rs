@@ -65,3 +65,35 @@ fn the_marker_has_only_a_durable_confirmed_length() {
     driver.handle_sync(&mut context.storage);
     assert_eq!(read_marker().confirmed_length(), 1);
 }
+
+#[test]
+fn a_device_without_a_quorum_report_repeats_a_dropped_request_within_seconds() {
+    use crate::{
+        confirmation::quorum_requests::QuorumReports, context::calls::RpcCommand,
+        rpc::router::RpcRouter,
+    };
+
+    let (mut node, mut reports, mut router) = (
+        Fixture::new(DEVICE),
+        QuorumReports::default(),
+        RpcRouter::default(),
+    );
+    let driver = ConfirmationDriver::new(
+        MarkerState::read(Box::new(MemoryBootMarker::default())),
+        false,
+        None,
+    );
+    node.add_peer(HUB, Access::Member);
+    let mut request_count = 0;
+    for _ in 0..10 {
+        reports.advance(&mut node.context, &driver, &router);
+        for event in node.take_events() {
+            if let Event::Rpc(RpcCommand::SendRequest(call)) = event {
+                router.send_request(&mut node.context, &|_, _| false, call, None);
+                request_count += 1;
+            }
+        }
+        node.advance_clock(Duration::from_secs(1));
+    }
+    assert_eq!(request_count, 2);
+}

@@ -7,6 +7,7 @@ mod group_commit;
 mod local_writer;
 mod membership;
 mod replication;
+mod retired_logs;
 mod rpc;
 mod snapshots;
 mod stalls;

@@ -184,15 +184,15 @@ fn wiped_hubs_resolve_the_receipts_and_catch_a_fork_of_a_retired_log() -> TestRe
 }
 
 #[test]
-fn a_device_asks_a_hub_that_only_the_snapshot_names() -> TestResult {
+fn a_former_hub_asks_a_hub_that_only_the_snapshot_names() -> TestResult {
     let mut config = kumo_sim::ClusterConfig {
         spare_count: 1,
         ..create_config(2)
     };
     config.network.lateral_probability = 1.0;
-    let (cluster, new_hub) = (&mut start_with_config(config)?, RELAY);
-    cluster.isolate_nodes(&[LATE]);
-    let write = save_operations(cluster, LATE, &[PUT])?;
+    let (cluster, old_hub, new_hub) = (&mut start_with_config(config)?, 2, RELAY);
+    cluster.isolate_nodes(&[old_hub]);
+    let write = save_operations(cluster, old_hub, &[PUT])?;
     let roles = [
         (new_hub, CONFIRMER_ROLES),
         (0, ADMIN_ROLES),
@@ -201,11 +201,13 @@ fn a_device_asks_a_hub_that_only_the_snapshot_names() -> TestResult {
     ];
     confirm_roles(cluster, HUB, &roles)?;
     retire_logs(cluster)?;
-    (0..=BUSY).for_each(|node| cluster.stop_node(node, false));
+    [0, 1, BUSY, LATE]
+        .into_iter()
+        .for_each(|node| cluster.stop_node(node, false));
     cluster.heal_network();
     wait_until_confirmed(cluster, write)?;
     cluster.run_until(TIMEOUT, |cluster| {
-        get_chain(cluster, LATE).checkpoint_count() == cluster.chain().checkpoint_count()
+        get_chain(cluster, old_hub).checkpoint_count() == cluster.chain().checkpoint_count()
     })?;
     finish_scenario(cluster)
 }

@@ -124,7 +124,7 @@ pub(super) fn scan_history(
         if checkpoint
             .logs
             .iter()
-            .any(|update| !chain.logs().contains_key(&update.log))
+            .any(|update| chain.get_log_length(&update.log) < update.length)
         {
             return Err(ViewError::Pruned(format!("a log of checkpoint {index}")));
         }
