@@ -63,6 +63,7 @@ Timers only repeat requests. The simulator checks 1 and 2 against a complete tab
 - That hub was blocked by its own fresh entry, and an only hub has nobody to ask. Guessing once every hub had failed to answer could order an entry twice. A hub's
   control log now states the greatest birth count instead, which costs one log for each start of a hub.
 - A node with refetched history, and only a prefix of its log, showed those entries as applied. Such a checkpoint now counts as pruned until the log is known.
+- A hub that had just fast-forwarded signed a revocation without the member's retired logs. It now waits for its history.
 - After damage, an own write can stay staged until a hub has stated its retired dependency. The checker had assumed that a fast-forward releases it.
 
 ## Limits

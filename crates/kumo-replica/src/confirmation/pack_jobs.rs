@@ -181,6 +181,10 @@ impl PackJobs {
             return Ok(false);
         };
         if context.storage.has_unscanned_logs && base.ends_unknown_log(&checkpoint) {
+            // The leader resigns, since fetching the history may take hours.
+            context
+                .env
+                .emit_event(crate::context::event::Event::BatchRefused);
             return Ok(false);
         }
         let is_large = is_large_checkpoint(&context.env, base, &checkpoint);

@@ -27,7 +27,7 @@ pub(crate) struct ChainStorage {
     pub chosen_checkpoint: Option<ChosenCheckpoint>,
     /// The logs of which a run was refused as [unknown](kumo_order::RunStatus::Unknown), with their birth counts.
     pub unknown_logs: BTreeMap<LogId, u64>,
-    /// Whether the stored history has retired logs that the chain does not know yet.
+    /// Whether the stored or the expected history has retired logs that the chain does not know yet.
     pub has_unscanned_logs: bool,
 }
 

@@ -306,7 +306,6 @@ impl Revocations {
         } else if let Some(reader) = view.read(ViewKind::Confirmed)
             && reader.chain().checkpoint_count() >= checkpoint_count
             && self.job_requester.is_none()
-            && !context.storage.has_unscanned_logs
             && reader.chain().known_logs() == chain.known_logs()
         {
             let history = context.storage.history().clone();

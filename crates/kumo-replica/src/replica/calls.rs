@@ -9,7 +9,7 @@ use crate::{
     context::calls::RpcCommand,
     membership::proofs::answer_attestation_request,
     membership::revocations::{RevocationRequest, deliver_revocation},
-    replication::missing_logs::EntrySources,
+    replication::{missing_logs::EntrySources, retired_logs::knows_all_logs},
     rpc::{
         CompletedCall, IncomingCall, Method, message::RpcMessage, ping::answer_ping,
         router::Delivery,
@@ -51,6 +51,7 @@ impl Replica {
     /// Returns `None` if the request does not decode.
     fn route_call(&mut self, call: IncomingCall) -> Option<()> {
         let context = &mut self.context;
+        let knows_all_logs = knows_all_logs(context, &self.history_repair);
         let env = &mut context.env;
         let sources = EntrySources {
             fleet: &self.fleet,
@@ -78,6 +79,8 @@ impl Replica {
             Method::ATTESTATION => {
                 answer_attestation_request(call.decode(env)?, context, &self.confirmation)
             }
+            // A revocation counts each log that it omits as unconfirmed.
+            Method::REVOCATION if !knows_all_logs => call.send_failure(env),
             Method::REVOCATION => {
                 self.revocations
                     .answer_request(call.decode(env)?, context, &self.view)

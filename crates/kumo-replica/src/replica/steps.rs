@@ -200,7 +200,7 @@ impl Replica {
                 .supply_checkpoints(self.confirmation.get_role(&context.env), context),
             Step::RecoverRetiredLogs => self.retired_logs.advance(
                 context,
-                self.replicator.exchange(),
+                (self.replicator.exchange(), &self.history_repair),
                 self.snapshots.next_chain(),
             ),
             Step::ReportLag => self.lag.advance(context),

@@ -25,6 +25,7 @@ use crate::{
         records::RecordKind,
         storage::ChainStorage,
     },
+    replication::history_repair::HistoryRepair,
     rpc::{Call, Destination, Responder, send_request},
 };
 
@@ -68,7 +69,23 @@ fn start_job(env: &mut Environment, work: impl FnOnce() -> RetiredLogsJobOutput 
     env.start_job(|| JobOutput::RetiredLogs(ComponentOutput::new(work())));
 }
 
-/// Has a confirmer asked about the unknown logs of `runs`. Returns one of them.
+fn set_unscanned(storage: &mut ChainStorage, env: &mut Environment, is_unscanned: bool) {
+    // A proposal may have waited for the scan.
+    if std::mem::replace(&mut storage.has_unscanned_logs, is_unscanned)
+        && !is_unscanned
+        && storage.chain().horizon() > 0
+    {
+        env.emit_event(Event::EntriesChanged);
+    }
+}
+
+/// Whether this confirmer knows every retired log that any confirmer's history has.
+pub(crate) fn knows_all_logs(context: &Context, history_repair: &HistoryRepair) -> bool {
+    context.storage.chain().logs_known_from() == 0
+        || (!context.storage.has_unscanned_logs && history_repair.has_complete_history(context))
+}
+
+/// Schedules a request for the unknown logs of `runs`. Returns one of them.
 pub(crate) fn record_unknown_logs(storage: &mut ChainStorage, runs: &[RunInfo]) -> Option<LogId> {
     let mut last_log = None;
     for run in runs {
@@ -128,11 +145,11 @@ impl RetiredLogs {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        exchange: &EntryExchange,
+        (exchange, history_repair): (&EntryExchange, &HistoryRepair),
         next_chain: Option<&ChainState>,
     ) {
         if next_chain.is_none() {
-            self.scan_history(context);
+            self.scan_history(context, history_repair);
         }
         if next_chain
             .unwrap_or(context.storage.chain())
@@ -284,15 +301,18 @@ impl RetiredLogs {
     }
 
     /// Starts reading the logs of the checkpoints that the node has fetched since it forgot or skipped them.
-    fn scan_history(&mut self, Context { storage, env, .. }: &mut Context) {
-        let known_from = storage.chain().logs_known_from();
+    fn scan_history(&mut self, context: &mut Context, history_repair: &HistoryRepair) {
+        let known_from = context.storage.chain().logs_known_from();
+        let expects_history = known_from > 0
+            && context.storage.is_confirmer(&context.env.key())
+            && (context.storage.history().list_gaps().last())
+                .is_some_and(|gap| !history_repair.is_history_unobtainable(context, gap));
+        let Context { storage, env, .. } = context;
         let first_index = (1..=storage.checkpoint_count())
             .contains(&known_from)
             .then(|| storage.history().get_first_index());
         let Some(first_index) = first_index.filter(|index| *index < known_from) else {
-            // A confirmer is about to fetch the history.
-            storage.has_unscanned_logs &=
-                known_from > 0 && RecordKind::DataLoss.is_present(storage);
+            set_unscanned(storage, env, expects_history);
             return self.next_scan = None;
         };
         self.next_scan.take_if(|(index, ..)| *index != first_index);
@@ -300,7 +320,11 @@ impl RetiredLogs {
         let (_, scan_at, scan_count) =
             self.next_scan
                 .get_or_insert((first_index, env.now() + delay, 0));
-        storage.has_unscanned_logs = *scan_count == 0 || self.is_scanning;
+        set_unscanned(
+            storage,
+            env,
+            expects_history || *scan_count == 0 || self.is_scanning,
+        );
         if self.is_scanning || !env.is_due(*scan_at) {
             return;
         }

@@ -225,3 +225,35 @@ fn a_wiped_hub_installs_a_snapshot_without_another_hub() -> TestResult {
     })?;
     finish_scenario(cluster)
 }
+
+#[test]
+fn a_hub_without_the_retired_logs_signs_no_revocation() -> TestResult {
+    let mut config = create_config(3);
+    config.network.lateral_probability = 1.0;
+    let cluster = &mut start_with_config(config)?;
+    let backup = cluster.back_up_disk(LATE);
+    confirm_write(cluster, LATE)?;
+    cluster.converge()?;
+    cluster.stop_node(LATE, false);
+    retire_logs(cluster)?;
+    confirm_roles(cluster, HUB, &[(LATE, &[])])?;
+    wipe_node(cluster, RELAY)?;
+    (0..RELAY).for_each(|node| cluster.stop_node(node, false));
+    cluster.wipe_disk(HUB);
+    cluster.start_node(HUB)?;
+    run_seconds(cluster, 30)?;
+    cluster.restore_disk(LATE, &backup);
+    cluster.start_node(LATE)?;
+    run_seconds(cluster, 30)?;
+    finish_scenario(cluster)?;
+    run_seconds(cluster, 30)?;
+    assert_eq!(
+        read_view(cluster, LATE)
+            .revocation()
+            .unwrap()
+            .confirmed_lengths
+            .len(),
+        1
+    );
+    Ok(())
+}
