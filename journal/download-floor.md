@@ -50,6 +50,9 @@ A stream with a base never fell back to plain chunks, because unchanged rows lea
 | Once the acknowledged bytes show 300 kB/s | Built, and wrong. A busy hub encoded 190 kB/s, so the rule never applied when it mattered most. |
 | After the first acknowledgment, if the measured rate is 300 kB/s, or is unknown and the round trip is under 100 ms | Chosen |
 
+At load averages of 170 to 184, the snapshot took 21.6 s on `starlink` with the second rule, and 3.3 s with the third, which coded 0.85 MB.
+The two runs had 30 and 6 truck devices, and were stopped before their verification.
+
 Plain chunks now come from the front of the stream, since a device can stage rows only in key order.
 
 Encoding once for all trucks needs equal bases and resume points, which trucks rarely have. A hub instead runs eight streams, three at a time.
@@ -65,6 +68,10 @@ Each of five trucks replayed the backlogs of the other four after its snapshot, 
 take 0.40 MB. The hub therefore recommends its newest snapshot again if the replay, without the truck's own entries, is large. The device then
 needs the outcomes of its own entries, 2 bytes each, which are now compressed.
 
+In a verified run of five trucks at full size, the second snapshot took 0.90 to 1.02 MB and a third 0.72 MB. The load average was 150 to 200, so its
+116 s say nothing. Three trucks replayed their last 400,000 entries instead, and the largest download was 10.4 MB. The estimate had subtracted all their own entries
+from that last part, and the threshold was a quarter of the snapshot. It now uses their share since the first snapshot, and an eighth.
+
 ## Flash writes
 
 A device stored every snapshot, 37 a day, and each rewrote all chunks: 0.23 GB a day on standard data, and 0.89 GB on rich data. Smaller chunks
@@ -73,4 +80,7 @@ per 524,288 entries at these sizes, an eighth of those writes (computed). Its ba
 
 ## Not tried
 
-A request that precedes the offer would start the rows about 1.3 s earlier on `field`.
+A request that precedes the offer would start the rows about 1.3 s earlier on `field`. But two devices of a truck often open an uplink
+before one becomes the relay, and both would get a stream.
+
+Each later checkpoint has a 32-byte hash for each log in it, which the receiver could compute from the entries and its chain state.

@@ -44,6 +44,8 @@ pub(crate) struct Uploader {
     bases: Bases,
     /// For each slow link with an open `RowRequest`, its snapshot.
     requested_snapshots: BTreeMap<LinkId, SharedSnapshot>,
+    /// The confirmed length of the first such snapshot that each link has been sent.
+    first_snapshot_lengths: BTreeMap<LinkId, u64>,
 }
 
 impl Uploader {
@@ -58,6 +60,7 @@ impl Uploader {
             row_sender: RowSender::default(),
             bases: bases.unwrap_or_default(),
             requested_snapshots: BTreeMap::new(),
+            first_snapshot_lengths: BTreeMap::new(),
         }
     }
 
@@ -71,6 +74,7 @@ impl Uploader {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.uploads.remove_link(link);
+        self.first_snapshot_lengths.remove(&link);
         self.row_sender.stop_stream(link);
         self.requested_snapshots.remove(&link);
     }
@@ -91,10 +95,13 @@ impl Uploader {
             if !self.uploads.is_replay_paused(link) {
                 continue;
             }
-            let stored_count =
-                exchange.count_awaited_entries(link, |log| storage.chain().get_log_length(log));
+            let first_length =
+                (self.first_snapshot_lengths.entry(link)).or_insert(sent.manifest.confirmed_length);
+            let missing_share = estimate_missing_share(storage, exchange, link, *first_length);
             let has_next_snapshot = catalog.get_intact().is_some_and(|newer| {
-                let replay_bytes = estimate_replay_bytes(storage, &sent, newer, stored_count);
+                let indexes = get_count(&sent)..get_count(newer);
+                let history_bytes = storage.history().estimate_byte_count(indexes);
+                let replay_bytes = (history_bytes as f64 * missing_share) as u64;
                 (self.uploads).recommend_next_snapshot(link, newer, replay_bytes, self.limits)
             });
             if !has_next_snapshot {
@@ -376,16 +383,15 @@ impl Uploader {
     }
 }
 
-/// The size of the checkpoints from `start` to `end` for a peer that has `stored_count` of the entries after `start`.
-fn estimate_replay_bytes(
+/// The share of the confirmed entries from `first_position` on that the peer of `link` has not uploaded.
+fn estimate_missing_share(
     storage: &ChainStorage,
-    start: &SharedSnapshot,
-    end: &SharedSnapshot,
-    stored_count: u64,
-) -> u64 {
-    let entry_count =
-        (storage.chain().confirmed_length()).saturating_sub(start.manifest.confirmed_length);
-    let missing_share = entry_count.saturating_sub(stored_count) as f64 / entry_count.max(1) as f64;
-    let byte_count = (storage.history()).estimate_byte_count(get_count(start)..get_count(end));
-    (byte_count as f64 * missing_share) as u64
+    exchange: &EntryExchange,
+    link: LinkId,
+    first_position: u64,
+) -> f64 {
+    let chain = storage.chain();
+    let uploaded_count = exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
+    let entry_count = chain.confirmed_length().saturating_sub(first_position);
+    entry_count.saturating_sub(uploaded_count) as f64 / entry_count.max(1) as f64
 }

@@ -24,8 +24,6 @@ const MAX_RETAINED_COUNT: usize = 8;
 /// For a peer that can get only the changed rows, a snapshot counts as its size divided by this. Those rows take
 /// fewer bytes than their checkpoints, but both ends read every row.
 const ROW_STREAM_DIVISOR: u64 = 8;
-/// The same for a snapshot that directly follows another, and so costs a second installation.
-const NEXT_SNAPSHOT_DIVISOR: u64 = 4;
 
 /// How much larger than a snapshot the checkpoints that it replaces must be, for a fast-forward.
 #[derive(Clone, Copy, Debug)]
@@ -116,8 +114,7 @@ impl Uploads {
         replay_bytes: u64,
         limits: ReplayLimits,
     ) -> bool {
-        let min_bytes =
-            (newer.byte_count / NEXT_SNAPSHOT_DIVISOR).saturating_add(limits.margin_bytes);
+        let min_bytes = (newer.byte_count / ROW_STREAM_DIVISOR).saturating_add(limits.margin_bytes);
         let is_recommended = replay_bytes > min_bytes;
         if is_recommended {
             self.links.entry(link).or_default().min_replayed_count =
