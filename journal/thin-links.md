@@ -27,6 +27,12 @@ Rates include IP headers.
 The warmups differ, so the rows do not give the second change's own gain. In the first run's trace, 40 to 80 kB of packs were queued before the rate was known.
 A message of 5 s has 2.2 kB, which is 3.5 kbit/s. The benchmark has 32 writers; 1,200 would add about a byte per entry, and 19 kB once for their log ids.
 
+## What failed
+
+In the second run, two of four camps at 2 Mbit/s became thin too. A delay within one burst of 3 kB, probably a pause of the receiver, had ended QUIC's startup at 14 kB/s, and no later message was
+large enough to correct that. Startup now ends only after 6 packets or 0.9 s, and a rate below 100 kB/s is reported only after 2 s of a busy path. The wrong rate had also slowed the next
+transfer: in the packet simulation, 500 kB took 3.5 s and now take 2.8. A link that was thin during a transfer still stays so until the next one.
+
 ## What remains
 
 The goal of 5 kbit/s is missed. These links ran on TCP, because handshakes with 15 hubs fill 10 kbit/s for about 20 s. TCP then never measures a rate, and its round trip moves between

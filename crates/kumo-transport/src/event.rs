@@ -33,7 +33,7 @@ pub enum Event {
         /// Its round trip with empty queues.
         round_trip: Duration,
     },
-    /// The rate at which the peer of a QUIC link receives is first known, or has changed.
+    /// The rate at which the peer of an uplink receives is first known, or has changed.
     RateMeasured {
         /// The link.
         link: LinkId,

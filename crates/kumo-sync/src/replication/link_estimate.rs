@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A link with a shorter round trip is on a local network.
 const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Below this many bytes per second, a model-based codec saves more transfer time than it costs.
-pub(super) const MAX_SLOW_RATE: u64 = 1 << 20;
+pub const MAX_SLOW_RATE: u64 = 1 << 20;
 /// Below this, the fleet's usual checkpoints would take a sixth of the link or more.
 const MAX_THIN_RATE: u64 = 40_000;
 /// A handshake takes this long on such a link, and so does a round trip over BGAN.

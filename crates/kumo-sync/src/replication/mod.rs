@@ -18,7 +18,7 @@ mod tests;
 mod topic;
 
 pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};
-pub use link_estimate::LinkEstimate;
+pub use link_estimate::{LinkEstimate, MAX_SLOW_RATE};
 pub use message::{
     CheckpointItem, Envelope, LogRange, MESSAGE_FORMAT_VERSION, MergedCheckpoints, Message, Status,
 };

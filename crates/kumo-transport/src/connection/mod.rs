@@ -25,7 +25,10 @@ use std::{
 
 use bytes::Bytes;
 use kumo_log::PublicKey;
-use kumo_sync::topology::{LinkId, Responsiveness};
+use kumo_sync::{
+    replication::MAX_SLOW_RATE,
+    topology::{LinkId, Responsiveness},
+};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, sleep_until},
@@ -334,10 +337,7 @@ impl Connection {
             has_progress |= self.poll_read(context, stream_index)?.is_ready();
             has_progress |= self.poll_write(context, stream_index)?.is_ready();
         }
-        if let Some(rate) = self
-            .carrier
-            .as_quic()
-            .and_then(QuicStreams::get_measured_rate)
+        if let Some(rate) = self.get_measured_rate()
             && rate.abs_diff(self.reported_rate) > self.reported_rate / 8
         {
             self.reported_rate = rate;
@@ -346,6 +346,15 @@ impl Connection {
         match has_progress {
             true => Poll::Ready(Ok(())),
             false => Poll::Pending,
+        }
+    }
+
+    /// TCP's lower bound is of use only once it has shown a fast path.
+    fn get_measured_rate(&self) -> Option<u64> {
+        match self.carrier.as_quic() {
+            Some(streams) => streams.get_measured_rate(),
+            None => (self.window.get_uplink_rate())
+                .filter(|rate| *rate >= MAX_SLOW_RATE || self.reported_rate > 0),
         }
     }
 

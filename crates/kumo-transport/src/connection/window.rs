@@ -67,6 +67,12 @@ impl Window {
         self.base_round_trip
     }
 
+    /// On an uplink, the highest recent delivery rate. It is a lower bound of the path's rate.
+    pub fn get_uplink_rate(&self) -> Option<u64> {
+        (!self.is_mesh && self.base_round_trip >= Some(MAX_LAN_ROUND_TRIP))
+            .then(|| self.get_rate() as u64)
+    }
+
     fn get_rate(&self) -> f64 {
         self.max_rates[0].max(self.max_rates[1])
     }

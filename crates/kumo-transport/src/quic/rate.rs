@@ -18,7 +18,12 @@ const MAX_EXCESS_BYTES: f64 = 400.0 * PACKET_BYTES;
 /// Only a path that needs it for this rate gets a larger window than startup does.
 const MAX_LONG_PATH_RATE: f64 = 20e6;
 const MIN_RATE: f64 = 500.0;
+/// See [`RateController::get_measured_rate`].
 const MIN_FAST_RATE: f64 = 2e6;
+const MIN_BURST_RATE: f64 = 1e5;
+const MIN_BUSY_DURATION: f64 = 2.0;
+/// Fewer bytes end startup only if they take this long. A pause of the receiver spreads a short burst as a slow path does.
+const MIN_STARTUP_TRAIN: (f64, f64) = (6.0 * PACKET_BYTES, 0.9);
 /// A shorter round trip is below the resolution of timers and scheduling.
 const MIN_ROUND_TRIP: f64 = 0.02;
 /// During startup a window is sent in this many times less than a round trip, to test a higher rate.
@@ -94,6 +99,8 @@ pub(crate) struct RateController {
     base_delay: ExpiringMinimum,
     /// Consecutive samples between which the sender had data.
     samples: VecDeque<Sample>,
+    /// Since when it has had data.
+    busy_since: f64,
     delivery_rate: f64,
     peak_rate: f64,
     /// Whether a busy round has found the queue empty.
@@ -127,10 +134,15 @@ impl RateController {
         }
     }
 
-    /// During startup the rate is only a lower bound, which is of use once it shows a fast path.
+    /// The delivery rate, if it is reliable. During startup it is only a lower bound, which is of use once it shows a
+    /// fast path. A low rate counts once the path has been busy for a while, since one delayed packet can cause it.
     pub fn get_measured_rate(&self) -> Option<f64> {
-        (self.gain.is_some() || self.delivery_rate > MIN_FAST_RATE)
-            .then(|| self.get_delivery_rate())
+        let min_rate = match (self.gain, self.samples.back()) {
+            (None, _) => MIN_FAST_RATE,
+            (_, Some(last)) if last.sent_at > self.busy_since + MIN_BUSY_DURATION => 0.0,
+            _ => MIN_BURST_RATE,
+        };
+        (self.delivery_rate > min_rate).then(|| self.get_delivery_rate())
     }
 
     pub fn is_in_startup(&self) -> bool {
@@ -270,6 +282,7 @@ impl RateController {
         self.round.is_busy |= is_busy;
         if !is_busy {
             self.samples.clear();
+            self.busy_since = sample.sent_at;
             let rate = previous.map_or(0.0, |previous| {
                 let duration = compute_duration(previous, sample).max(MIN_ROUND_TRIP / 4.0);
                 (sample.sent_bytes - previous.sent_bytes)
@@ -361,6 +374,9 @@ impl RateController {
                 && sent_bytes < MAX_STARTUP_WINDOW_BYTES / 2.0
             {
                 self.delivery_rate = self.delivery_rate.max(rate);
+                return;
+            }
+            if received_bytes < MIN_STARTUP_TRAIN.0 && duration < MIN_STARTUP_TRAIN.1 {
                 return;
             }
             self.end_startup(rate);

@@ -2,6 +2,7 @@
 
 mod ack_delay;
 mod loss_probes;
+mod measured_rate;
 
 use bytes::Bytes;
 use kumo_log::DatabaseId;
