@@ -27,6 +27,23 @@ because no hub has answered yet. Freeing them as soon as the node was catching u
 **A fault that 24 seeds missed and the 57th found:** entries that were discarded, and reordered before their next execution, had no `reordered` event.
 Undoing a spilled segment had the same gap.
 
+## Before a hub answers
+
+Under rules 5 the peak was again in the first 5 s: 140 MiB of private memory, against 77 during the download. The crew exchanges its backlogs before
+the uplink has a quorum, so they got records, and the window was compacted and spilled. A loose tail now also gets none when a large reorder follows
+over 32,768 new entries since the view was idle.
+
+`view_benchmark rules --unconfirmed`, with six arrivals of 40,000 entries, in three simultaneous runs at a load average of 160:
+
+| | CPU, s | Growth of RSS, MiB | Written, MB |
+| --- | --- | --- | --- |
+| With records | 1.78 to 2.01 | 41 to 71 | 7.3 |
+| Without | 1.81 to 1.90 | 7 to 27 | 0 |
+
+**Wrong guess:** that records make such merges faster. The first late write after one executes the tail once more.
+The relay still kept its records, because its backlogs arrive in timestamp order and left a fifth of the tail in place. Records are therefore
+dropped when half of the tail is executed again, instead of seven eighths.
+
 ## Idle memory
 
 A heap profile of an idle device had 1 to 2 MB of live data, while its private pages were 18 to 22 MiB. The rest is the allocator's.

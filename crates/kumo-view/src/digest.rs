@@ -6,10 +6,10 @@
 
 use std::{
     fmt,
-    ops::{Add, AddAssign, ControlFlow, Sub},
+    ops::{Add, AddAssign, Sub},
 };
 
-use kumo_log::{EntryId, Hash, codec::write_varint};
+use kumo_log::{EntryId, Hash};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -141,21 +141,6 @@ impl Digest {
 impl Digest {
     /// Returns a hash of `rows` that no writer can make collide. Unlike the sum in `view_hash`, it reads every row.
     pub fn compute_rows_hash(rows: &dyn Rows) -> Result<Hash, ViewError> {
-        const BLOCK_BYTES: usize = 64 << 10;
-        let extend_hash =
-            |hash: Hash, block: &[u8]| Hash::compute("kumo rows 1", &[&hash.0, block]);
-        let (mut hash, mut block) = (Hash::default(), Vec::new());
-        rows.scan(&[], None, &mut |key, value| {
-            for bytes in [key, value] {
-                write_varint(&mut block, bytes.len() as u64);
-                block.extend_from_slice(bytes);
-            }
-            if block.len() > BLOCK_BYTES {
-                hash = extend_hash(hash, &block);
-                block.clear();
-            }
-            ControlFlow::Continue(())
-        })?;
-        Ok(extend_hash(hash, &block))
+        crate::rows::compute_rows_hash(rows)
     }
 }

@@ -111,8 +111,8 @@ pub(crate) struct Shared {
     pub status: Mutex<ViewStatus>,
     /// The checkpoint that history was last read from, since its next page is likely to follow.
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
-    /// For each [`ViewKind`], the identity of the view whose rows were hashed last, and that hash.
-    pub rows_hashes: [Mutex<[kumo_log::Hash; 2]>; 2],
+    /// Indexed by [`ViewKind`].
+    pub rows_hashes: [Mutex<crate::rows::RangeHashes>; 2],
     pub detached_slices: RwLock<Vec<kumo_log::Slice>>,
     pub displaced_ranges: RwLock<Vec<DisplacedRange>>,
     pub reported_outcomes: RwLock<crate::ReportedOutcomes>,

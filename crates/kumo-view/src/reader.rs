@@ -154,20 +154,12 @@ impl ViewReader {
         Ok(self.published.tail.compute_heads_hash()?)
     }
 
-    /// See [`Digest::compute_rows_hash`]. The rows are read again only if the view has changed since the last call.
+    /// See [`Digest::compute_rows_hash`]. Between two flushes, it reads only the key ranges that have changed since the last call.
     pub fn compute_rows_hash(&self) -> Result<Hash, ViewError> {
-        let (kind, entries_hash) =
-            match self.length() == self.confirmed_length() || self.kind == ViewKind::Confirmed {
-                true => (ViewKind::Confirmed, self.chain().last_hash()),
-                false => (ViewKind::Latest, self.compute_heads_hash()?),
-            };
-        let digest = kumo_log::codec::encode(&self.digest());
-        let identity = Hash::compute("kumo view identity 1", &[&entries_hash.0, &digest]);
-        let mut cached = self.shared.rows_hashes[kind as usize].lock();
-        if cached[0] != identity {
-            *cached = [identity, Digest::compute_rows_hash(self)?];
-        }
-        Ok(cached[1])
+        let result = self.shared.rows_hashes[self.kind as usize]
+            .lock()
+            .hash_stack(&self.rows);
+        self.shared.report_damage(&self.published, result)
     }
 
     /// The heads that a new log's first entry would have.

@@ -281,9 +281,12 @@ fn an_addition_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
     assert!(device.terminate());
     std::fs::remove_dir_all(&data_path).unwrap();
     copy_directory(&backup_path, &data_path);
+    // Without the addresses of its peers, the device stays offline.
+    let _ = std::fs::remove_file(data_path.join("addresses"));
     device.start(&[]);
     device.wait_until_ready();
-    post_with_key(&device, &key, &build_addition()).expect_ok();
+    let receipt = post_with_key(&device, &key, &build_addition()).expect_ok();
+    assert_eq!(receipt["outcome"], "applied");
     start_period(&hub);
     start_period(&hub);
     device.reconnect(&hub);

@@ -38,7 +38,7 @@ pub struct DiskViewStore {
     directory: PathBuf,
     page_bytes: usize,
     tree: AnyTree,
-    current: Generations,
+    current: Arc<Generations>,
     discarded_corruption: Option<String>,
 }
 
@@ -68,7 +68,7 @@ impl DiskViewStore {
             directory: directory.to_owned(),
             page_bytes,
             tree,
-            current,
+            current: Arc::new(current),
             discarded_corruption,
         })
     }
@@ -112,7 +112,7 @@ impl DiskViewStore {
             &self.directory,
             self.page_bytes,
             &self.tree,
-            &mut self.current,
+            Arc::make_mut(&mut self.current),
             kept_count,
             mode == IngestionMode::Update,
         )?))
@@ -140,7 +140,7 @@ impl DiskViewStore {
 
 impl ViewStore for DiskViewStore {
     fn snapshot(&self) -> Arc<dyn StoreSnapshot> {
-        Arc::new(self.current.clone())
+        self.current.clone()
     }
 
     fn begin_ingestion(
@@ -188,7 +188,7 @@ fn open_tree(
     let tree = Config::new(directory, sequence.clone(), visible_sequence)
         .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
         .data_block_size_policy(BlockSizePolicy::all(page_bytes as u32 / 2))
-        .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
+        .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         // Every lookup is for a page that exists, so tables need no filter.
         .expect_point_read_hits(true)
         .filter_block_pinning_policy(PinningPolicy::all(true))

@@ -4,40 +4,53 @@ use std::ops::Range;
 
 use kumo_log::codec::{read_varint, write_varint};
 
+/// Reads the range that follows the one that ends at `previous_end`.
+#[inline(always)]
+fn read_range(set: &mut &[u8], previous_end: u64) -> Option<Range<u64>> {
+    let (gap, length) = match **set {
+        [] => return None,
+        [gap, length, ref rest @ ..] if (gap | length) < 0x80 => {
+            *set = rest;
+            (gap.into(), length.into())
+        }
+        _ => (read_varint(set).ok()?, read_varint(set).ok()?),
+    };
+    Some(previous_end + gap..previous_end + gap + length)
+}
+
 #[inline]
-fn iter_ranges(mut set: &[u8]) -> impl Iterator<Item = Range<u64>> {
+pub(super) fn contains_value(mut set: &[u8], value: u64) -> bool {
     let mut end = 0;
-    std::iter::from_fn(move || {
-        set.first()?;
-        let start = end + read_varint(&mut set).ok()?;
-        end = start + read_varint(&mut set).ok()?;
-        Some(start..end)
-    })
+    while let Some(range) = read_range(&mut set, end) {
+        if value < range.end {
+            return range.start <= value;
+        }
+        end = range.end;
+    }
+    false
 }
 
-#[inline]
-pub(super) fn contains_value(set: &[u8], value: u64) -> bool {
-    iter_ranges(set).any(|range| range.contains(&value))
-}
-
-/// Appends the union of `set` and `value` to `output`.
+/// Appends the union of `set` and `value` to `output`. Ranges that do not change are copied as bytes.
 #[inline]
 pub(super) fn insert_value(set: &[u8], value: u64, output: &mut Vec<u8>) {
-    let mut end = 0;
-    let mut write_range = |range: Range<u64>| {
+    let (mut rest, mut end, mut kept_length) = (set, 0, 0);
+    let mut next = read_range(&mut rest, 0);
+    while let Some(range) = next.take_if(|range| range.end < value) {
+        (end, kept_length) = (range.end, set.len() - rest.len());
+        next = read_range(&mut rest, end);
+    }
+    output.extend_from_slice(&set[..kept_length]);
+    let mut merged = value..value + 1;
+    while let Some(range) = next.take_if(|range| range.start <= value + 1) {
+        merged = merged.start.min(range.start)..merged.end.max(range.end);
+        next = read_range(&mut rest, range.end);
+    }
+    for range in [Some(merged), next].into_iter().flatten() {
         write_varint(output, range.start - end);
         write_varint(output, range.end - range.start);
         end = range.end;
-    };
-    let (mut ranges, mut merged) = (iter_ranges(set).peekable(), value..value + 1);
-    while let Some(range) = ranges.next_if(|range| range.start <= value + 1) {
-        match range.end < value {
-            true => write_range(range),
-            false => merged = merged.start.min(range.start)..merged.end.max(range.end),
-        }
     }
-    write_range(merged);
-    ranges.for_each(write_range);
+    output.extend_from_slice(rest);
 }
 
 #[cfg(test)]

@@ -5,9 +5,11 @@
 
 mod filter;
 mod layer;
+mod range_hashes;
 mod stack;
 
 pub(crate) use layer::{Layer, LayerList};
+pub(crate) use range_hashes::{RangeHashes, compute_rows_hash};
 pub(crate) use stack::RowStack;
 
 /// The key of the row with the key at which the sweep for expired rows continues.

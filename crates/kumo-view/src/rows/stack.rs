@@ -62,6 +62,20 @@ impl RowStack {
         self
     }
 
+    pub(super) fn iter_layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
+        self.levels.iter().filter_map(|level| match level {
+            Level::Memory(layer) => Some(layer),
+            Level::Store { .. } => None,
+        })
+    }
+
+    pub(super) fn iter_stores(&self) -> impl Iterator<Item = &Arc<dyn StoreSnapshot>> {
+        self.levels.iter().filter_map(|level| match level {
+            Level::Memory(_) => None,
+            Level::Store { snapshot, .. } => Some(snapshot),
+        })
+    }
+
     /// Like [`Rows::get`], without the rows that are local to this node.
     pub fn get_view_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
         match key < VIEW_KEY_END {

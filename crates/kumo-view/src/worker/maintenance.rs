@@ -30,6 +30,8 @@ pub(super) struct Maintenance {
     idle_time: Option<Duration>,
     /// The entries applied since `idle_time` was reset.
     recent_entry_count: usize,
+    /// The unconfirmed entries that have arrived since the view was last idle.
+    pub new_entry_count: u64,
     is_store_compacted: bool,
     /// Whether the spilled overlay is compacted, and reusable after a restart.
     is_overlay_saved: bool,
@@ -158,6 +160,9 @@ impl ViewWorker {
     ) -> Result<Step, ViewError> {
         let idle_time = *self.maintenance.idle_time.get_or_insert(now + IDLE_TIMEOUT);
         let is_idle = now >= idle_time;
+        if is_idle {
+            self.maintenance.new_entry_count = 0;
+        }
         if is_idle && self.confirmed.cache_bytes() > self.config.cache_bytes / 16 {
             self.confirmed.drop_cache();
         }

@@ -112,6 +112,10 @@ impl ViewScheduler {
         self.arrivals[0].time + compute_max_delay(self.estimate_cost(work))
     }
 
+    pub fn new_entry_count(&self) -> u64 {
+        self.new_entry_count
+    }
+
     pub fn set_new_entry_count(&mut self, entry_count: u64) {
         self.new_entry_count = entry_count;
     }

@@ -60,6 +60,7 @@ impl ViewWorker {
                 return self.run_maintenance(now, Some(deadline));
             }
         }
+        self.maintenance.new_entry_count += self.scheduler.new_entry_count();
         if let Some(limit) = self.find_unrecorded_limit() {
             self.overlay
                 .begin_unrecorded_prefix(&self.confirmed, limit)?;
@@ -78,19 +79,34 @@ impl ViewWorker {
     /// Whether a tail of `entry_count` entries needs no undo records, because it is large and the next
     /// checkpoints are expected to displace it.
     pub(super) fn is_displacement_expected(&self, entry_count: u64) -> bool {
-        (self.config.step_entry_count as u64 / 2 + 1..self.max_unrecorded_count)
-            .contains(&entry_count)
+        self.may_omit_records(entry_count)
             && self.shared.inbox.lock().replication != ReplicationState::NoQuorum
     }
 
-    /// The position before which the round's entries get no undo records, if it executes nearly all of such a
+    fn may_omit_records(&self, entry_count: u64) -> bool {
+        (self.config.step_entry_count as u64 / 2 + 1..self.max_unrecorded_count)
+            .contains(&entry_count)
+    }
+
+    /// Whether backlogs are being merged into a loose tail. Each then displaces all of it, and changes the inputs of
+    /// most entries.
+    fn is_merging_backlogs(&self) -> bool {
+        let order = self.get_order();
+        order.anchored_length() == order.confirmed_length()
+            && self.may_omit_records(order.length() - order.confirmed_length())
+            && self.maintenance.new_entry_count > self.config.step_entry_count as u64 / 2
+            && self.scheduler.new_entry_count() > self.config.min_deferred_entry_count
+            && self.count_undone_entries() > self.config.min_deferred_entry_count
+    }
+
+    /// The position before which the round's entries get no undo records, if it executes most of such a
     /// tail. The newest entries get them, so that concurrent writes stay cheap.
     fn find_unrecorded_limit(&self) -> Option<u64> {
         let order = self.get_order();
         let entry_count = order.length() - order.confirmed_length();
         (!self.overlay.is_order_confirmed()
-            && self.overlay.end() - order.confirmed_length() <= entry_count / 8
-            && self.is_displacement_expected(entry_count))
+            && self.overlay.end() - order.confirmed_length() <= entry_count / 2
+            && (self.is_displacement_expected(entry_count) || self.is_merging_backlogs()))
         .then(|| order.length() - self.config.min_deferred_entry_count.min(entry_count / 8))
     }
 

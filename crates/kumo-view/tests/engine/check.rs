@@ -102,6 +102,10 @@ pub fn check_replay(reader: &ViewReader, history: &History) -> Vec<HistoryItem> 
         assert_eq!(reader.get(&key).unwrap().as_ref(), replay.rows().get(&key));
     }
     assert_eq!(reader.digest(), replay.compute_digest());
+    assert_eq!(
+        reader.compute_rows_hash().unwrap(),
+        kumo_view::Digest::compute_rows_hash(&replay).unwrap()
+    );
     items
 }
 

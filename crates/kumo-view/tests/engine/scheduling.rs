@@ -134,3 +134,20 @@ fn a_large_tail_has_undo_records_only_while_checkpoints_confirm_its_order() {
     assert_eq!([(); 3].map(|()| count_executions()), [20_000, 0, 0]);
     check_converged(&mut world);
 }
+
+#[test]
+fn without_a_quorum_a_backlog_frees_the_undo_records_and_a_late_write_restores_them() {
+    let mut world = create_world(20_000, ReplicationState::NoQuorum);
+    let recorded_bytes = world.handle.get_status().overlay_bytes;
+    for (member, entry_count, has_records) in [(3, 3000, false), (5, 1, true)] {
+        run_for(&mut world, 10 * SECOND);
+        world.append_operations(member, -(member as i64), &vec![[ADD, 1, 1]; entry_count]);
+        world.deliver_runs(NEAR, usize::MAX);
+        run_for(&mut world, SECOND);
+        assert_eq!(
+            world.handle.get_status().overlay_bytes > recorded_bytes / 4,
+            has_records
+        );
+    }
+    check_converged(&mut world);
+}

@@ -1,0 +1,20 @@
+# A cryptographic view hash
+
+## Problem
+
+A writer could choose [two values with one `view_hash`](bugs/k26-digests-and-names.md). Programs poll `GET /v1/digest`, which had cost nothing.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A lattice hash, updated by each change | 1.1 µs per row, on every tablet, whether or not anybody asks |
+| A hash of the sum and the signed heads | Views with equal rows would differ. |
+| BLAKE3 of all rows, cached until the view changes | Built first. Under any load, each request reads every row. |
+| **Hashes of key ranges, computed on request** | Chosen |
+
+A range ends at a key that its hash selects, so the result depends only on the rows. The cache has weak references to the view's layers, and
+records which of them have keys in each range. A range is hashed again if such a layer was added or removed. Strong references would have
+kept up to 16 MiB of flushed layers. The worker does nothing for the cache, so a node that nobody asks pays nothing.
+
+The first request after a flush, a spill or a snapshot reads every row. So does one after a large merge, whose keys are in nearly every range.
