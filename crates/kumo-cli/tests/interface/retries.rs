@@ -278,11 +278,10 @@ fn an_addition_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
     post_with_key(&device, &key, &build_addition()).expect_ok();
     device.wait_for_same_view(&hub);
 
+    device.disconnect();
     assert!(device.terminate());
     std::fs::remove_dir_all(&data_path).unwrap();
     copy_directory(&backup_path, &data_path);
-    // Without the addresses of its peers, the device stays offline.
-    let _ = std::fs::remove_file(data_path.join("addresses"));
     device.start(&[]);
     device.wait_until_ready();
     let receipt = post_with_key(&device, &key, &build_addition()).expect_ok();

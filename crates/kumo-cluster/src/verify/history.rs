@@ -259,7 +259,7 @@ impl HistoryChecker {
                 bail!("the saved operation {log}:{index} is not in the order");
             }
         }
-        let replay_hash = format_replay_hash(&self.model.replay)?;
+        let replay_hash = format_replay_hash(&self.model.replay);
         ensure!(
             *view_hash == replay_hash,
             "view_hash is {view_hash}, but a plain replay gives {replay_hash}"
@@ -275,12 +275,11 @@ impl HistoryChecker {
     }
 }
 
-fn format_replay_hash(
-    replay: &kumo_view::reference::Replay<'_>,
-) -> Result<String, kumo_view::ViewError> {
-    kumo_ledger::format_view_hash(replay, replay.compute_digest(), || {
-        kumo_view::Digest::compute_rows_hash(replay)
-    })
+/// The `view_hash` of a node with the rows of `replay`.
+pub(crate) fn format_replay_hash(replay: &kumo_view::reference::Replay<'_>) -> String {
+    let hash_rows = || kumo_view::Digest::compute_rows_hash(replay);
+    kumo_ledger::format_view_hash(replay, replay.compute_digest(), hash_rows)
+        .expect("the rows are in memory")
 }
 
 #[cfg(test)]
@@ -349,7 +348,7 @@ mod tests {
 
     #[test]
     fn correct_history_passes_and_each_fault_is_detected() {
-        let empty_hash = format_replay_hash(&Replay::new(&Ledger)).unwrap();
+        let empty_hash = format_replay_hash(&Replay::new(&Ledger).with_rules_version(1));
         assert_eq!(check_history(|_| {}, &empty_hash).unwrap(), 1);
         assert!(
             check_history(|_| {}, "00")

@@ -21,6 +21,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 pub use history::LogSummary;
+pub(crate) use history::format_replay_hash;
 use history::{HistoryChecker, HistoryItem};
 use model::Model;
 pub use saved::{SavedOperations, read_batch};

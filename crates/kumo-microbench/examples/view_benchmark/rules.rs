@@ -80,7 +80,8 @@ fn build_scenario(
             index + 1,
             workload.open_device(name)?,
         )?;
-        if arguments.unconfirmed && (devices.len() - 1 - index) % DEVICES_PER_ARRIVAL == 0 {
+        if arguments.unconfirmed && (devices.len() - 1 - index).is_multiple_of(DEVICES_PER_ARRIVAL)
+        {
             targets.push(fixture.graph.snapshot());
         }
     }

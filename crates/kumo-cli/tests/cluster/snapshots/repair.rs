@@ -42,7 +42,10 @@ fn assert_divergence_is_repaired(is_row_read: bool) {
     test.runtime.block_on(test.cluster.wait_for_crash());
     alter_stored_row(&test, DIVERGED);
     test.start_node(DIVERGED);
-    test.wait_for_same_view(DIVERGED);
+    wait_until("only `view_hash` differs", || {
+        let [intact, altered] = [HUB, DIVERGED].map(|node| test.get_confirmed_digest(node));
+        intact.order_hash == altered.order_hash && intact.view_hash != altered.view_hash
+    });
     let read_row = || test.get_json(DIVERGED, "/v1/kv/row").unwrap()["value"].take();
     assert_eq!(read_row(), "wrong");
 

@@ -234,7 +234,7 @@ impl Checker<'_, '_> {
                 {
                     is_hash_checked = true;
                     self.report.add_count("view_hashes_replayed", 1);
-                    self.model.replay.compute_digest().view_hash.to_string() == digest.view_hash
+                    crate::verify::format_replay_hash(&self.model.replay) == digest.view_hash
                 }
                 _ => true,
             };

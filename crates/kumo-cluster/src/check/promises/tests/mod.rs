@@ -46,7 +46,7 @@ fn create_digest(confirmed_length: u64, length: u64) -> Body {
         confirmed_length,
         length,
         order_hash: "order".into(),
-        view_hash: Replay::new(&Ledger).compute_digest().view_hash.to_string(),
+        view_hash: crate::verify::format_replay_hash(&Replay::new(&Ledger)),
         heads_hash: "heads".into(),
     })
 }
