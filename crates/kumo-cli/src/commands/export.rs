@@ -2,6 +2,8 @@
 //!
 //! A later entry can change an earlier line of a stock card, so each update replaces the cards that its entries name.
 
+mod changes;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -15,6 +17,7 @@ use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params_from_i
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use self::changes::{CardKey, Changes};
 use crate::client::{Client, ResponseError};
 use crate::output::print_result;
 
@@ -28,14 +31,12 @@ const SCHEMA: &str = "
     CREATE INDEX movements_by_card ON movements (site, item);
     CREATE TABLE stock (site TEXT, item TEXT, lot TEXT, quantity INTEGER, reserved INTEGER, expires_on TEXT,
         needs_recount INTEGER NOT NULL ON CONFLICT REPLACE DEFAULT 0, held INTEGER NOT NULL ON CONFLICT REPLACE DEFAULT 0);
+    CREATE INDEX stock_by_card ON stock (site, item);
     CREATE TABLE items (item TEXT PRIMARY KEY, name TEXT, unit TEXT, barcode TEXT, protected INTEGER);
     CREATE TABLE export_state (database_id TEXT, confirmed_length INTEGER, last_entry_id TEXT);";
 const CONCURRENT_REQUEST_COUNT: usize = 4;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The site and item of a stock card.
-type CardKey = [String; 2];
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ExportCommand {
@@ -132,7 +133,7 @@ async fn copy_view(
     let state: Option<(String, i64, Option<String>)> = transaction
         .query_row("SELECT * FROM export_state", [], |row| row.try_into())
         .optional()?;
-    let mut changed_cards = None;
+    let mut changes = Changes::everything();
     if let Some((stored_id, stored_length, last_entry_id)) = state {
         ensure!(
             database_id == Some(&stored_id),
@@ -145,24 +146,14 @@ async fn copy_view(
         if stored_length == length && last_entry_id == view.find_last_entry_id().await? {
             return Ok(());
         }
-        changed_cards = view
-            .list_changed_cards(stored_length, last_entry_id)
-            .await?;
+        changes = view.list_changes(stored_length, last_entry_id).await?;
     }
-    if changed_cards.is_none() {
-        copy_list(view, &transaction, "movements").await?;
+    for (table, path) in [("movements", "/v1/stock-card"), ("stock", "/v1/stock")] {
+        if !changes.whole_tables.contains(table) {
+            copy_cards(view, &transaction, table, path, &changes.cards).await?;
+        }
     }
-    let cards = changed_cards.unwrap_or_default();
-    let mut responses = stream::iter(&cards)
-        .map(|key| view.read_card(key))
-        .buffered(CONCURRENT_REQUEST_COUNT);
-    while let Some((key, lines)) = responses.try_next().await? {
-        transaction
-            .prepare_cached("DELETE FROM movements WHERE site = ? AND item = ?")?
-            .execute(params_from_iter(key))?;
-        insert_rows(&transaction, "movements", &lines)?;
-    }
-    for table in ["stock", "items"] {
+    for table in changes.whole_tables {
         copy_list(view, &transaction, table).await?;
     }
     transaction.execute("DELETE FROM export_state", [])?;
@@ -171,6 +162,26 @@ async fn copy_view(
         (database_id, length, view.find_last_entry_id().await?),
     )?;
     Ok(transaction.commit()?)
+}
+
+/// Replaces the rows of each of `cards` in `table` by those in the list at `path`.
+async fn copy_cards(
+    view: &ConfirmedView<'_>,
+    database: &Connection,
+    table: &str,
+    path: &str,
+    cards: &BTreeSet<CardKey>,
+) -> Result<()> {
+    let mut responses = stream::iter(cards)
+        .map(|key| view.read_card(path, key))
+        .buffered(CONCURRENT_REQUEST_COUNT);
+    while let Some((key, rows)) = responses.try_next().await? {
+        database
+            .prepare_cached(&format!("DELETE FROM {table} WHERE site = ? AND item = ?"))?
+            .execute(params_from_iter(key))?;
+        insert_rows(database, table, &rows)?;
+    }
+    Ok(())
 }
 
 /// Replaces the rows of `table` by the list of the same name.
@@ -268,24 +279,32 @@ impl ConfirmedView<'_> {
         Ok(id)
     }
 
-    /// Returns the cards that the entries after the first `length` name. Returns `None` if any card may have changed, as
-    /// it has if the node now follows a chain whose prefix does not end with `last_entry_id`.
-    async fn list_changed_cards(
-        &self,
-        length: i64,
-        last_entry_id: Option<String>,
-    ) -> Result<Option<BTreeSet<CardKey>>> {
-        let (mut cards, mut is_complete) = (BTreeSet::new(), true);
+    /// Returns what the entries after the first `length` may have changed. That is everything if the node now follows a
+    /// chain whose prefix does not end with `last_entry_id`.
+    async fn list_changes(&self, length: i64, last_entry_id: Option<String>) -> Result<Changes> {
+        let (mut changes, mut has_same_prefix) = (Changes::default(), true);
         let add_entry = |entry: &Value| match entry["position"] == length - 1 {
-            true => is_complete &= entry["id"].as_str() == last_entry_id.as_deref(),
-            false => is_complete &= collect_cards(&entry["operation"], &[], &mut cards),
+            true => has_same_prefix = entry["id"].as_str() == last_entry_id.as_deref(),
+            false => changes.add_object(&entry["operation"], &[]),
         };
-        let has_history = self.visit_history(length - 1, add_entry).await?;
-        Ok((has_history && is_complete).then_some(cards))
+        if !self.visit_history(length - 1, add_entry).await? || !has_same_prefix {
+            return Ok(Changes::everything());
+        }
+        // An entry can flag the rows of other early receipts that have its shipment's name.
+        let add_receipts = |receipts: Vec<Value>| {
+            receipts
+                .iter()
+                .for_each(|receipt| changes.add_object(receipt, &[]));
+            Ok(())
+        };
+        self.visit_pages("/v1/early-receipts", json!({}), add_receipts)
+            .await?;
+        Ok(changes)
     }
 
     async fn read_card<'k>(
         &self,
+        path: &str,
         key @ [site, item]: &'k CardKey,
     ) -> Result<(&'k CardKey, Vec<Value>)> {
         let mut lines = Vec::new();
@@ -293,50 +312,11 @@ impl ConfirmedView<'_> {
             lines.extend(page);
             Ok(())
         };
-        self.visit_pages(
-            "/v1/stock-card",
-            json!({"site": site, "item": item}),
-            add_page,
-        )
-        .await?;
+        self.visit_pages(path, json!({"site": site, "item": item}), add_page)
+            .await?;
         for line in &mut lines {
             (line["site"], line["item"]) = (json!(site), json!(item));
         }
         Ok((key, lines))
     }
-}
-
-/// Adds the cards that `object` or its elements name to `cards`. Returns false if it has an operation that moves goods
-/// without naming all their sites, as those of earlier rules do.
-fn collect_cards(object: &Value, outer_sites: &[&str], cards: &mut BTreeSet<CardKey>) -> bool {
-    let get_name = |field| {
-        object[field]
-            .as_str()
-            .or_else(|| object[format!("observed_{field}")].as_str())
-    };
-    let sites = Vec::from_iter(
-        ["site", "from", "to"]
-            .into_iter()
-            .filter_map(get_name)
-            .chain(outer_sites.iter().copied()),
-    );
-    if let Some(item) = get_name("item") {
-        cards.extend(sites.iter().map(|site| [site, item].map(str::to_owned)));
-    }
-    let is_complete = match object["type"].as_str() {
-        Some("handoff.accept" | "handoff.cancel") => ["from", "to", "item"]
-            .into_iter()
-            .all(|field| get_name(field).is_some()),
-        Some("conflict.correct") => object["observed_operations"].is_array(),
-        _ => true,
-    };
-    let arrays = object
-        .as_object()
-        .into_iter()
-        .flat_map(|fields| fields.values())
-        .filter_map(Value::as_array);
-    is_complete
-        && arrays
-            .flatten()
-            .all(|element| collect_cards(element, &sites, cards))
 }

@@ -34,7 +34,8 @@ fn an_updated_export_equals_a_new_one_and_adds_up_to_the_stock() {
         }
         for query in [
             "SELECT * FROM movements ORDER BY site, item, rowid",
-            "SELECT * FROM stock",
+            "SELECT * FROM stock ORDER BY site, item, lot",
+            "SELECT * FROM items",
         ] {
             assert_eq!(query_rows(&path, query), query_rows(&new_path, query));
         }
@@ -47,7 +48,7 @@ fn an_updated_export_equals_a_new_one_and_adds_up_to_the_stock() {
             sums,
             query_rows(
                 &path,
-                "SELECT site, item, quantity FROM stock WHERE quantity > 0"
+                "SELECT site, item, quantity FROM stock WHERE quantity > 0 ORDER BY 1, 2"
             )
         );
     };
@@ -67,6 +68,15 @@ fn an_updated_export_equals_a_new_one_and_adds_up_to_the_stock() {
     compare_exports();
     correct_all_groups(&hub);
     if crate::support::get_rules_version() >= 5 {
+        for operation in [
+            json!({"type": "stock.reserve", "reservation": "r", "site": "camp", "item": "rice", "quantity": 1}),
+            json!({"type": "stock.release", "reservation": "r"}),
+            json!({"type": "lot.hold", "hold": "h", "item": "rice"}),
+            json!({"type": "item.set", "item": "salt", "name": "Salt"}),
+        ] {
+            hub.write(operation);
+            compare_exports();
+        }
         let receipt = hub.write(build_receive("east", "salt", 1));
         hub.write(json!({"type": "entry.reverse", "id": receipt["id"]}));
     }

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::card_lines::build_line;
 use super::card_page::{CardLine, CardPage, format_status};
 use super::service::{Query, decode_answer, encode_message, select_postings};
-use crate::postings::{Header, Posting, PostingFlags, PostingIndex, encode_key_range};
+use crate::postings::{
+    Header, ItemReader, Posting, PostingFlags, PostingIndex, SourceReader, encode_key_range,
+};
 use crate::query::{Page, scan_prefix};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{has_earlier_rules, tag};
@@ -41,6 +43,21 @@ pub(super) struct PartialCard {
     shortfall_lines: BTreeMap<String, CardLine>,
 }
 
+/// Cards that are read in the order of their keys share these, so that each block is decompressed once.
+pub(super) struct CardCursors<'a> {
+    items: ItemReader<'a>,
+    sources: SourceReader<'a>,
+}
+
+impl<'a> CardCursors<'a> {
+    pub(super) fn new(index: &'a PostingIndex<'_>) -> Self {
+        Self {
+            items: index.create_item_reader(),
+            sources: index.create_source_reader(),
+        }
+    }
+}
+
 impl HistorySearch for CardSearch {
     type Output = Page<CardLine>;
 
@@ -62,7 +79,7 @@ impl HistorySearch for CardSearch {
             &confirmed,
             card.row_histories.as_deref(),
         )?;
-        card.add_postings(&tail, &request.keys.start, reader)?;
+        card.add_postings(&mut CardCursors::new(&tail), &request.keys.start, reader)?;
         Ok(card.into_page())
     }
 }
@@ -80,22 +97,26 @@ impl CardSearch {
                 row_histories: Some(index.export_row_histories(&self.encode_keys())?),
                 ..PartialCard::default()
             };
-            card.add_postings(index, &self.encode_keys().start, context.reader)
-                .map(|()| card)
+            card.add_postings(
+                &mut CardCursors::new(index),
+                &self.encode_keys().start,
+                context.reader,
+            )
+            .map(|()| card)
         })
     }
 
-    /// Reads the card from an `index` that has every entry of `reader`.
+    /// Reads the card from an index that has every entry of `reader`.
     pub(super) fn read_whole_view(
         &self,
-        index: &PostingIndex<'_>,
+        cursors: &mut CardCursors<'_>,
         reader: &ViewReader,
     ) -> Result<Page<CardLine>, ViewError> {
         let mut card = PartialCard {
             page: CardPage::new(self.skipped_count, self.limit),
             ..PartialCard::default()
         };
-        card.add_postings(index, &self.encode_keys().start, reader)?;
+        card.add_postings(cursors, &self.encode_keys().start, reader)?;
         self.match_balances(&mut card, reader)?;
         Ok(card.into_page())
     }
@@ -175,33 +196,31 @@ impl PartialCard {
 
     fn add_postings(
         &mut self,
-        index: &PostingIndex<'_>,
+        cursors: &mut CardCursors<'_>,
         item_key: &[u8],
         reader: &ViewReader,
     ) -> Result<(), ViewError> {
-        let (mut sources, confirmed_length) =
-            (index.create_source_reader(), reader.confirmed_length());
-        index
-            .create_item_reader()
-            .visit_postings(item_key, |header, posting| {
-                let mut failure = None;
-                let mut build_line = || match sources.read_source(header) {
-                    Ok(source) => build_line(reader, &source, header, posting),
-                    Err(error) => {
-                        failure = Some(error);
-                        CardLine::default()
-                    }
-                };
-                if !posting.flags.contains(PostingFlags::NO_EFFECT) {
-                    self.add_posting(
-                        header,
-                        posting,
-                        header.position < confirmed_length,
-                        &mut build_line,
-                    );
+        let (CardCursors { items, sources }, confirmed_length) =
+            (cursors, reader.confirmed_length());
+        items.visit_postings(item_key, |header, posting| {
+            let mut failure = None;
+            let mut build_line = || match sources.read_source(header) {
+                Ok(source) => build_line(reader, &source, header, posting),
+                Err(error) => {
+                    failure = Some(error);
+                    CardLine::default()
                 }
-                failure.map_or(Ok(()), Err)
-            })
+            };
+            if !posting.flags.contains(PostingFlags::NO_EFFECT) {
+                self.add_posting(
+                    header,
+                    posting,
+                    header.position < confirmed_length,
+                    &mut build_line,
+                );
+            }
+            failure.map_or(Ok(()), Err)
+        })
     }
 
     fn add_posting(

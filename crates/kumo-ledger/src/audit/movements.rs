@@ -6,6 +6,7 @@ use kumo_view::{SearchContext, ViewError};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::card::CardCursors;
 use super::page::MAX_PAGE_BYTES;
 use super::service::select_postings;
 use super::{CardLine, CardSearch};
@@ -41,6 +42,7 @@ pub fn list_movements(
     }
     let reader = context.reader.to_confirmed();
     let read_page = |index: &PostingIndex<'_>| {
+        let mut cursors = CardCursors::new(index);
         let (mut items, mut note_byte_count) = (Vec::new(), 0);
         for (card_index, key) in list_item_keys(index, request.limit + 1)?
             .into_iter()
@@ -66,7 +68,7 @@ pub fn list_movements(
                 skipped_count,
                 limit: request.limit - items.len(),
             };
-            let card = search.read_whole_view(index, &reader)?;
+            let card = search.read_whole_view(&mut cursors, &reader)?;
             for line in card.items {
                 note_byte_count += line.note.as_ref().map_or(0, String::len);
                 items.push(MovementItem {

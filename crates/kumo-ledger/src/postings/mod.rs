@@ -23,6 +23,7 @@ pub(crate) use self::batch::visit_stock_keys;
 pub use self::directory::extend_index;
 pub use self::posting::Totals;
 pub(crate) use self::posting::{Header, Posting, PostingFlags, Source};
+pub(crate) use self::reader::{ItemReader, SourceReader};
 use self::run::{Run, RunWriter, convert_io_error};
 use crate::rows::Table;
 
