@@ -13,10 +13,22 @@ import matplotlib.pyplot as plt
 
 # Each panel has a title, a divisor, and the path of each curve's value in a run.
 PANELS = [
-    ("Device, MB", 1e6, {"Disk": "resident_disk_bytes", "Join download": "uplink_join.bytes_received"}),
+    (
+        "Device, MB",
+        1e6,
+        {"Disk": "resident_disk_bytes", "Join download": "uplink_join.bytes_received"},
+    ),
     ("Hub's disk, MB", 1e6, {"Disk": "hub_disk_bytes"}),
-    ("Memory after a restart, MiB", 2**20, {"Device": "restarted_device_rss_bytes", "Hub": "restarted_hub_rss_bytes"}),
-    ("Device, seconds", 1, {"Join": "uplink_join.seconds_max", "Restart": "device_restart_seconds"}),
+    (
+        "Memory after a restart, MiB",
+        2**20,
+        {"Device": "restarted_device_rss_bytes", "Hub": "restarted_hub_rss_bytes"},
+    ),
+    (
+        "Device, seconds",
+        1,
+        {"Join": "uplink_join.seconds_max", "Restart": "device_restart_seconds"},
+    ),
 ]
 
 
@@ -31,7 +43,12 @@ def main() -> None:
     panels = figure.subplots(2, 2, sharex=True, squeeze=False).flat
     for axes, (title, divisor, curves) in zip(panels, PANELS, strict=True):
         for label, path in curves.items():
-            axes.plot(lengths, [reduce(getitem, path.split("."), run) / divisor for run in runs], ".-", label=label)
+            axes.plot(
+                lengths,
+                [reduce(getitem, path.split("."), run) / divisor for run in runs],
+                ".-",
+                label=label,
+            )
         axes.set_title(title, loc="left")
         axes.set_ylim(bottom=0)
         axes.grid(alpha=0.3)
