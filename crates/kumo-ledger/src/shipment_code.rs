@@ -74,6 +74,19 @@ impl ShipmentCode {
         Some(Self(number))
     }
 
+    /// Whether `name` may be a code with other separators, or with one digit more or less. Unlike most serial numbers,
+    /// 999 of 1,000 codes have three letters.
+    pub(crate) fn resembles(name: &[u8]) -> bool {
+        let Some((prefix, rest)) = name.split_at_checked(PREFIX.len()) else {
+            return false;
+        };
+        let count_bytes =
+            |predicate: fn(&u8) -> bool| rest.iter().filter(|byte| predicate(byte)).count();
+        prefix.eq_ignore_ascii_case(PREFIX.as_bytes())
+            && count_bytes(u8::is_ascii_alphanumeric).abs_diff(DIGIT_COUNT as usize) <= 1
+            && count_bytes(u8::is_ascii_alphabetic) >= 3
+    }
+
     /// Returns the period in which the code was generated, or `None` if its check digits fit none near `current_period`.
     pub(crate) fn find_period(self, current_period: i64) -> Option<i64> {
         let last_period = current_period + MAX_PERIOD_LEAD;

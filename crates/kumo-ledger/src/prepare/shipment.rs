@@ -126,6 +126,9 @@ impl Preparer<'_> {
         let period = self.executor.period;
         let problem = match ShipmentCode::parse(shipment.name).map(|code| code.find_period(period))
         {
+            None if ShipmentCode::resembles(shipment.name) => {
+                Some("does not have the form KS-0000-0000-0000; compare it with the waybill")
+            }
             None if period < 2 && self.executor.context.writer.periods.rules_start() == 0 => return,
             None => None,
             Some(None) => Some("has wrong check digits; compare it with the waybill"),

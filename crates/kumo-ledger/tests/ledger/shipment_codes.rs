@@ -41,6 +41,20 @@ fn each_wrong_digit_and_transposition_is_refused() {
 }
 
 #[test]
+fn code_with_other_separators_or_another_length_is_refused() {
+    let (mut view, code) = (View::new(), generate_code(0));
+    let separated = ["", " ", "\u{2013}"].map(|separator| code.replace('-', separator));
+    for name in separated
+        .into_iter()
+        .chain([code[..code.len() - 1].to_owned(), format!("{code}7")])
+    {
+        let message = view.assert_refused("bo", build_handoff("accept", &name, 5), "not_found");
+        assert!(message.contains("does not have the form"), "{message}");
+    }
+    view.write("bo", build_handoff("accept", "KS-2027-0001234", 5));
+}
+
+#[test]
 fn typed_code_is_received_early_without_a_flag() {
     let (mut view, code) = (View::new().with_stock(10), generate_code(5));
     view.start_periods(6);
