@@ -38,7 +38,9 @@ fn damage_files(node: &TestNode, directory: &str, key: &[u8]) {
 fn list_confirmed_ids(node: &TestNode) -> Vec<Value> {
     let items = node.get_items("/v1/history?view=confirmed&limit=10000");
     let items = items.as_array().unwrap().iter();
-    let operations = items.filter(|item| item["kind"] == "operation");
+    // A node that wrote before its first clock sample adds the evidence later.
+    let operations = items
+        .filter(|item| item["kind"] == "operation" && item["operation"]["type"] != "clock.verify");
     operations.map(|item| item["id"].clone()).collect()
 }
 
