@@ -55,7 +55,7 @@ A snapshot has only the active logs. What a node has of the others is local:
 4. **Causality.** A head counts as met only through a prefix of the confirmed log. A follower that does not know a retired head's log trusts the leader, which held the entry.
 5. **Forks.** A known state has its chain hash, so runs are compared as before. Before it closes a log, a leader finishes reading the history that it has.
 
-Timers only repeat requests. The simulator checks 1 and 2 against a complete table after every step, and three in four seeds use generations of 1 or 3 logs.
+An answer rewrites the stored chain state, so a node uses 16 in a row and then one in about five minutes. Timers only delay requests. The simulator checks 1 and 2 against a complete table after every step, and three in four seeds use generations of 1 or 3 logs.
 
 ## What the simulator found
 
@@ -71,6 +71,6 @@ Timers only repeat requests. The simulator checks 1 and 2 against a complete tab
 - A hub still has every log in memory, and at the start of each history segment. Its table should become a file.
 - A device keeps its own logs, about 1,500 a year, for its receipts.
 - Two devices of which one has missed a whole generation exchange its old logs only with a hub's answer.
-- If no hub has the history of a log any more, nobody can decide its late entries. They stay on their device, and an operator can merge its bundle, which may repeat confirmed ones.
+- If no hub has the history of a log any more, nobody can decide its late entries. They stay on their device. A merge of its bundle could repeat confirmed ones, and was not tested.
 - The starts of periods still take one varint each, about 250 bytes a year. A view evaluates old checkpoints with the newest chain state, so dropping
   old starts would make an outcome depend on when it is computed. Terms were already limited to 4,096.

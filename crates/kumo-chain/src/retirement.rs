@@ -38,7 +38,11 @@ pub(crate) struct Retirement {
 
 /// Changes when a node forgets retired logs, or learns of some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct KnownLogs(u64, usize);
+pub struct KnownLogs {
+    known_from: u64,
+    /// The number of older logs that are known one by one.
+    pub older_log_count: usize,
+}
 
 /// The checkpoint count that the nonce of a log states, or 0. The log is not retired before the horizon passes it.
 pub fn get_birth_count(header: &LogHeader) -> u64 {
@@ -102,10 +106,10 @@ impl ChainState {
 
     /// Identifies the set of known logs among those of one node.
     pub fn known_logs(&self) -> KnownLogs {
-        KnownLogs(
-            self.logs_known_from(),
-            self.membership.retirement().known_logs.len(),
-        )
+        KnownLogs {
+            known_from: self.logs_known_from(),
+            older_log_count: self.membership.retirement().known_logs.len(),
+        }
     }
 
     /// Whether the log with `state` is retired. Closed and waived logs, and the markers of a recovery, never are.

@@ -2,7 +2,7 @@
 //!
 //! No timer here decides whether an entry is stored: that needs its log to be known. See `journal/retired-logs.md`.
 
-mod lookup;
+pub(crate) mod lookup;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -35,6 +35,12 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
 /// The delay before a history with a gap, which may still be shrinking, is scanned.
 const SCAN_DELAY: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(24 * 3600));
+/// Each useful response rewrites the chain state, and any member can cause requests. After a burst, they are therefore
+/// this far apart for each log in that state: about five minutes on a device.
+const REWRITE_INTERVAL_PER_LOG: Duration = Duration::from_millis(5);
+const REWRITE_BURST: u32 = 16;
+/// With more looked-up logs, the node forgets those that it has no entries of.
+const MAX_KNOWN_LOGS: usize = 32_768;
 /// The most requests of peers that wait for a job.
 const MAX_PENDING_REPLIES: usize = 64;
 
@@ -56,6 +62,8 @@ pub(crate) struct RetiredLogs {
     next_scan: Option<(u64, Duration, u32)>,
     is_scanning: bool,
     pending_reply_count: usize,
+    /// When the whole burst of rewrites is available again.
+    rewrites_end_at: Duration,
 }
 
 fn get_position(chain: &ChainState) -> ChainPosition {
@@ -63,6 +71,10 @@ fn get_position(chain: &ChainState) -> ChainPosition {
         checkpoint_count: chain.checkpoint_count(),
         last_hash: chain.last_hash(),
     }
+}
+
+fn compute_rewrite_interval(chain: &ChainState) -> Duration {
+    REWRITE_INTERVAL_PER_LOG * (chain.logs().len() + chain.known_logs().older_log_count) as u32
 }
 
 fn start_job(env: &mut Environment, work: impl FnOnce() -> RetiredLogsJobOutput + Send + 'static) {
@@ -168,6 +180,14 @@ impl RetiredLogs {
         };
         self.blocked_log_count = request.logs.values().flatten().count();
         let is_needed = !request.logs.is_empty() || request.includes_own_logs;
+        let burst_duration = compute_rewrite_interval(context.storage.chain()) * REWRITE_BURST;
+        if next_chain.is_none()
+            && !context
+                .env
+                .is_due(self.rewrites_end_at.saturating_sub(burst_duration))
+        {
+            return;
+        }
         if is_needed || !self.missing_logs.is_empty() {
             context.env.wake_at(self.search_at);
         }
@@ -276,7 +296,11 @@ impl RetiredLogs {
             None => store_logs(context, &request, states),
         };
         match result {
-            Ok(true) => (self.request, self.search_at) = Default::default(),
+            Ok(true) => {
+                (self.request, self.search_at) = Default::default();
+                self.rewrites_end_at = self.rewrites_end_at.max(context.env.now())
+                    + compute_rewrite_interval(context.storage.chain());
+            }
             Ok(false) => {}
             Err(error) => tracing::warn!("cannot store the states of retired logs: {error}"),
         }
@@ -424,6 +448,10 @@ fn store_logs(
         !chain.is_log_known(log, 0)
             && (state.is_some() || matches!(request.logs.get(log), Some(Some(_))))
     });
+    if chain.known_logs().older_log_count > MAX_KNOWN_LOGS {
+        let known_from = chain.logs_known_from();
+        storage.forget_logs(known_from, env.key())?;
+    }
     if !states.is_empty() {
         storage.learn_logs(|chain| chain.add_known_logs(count, &states))?;
         env.emit_event(Event::ChainChanged);

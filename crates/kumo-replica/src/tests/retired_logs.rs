@@ -1,10 +1,14 @@
 use kumo_chain::{ChainState, Change, Effect};
-use kumo_log::{LogWriter, batch::Batch};
+use kumo_log::{LogId, LogWriter, batch::Batch, codec};
 use kumo_store::HistoryRecord;
 use kumo_view::{ViewError, ViewKind};
 
 use super::*;
-use crate::test_support::{append_run, open_log};
+use crate::{
+    context::calls::RpcCommand,
+    replication::retired_logs::{RetiredLogs, lookup::LogRequest},
+    test_support::{append_run, open_log},
+};
 
 /// Confirms one more entry of `log`, with generations of one log.
 fn confirm_entry(node: &mut Fixture, log: &mut LogWriter) -> ChainState {
@@ -60,4 +64,42 @@ fn a_checkpoint_counts_as_pruned_while_the_chain_has_only_a_prefix_of_its_log() 
         .learn_logs(|chain| *chain = last_chain)
         .unwrap();
     assert_eq!(read_entry(&mut node).unwrap()[0].id.index, 1);
+}
+
+#[test]
+fn a_flood_of_unknown_logs_causes_few_rewrites_and_takes_bounded_memory() {
+    let (mut node, mut retired_logs) = (Fixture::new(DEVICE), RetiredLogs::default());
+    for nonce in 0..3 {
+        let mut log = open_log(node.context.storage.graph(), HUB, nonce);
+        confirm_entry(&mut node, &mut log);
+    }
+    node.context
+        .storage
+        .forget_logs(1, node.context.env.key())
+        .unwrap();
+    node.add_peer(HUB, Access::Member);
+    let (mut logs, mut request_count) =
+        ((0..).map(|index: u128| (LogId(index.to_le_bytes()), 0)), 0);
+    for _ in 0..100 {
+        node.context.storage.unknown_logs = logs.by_ref().take(2048).collect();
+        retired_logs.advance(
+            &mut node.context,
+            (&Default::default(), &Default::default()),
+            None,
+        );
+        for event in node.take_events() {
+            if let Event::Rpc(RpcCommand::SendRequest(call)) = event {
+                let request: LogRequest = codec::decode("request", &call.body).unwrap();
+                let states = request.logs.keys().map(|log| (*log, None)).collect();
+                retired_logs.handle_response((request, states), &mut node.context, None);
+                request_count += 1;
+            }
+        }
+        assert!(node.context.storage.chain().known_logs().older_log_count < 40_000);
+        node.advance_clock(Duration::from_secs(1));
+    }
+    assert!(
+        (16..32).contains(&request_count),
+        "{request_count} requests"
+    );
 }
