@@ -57,14 +57,33 @@ A snapshot has only the active logs. What a node has of the others is local:
 
 An answer rewrites the stored chain state, so a node uses 16 in a row and then one in about five minutes. Timers only delay requests. The simulator checks 1 and 2 against a complete table after every step, and three in four seeds use generations of 1 or 3 logs.
 
-## What the simulator found
+## What the tests found
 
 - A wiped founder waited for an answer from hubs that only the snapshot named, and so never asked them. The members of a stored snapshot now count as members.
 - That hub was blocked by its own fresh entry, and an only hub has nobody to ask. Guessing once every hub had failed to answer could order an entry twice. A hub's
   control log now states the greatest birth count instead, which costs one log for each start of a hub.
 - A node with refetched history, and only a prefix of its log, showed those entries as applied. Such a checkpoint now counts as pruned until the log is known.
 - A hub that had just fast-forwarded signed a revocation without the member's retired logs. It now waits for its history.
+- A model tester, on real processes, found that a connected device refused a bundle with a retired log once. The import now waits for the answer.
 - After damage, an own write can stay staged until a hub has stated its retired dependency. The checker had assumed that a fast-forward releases it.
+
+## Results
+
+These are single runs of a development build, at a load of over 100 on 32 cores. `cargo run -p kumo-microbench --example many_logs` confirms one entry per
+process start of 1,200 devices, and measures one device's storage, without its view. The download before is that of 0.2.0.
+
+| Process starts | Opening the storage | Heap; peak | Logs in a join, before | After | Logs after 4 days away |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 30,000 | 0.10 s | 5.7; 8.4 MB | | 1.7 MB | 1.2 MB |
+| 100,000 | 0.29 s | 11.4; 19.6 MB | 6.9 MB | 3.0 MB | 1.0 MB |
+| 440,000 | 0.16 s | 10.4; 18.3 MB | 30 MB | 2.6 MB | 1.0 MB |
+| 1,750,000 | 0.17 s | 11.0; 19.0 MB | 121 MB | 2.8 MB | 1.0 MB |
+
+- **Retirement alone was not flat.** At 440,000 starts the device took 2.4 s and 63 MB, with a peak of 187 MB. A history segment must be four times its
+  chain state, and a node forgets logs only with their segment, so each made the other grow. A node that has forgotten logs now ends a segment with each generation.
+  Opening also decoded the state twice. The two changes were measured together.
+- **Retirement does not help a truck,** whose missed logs are all active. A snapshot now omits each log's id, and all but 3 bytes of its writer's key. A missed
+  start takes 51 bytes instead of [104](many-logs.md).
 
 ## Limits
 

@@ -103,6 +103,7 @@ impl From<RequestError> for ApiError {
             | RequestError::CopyPossible { .. } => (StatusCode::CONFLICT, "log_not_missing"),
             RequestError::WaiverIneffective => (StatusCode::CONFLICT, "waiver_incomplete"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
+            RequestError::UnknownLog(_) => (StatusCode::SERVICE_UNAVAILABLE, "hub_unreachable"),
             RequestError::PlanExceeded { .. } => (StatusCode::CONFLICT, "plan_exceeded"),
             RequestError::NotCaughtUp { .. }
             | RequestError::HistoryNotReplicated { .. }

@@ -119,6 +119,26 @@ impl Node {
         Ok(())
     }
 
+    /// Imports `record`, after waiting for a hub's answer about its retired logs.
+    async fn import_record(&self, record: &Bytes) -> Result<Reply, NodeError> {
+        const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(20);
+        const RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
+        let started_at = std::time::Instant::now();
+        loop {
+            match self
+                .send_request(Request::ImportRecord(record.clone()))
+                .await
+            {
+                Err(NodeError::Request(RequestError::UnknownLog(_)))
+                    if started_at.elapsed() < LOOKUP_TIMEOUT =>
+                {
+                    tokio::time::sleep(RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Verifies and saves a bundle's records, and returns their number. What the node already has is
     /// skipped, so a repeated or interrupted import is harmless.
     pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<u64, BundleError> {
@@ -127,9 +147,7 @@ impl Node {
         let (mut is_chain_imported, mut backfills) = (false, RecordStack::new(self.data_path()));
         while let Some(record) = bundle.read_record().await? {
             let record = Bytes::from(record);
-            let result = self
-                .send_request(Request::ImportRecord(record.clone()))
-                .await;
+            let result = self.import_record(&record).await;
             // This node has all that the exporter had confirmed, so the exporter lacked the predecessors too.
             if is_chain_imported
                 && let Err(NodeError::Request(RequestError::DetachedEntries(_))) = result

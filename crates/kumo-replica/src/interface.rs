@@ -355,6 +355,11 @@ pub enum RequestError {
     /// The request has no operation or change, or too many.
     #[error("item count {0} is outside the limits of one request")]
     ItemCount(usize),
+    /// An imported entry may be a confirmed one of a retired log. The node asks a confirmer, so a retry can succeed.
+    #[error(
+        "entries of log {0} were not imported, because only a hub knows whether they are confirmed, and none has answered; connect this node, or import the bundle on a hub"
+    )]
+    UnknownLog(kumo_log::LogId),
     /// No confirmer majority answered.
     #[error("no confirmer majority is reachable, so nothing was changed")]
     NoQuorum,

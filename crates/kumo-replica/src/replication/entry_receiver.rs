@@ -448,9 +448,7 @@ pub(crate) enum BatchError {
     Store(#[from] StoreError),
     #[error("entries of log {0} were not imported: {1}; import the bundle again later")]
     Quota(LogId, QuotaError),
-    #[error(
-        "entries of log {0} were not imported, because only a hub knows whether they are confirmed; import the bundle on a hub, or again while one is reachable"
-    )]
+    #[error("log {0} may be retired")]
     UnknownLog(LogId),
 }
 

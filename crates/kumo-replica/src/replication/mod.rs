@@ -503,6 +503,7 @@ impl Replicator {
             .store_batch(context, &mut self.exchange, (batch, &directory), None)
             .map_err(|error| match error {
                 BatchError::Store(error) => convert_store_error(error),
+                BatchError::UnknownLog(log) => RequestError::UnknownLog(log),
                 error => to_invalid_record(error),
             })?;
         let is_detached =

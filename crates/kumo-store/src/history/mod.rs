@@ -334,9 +334,14 @@ impl History {
             (info.indexes.end - info.indexes.start) / self.limits.checkpoint_count,
         );
         let is_durable = self.reader.durable_checkpoint_count() == info.indexes.end;
-        if state_bytes.is_some_and(|bytes| info.byte_count >= bytes * MIN_SEGMENT_TO_STATE_RATIO)
-            && fill_ratio >= if is_durable { 1 } else { FORCED_SEAL_RATIO }
-        {
+        let is_full = state_bytes
+            .is_some_and(|bytes| info.byte_count >= bytes * MIN_SEGMENT_TO_STATE_RATIO)
+            && fill_ratio >= if is_durable { 1 } else { FORCED_SEAL_RATIO };
+        // A node forgets logs only with their segment, so a segment that grows with the state would make the state grow.
+        let has_ended_generation = (self.chain.as_ref()).is_some_and(|chain| {
+            chain.logs_known_from() > 0 && chain.generation_start() > info.indexes.start
+        });
+        if is_full || (has_ended_generation && is_durable) {
             self.seal_active()?;
         }
         Ok(())

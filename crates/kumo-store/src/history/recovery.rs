@@ -27,7 +27,9 @@ impl History {
     ) -> Result<Self, StoreError> {
         let mut segments = list_segments(&*file_system)?;
         let has_files = !segments.is_empty();
-        let (base_index, chain) = match find_newest_state(&*file_system, &segments)? {
+        let base = find_newest_state(&*file_system, &segments)?;
+        let has_base = base.is_some();
+        let (base_index, chain) = match base {
             Some((base_index, chain)) => (base_index, Some(chain)),
             None => (0, genesis_state),
         };
@@ -44,7 +46,7 @@ impl History {
         }
         let later_count = later_segments.len();
         for (number, info) in later_segments.into_iter().enumerate() {
-            recovery.replay_segment(info, number + 1 == later_count)?;
+            recovery.replay_segment(info, has_base && number == 0, number + 1 == later_count)?;
         }
         if has_files {
             let syncing = file_system.sync_directory(DIRECTORY);
@@ -116,7 +118,12 @@ impl Recovery<'_> {
         Ok(())
     }
 
-    fn replay_segment(&mut self, mut info: SegmentInfo, is_last: bool) -> Result<(), StoreError> {
+    fn replay_segment(
+        &mut self,
+        mut info: SegmentInfo,
+        is_base: bool,
+        is_last: bool,
+    ) -> Result<(), StoreError> {
         let checkpoint_count = self.get_checkpoint_count();
         let is_behind = info.indexes.start < checkpoint_count;
         if is_behind && info.indexes.end <= checkpoint_count {
@@ -139,7 +146,7 @@ impl Recovery<'_> {
         self.catalog.damaged_indexes.extend(&replay.damaged_indexes);
         self.chain = Some(replay.chain);
 
-        let has_state = segment::read_state(&file)?.is_some();
+        let has_state = is_base || segment::read_state(&file)?.is_some();
         if info.indexes.is_empty() && !has_state {
             // Sealing it could replace an equally named segment that has the only chain state.
             return self.quarantine_file(file.get_path(), is_active);
