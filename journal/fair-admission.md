@@ -36,6 +36,9 @@ Simulator: a flood of 200,000 entries, downlinks for 8,000 a second, and an hone
 **Wrong guess:** that the order of admission suffices. The rule that admits one batch every 0.75 s, so that a stalled camp cannot stop a truck, alone exceeded those
 downlinks. It now applies neither to heavy writers, nor while the hubs hold a window of unconfirmed entries.
 
+**Second wrong guess:** that one usage count also identifies fresh writes. Devices that had just written 100,000 entries stayed heavy for minutes, and their single writes then waited
+behind five trucks: 10.8 s at p99. A second count with a limit of 512 entries now decides that.
+
 ## What remains
 
 A flood still delays every confirmation by one window and one batch, and uses the capacity that is idle, until its key is removed. No node can refuse it: its entries

@@ -105,6 +105,14 @@ pub(crate) struct AdmissionQueue {
     admitted_at: Duration,
     /// When each member's usage has decayed to zero.
     usage_ends: BTreeMap<PublicKey, Duration>,
+    /// The same with a limit of twice [`MAX_FRESH_USAGE`], so that single writes are fresh again soon after a backlog.
+    burst_ends: BTreeMap<PublicKey, Duration>,
+}
+
+/// The usage that decays to zero at `end`.
+fn compute_usage(now: Duration, end: Option<&Duration>) -> u64 {
+    let remaining = end.map_or(Duration::ZERO, |end| end.saturating_sub(now));
+    (remaining.as_millis() / USAGE_DECAY_INTERVAL.as_millis()) as u64
 }
 
 impl AdmissionQueue {
@@ -112,9 +120,14 @@ impl AdmissionQueue {
     pub fn record_stored(&mut self, now: Duration, runs: &[Run]) {
         for Run { header, slice, .. } in runs {
             let usage = slice.entries.len() + slice.entries.byte_count() / BYTES_PER_USAGE_UNIT;
-            let end = self.usage_ends.entry(header.writer).or_default();
-            *end = (now.max(*end) + USAGE_DECAY_INTERVAL * usage as u32)
-                .min(now + USAGE_DECAY_INTERVAL * MAX_USAGE);
+            for (ends, max_usage) in [
+                (&mut self.usage_ends, MAX_USAGE),
+                (&mut self.burst_ends, 2 * MAX_FRESH_USAGE as u32),
+            ] {
+                let end = ends.entry(header.writer).or_default();
+                *end = (now.max(*end) + USAGE_DECAY_INTERVAL * usage as u32)
+                    .min(now + USAGE_DECAY_INTERVAL * max_usage);
+            }
         }
     }
 
@@ -125,10 +138,7 @@ impl AdmissionQueue {
         writers: impl IntoIterator<Item = &'a PublicKey>,
     ) -> u64 {
         let ends = (writers.into_iter()).filter_map(|writer| self.usage_ends.get(writer));
-        let remaining = ends
-            .max()
-            .map_or(Duration::ZERO, |end| end.saturating_sub(now));
-        (remaining.as_millis() / USAGE_DECAY_INTERVAL.as_millis()) as u64
+        compute_usage(now, ends.max())
     }
 
     /// Returns whether each run of a batch from `link` may be stored now.
@@ -145,7 +155,8 @@ impl AdmissionQueue {
         }
         let is_fresh = |run: &RunInfo| {
             let writer = &run.header.writer;
-            self.get_usage(now, [writer]) + entry_counts[writer] <= MAX_FRESH_USAGE
+            compute_usage(now, self.burst_ends.get(writer)) + entry_counts[writer]
+                <= MAX_FRESH_USAGE
                 && (self.links.get(&link)).is_none_or(|queue| !queue.logs.contains(&run.log))
         };
         let flags = Vec::from_iter(directory.iter().map(is_fresh));

@@ -104,3 +104,17 @@ fn a_heavy_writer_is_admitted_last_and_cannot_overflow_the_queue() {
     assert_eq!(Vec::from_iter(links), [LinkId(3), LinkId(2)]);
     assert!(queue.pop_message(NOW, Load::default).is_some());
 }
+
+#[test]
+fn a_single_write_is_fresh_again_within_seconds_of_its_writers_backlog() {
+    let (mut queue, full) = (AdmissionQueue::default(), create_load(WINDOW_ENTRIES, 0));
+    let run = append_run(&mut open_log(&create_graph(), STOLEN, 0), &[], &[]);
+    (0..MAX_USAGE).for_each(|_| queue.record_stored(NOW, std::slice::from_ref(&run)));
+    for (seconds, expected) in [(1, false), (3, true)] {
+        let now = Duration::from_secs(seconds);
+        assert_eq!(
+            queue.select_admitted_runs(now, LINK, &[RunInfo::from(&run)], &full),
+            [expected]
+        );
+    }
+}
