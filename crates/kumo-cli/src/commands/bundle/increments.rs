@@ -12,6 +12,9 @@ use tokio_util::io::ReaderStream;
 use super::{BUFFER_BYTES, download_bundle};
 use crate::client::Client;
 
+/// Overlapping exports would give two bundles one number.
+const LOCK_FILE_NAME: &str = ".lock";
+
 /// One bundle of the directory, as its file name describes it.
 struct Increment {
     /// Its index in the series.
@@ -60,6 +63,10 @@ fn list_increments(directory: &Path) -> Result<Vec<Increment>> {
 
 /// Adds a bundle with the data that `directory` lacks. Returns its path and its size.
 pub(super) async fn export_increment(client: &Client, directory: &Path) -> Result<(PathBuf, u64)> {
+    let lock_file = std::fs::File::create(directory.join(LOCK_FILE_NAME))?;
+    lock_file
+        .try_lock()
+        .context("cannot lock the directory; another export may be running")?;
     let increments = list_increments(directory)?;
     let previous = increments.last();
     let file = download_bundle(
@@ -70,8 +77,12 @@ pub(super) async fn export_increment(client: &Client, directory: &Path) -> Resul
     .await?;
     let checkpoints =
         Node::find_bundle_checkpoints(tokio::fs::File::from_std(file.reopen()?)).await?;
-    let [(_, first_hash), (last_index, last_hash)] =
+    let [(first_index, first_hash), (last_index, last_hash)] =
         checkpoints.context("the node stores no checkpoint yet; export to a file instead")?;
+    ensure!(
+        previous.is_some() || first_index == 0,
+        "the node lacks the checkpoints before {first_index}, so this backup could not be restored; export on a hub"
+    );
     if let Some(previous) = previous {
         ensure!(
             first_hash.to_string() == previous.last_hash,

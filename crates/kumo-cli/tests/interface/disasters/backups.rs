@@ -415,5 +415,24 @@ fn an_incremental_backup_has_only_new_data_and_restores_all_of_it() {
         confirm_write(&hub, build_receive("north", "rice", 2));
         hub.assert_command_fails(&export, b"", "has another chain");
     }
+    fs::remove_file(directory.join(".lock")).unwrap();
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 4);
+}
+
+#[test]
+fn an_incremental_backup_refuses_a_pruned_start_and_an_overlapping_export() {
+    let hub = TestNode::start_founder();
+    hub.write_until_snapshot();
+    let tablet = hub.start_member("tablet", &["writer"]);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    let directory = hub.get_path("backup");
+    fs::create_dir(&directory).unwrap();
+    let export = ["bundle", "export", directory.to_str().unwrap()];
+    tablet.assert_command_fails(&export, b"", "could not be restored");
+
+    let lock_file = fs::File::create(directory.join(".lock")).unwrap();
+    lock_file.lock().unwrap();
+    hub.assert_command_fails(&export, b"", "another export");
+    lock_file.unlock().unwrap();
+    hub.run_json(&export);
 }
