@@ -74,3 +74,22 @@ fn override_takes_no_reservation_of_an_unprotected_item() {
         "insufficient_stock",
     );
 }
+
+#[test]
+#[should_panic(expected = "one unit has two spenders")]
+fn known_issue_an_offline_owner_and_its_successor_take_the_same_unit() {
+    let mut view = protect_rice(1);
+    let issue = build_stock("issue", json!({"quantity": 1, "completed": true}));
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "bo"}),
+    );
+    let offline_issue = view.write_offline("bo", issue.clone());
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
+    );
+    view.write("ana", issue);
+    view.merge(&offline_issue);
+    assert_eq!(view.get_state("north").0, 0, "one unit has two spenders");
+}
