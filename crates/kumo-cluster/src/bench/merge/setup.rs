@@ -25,6 +25,9 @@ const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
 
 /// The fleet's clocks advance this often while it writes.
 const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
+/// The age of the initial stock at the fleet's first write. Otherwise every row would have been counted in the same
+/// minutes as the first batches, whose inflows those counts might include.
+const SETUP_AGE_SECONDS: f64 = 3600.0;
 
 type OpenLines = fn(&dyn Workload, &str) -> io::Result<OperationLines>;
 
@@ -57,6 +60,9 @@ impl Benchmark {
         print_step("writing the initial stock");
         self.saved
             .write_confirmed(admin, self.workload.open_setup()?)
+            .await?;
+        self.clocks
+            .advance_nodes(cluster, cluster.list_hubs(), SETUP_AGE_SECONDS)
             .await?;
         self.write_fleet_work(|workload, name| workload.open_earlier(name))
             .await?;
