@@ -53,7 +53,7 @@ These are limits of the design, so the model does not generate them, or does not
 - A second report that equals the next trip of a reused shipment name
 - A false return, against an acceptance of rules 1 or 2 that lacks its source, or against a delivery that is an open conflict
 - A wrong decision whose opposite was lost
-- An `occurred_at` under a wrong clock or before a collected count, until the reconciler has checked it
+- [Late records](late-records.md) of the device that counted, and a theft that a late receipt hides from a count
 - Concurrent entries that rules 1 or 2 themselves confirm
 
 It has no lots, expiry, automatic escrow shares, decisions in batches, or waived entries that turn up later.

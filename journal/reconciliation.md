@@ -10,7 +10,7 @@ rules, and writes the difference as an operation. [Verified clocks](verified-clo
 
 - **Scan backwards, without an index.** A count's writer had seen everything before its `checkpoint_count`, so the scan ends
   there, or at the evidence of the logs that it has met. It reads at most 8 checkpoints in a test with 3 days of history, and
-  with 300. An index per row would make every entry pay for the few rows that need it.
+  with 300. An index per row would make every entry pay for the few rows that need it. The [posting index](posting-index.md) has since replaced the scan.
 - **One scan per merge.** Rows wait until none has had a flag for 5 s, for at most 2 minutes. A timer per row would scan
   repeatedly, and send changed rows while the truck still downloads.
 - **Find flagged rows from new entries.** An index of them in the view would cost snapshot bytes. The leader reads the rows that
@@ -48,6 +48,20 @@ has far more checkpoints to read, which was not measured.
 One run of the full merge benchmark, with 10.5 million entries on an overloaded machine, needed four scans of 22, 18, 15 and 7 s.
 Its busiest rows have more postings than the 2^20 that one scan keeps. Smaller records would save scans. The same run scanned
 for up to 27 s in vain during ordinary work, before rows with only other causes were left out.
+
+## Shelves in use cannot reach 2%
+
+Of the 729 flagged rows in 3,000, 537 have a movement that another tablet recorded within 10 minutes of the last count. The bound on
+the clocks' error explains the rest. Two executions have the same entries: a row has 100, A records an issue of 30, and B a count of 70
+a minute earlier. In one, the issue came first and the shelf has 70. In the other, 30 were lost, and it has 40.
+
+| Option | Flagged, at 8 movements a day | Wrong without a flag |
+| --- | --- | --- |
+| **Flag every ambiguous row** | 24.3% | 0 |
+| The same with exact clocks | 17.9% | 0 |
+| Exact clocks, and choose the order that leaves the count no variance | 2.3% | 2 of 3,000, and 12 at 40 movements |
+
+The last two lines are counted from the model's work, and were not built. The third would miss the goal too, and hide real losses.
 
 ## Wrong guesses
 

@@ -44,4 +44,4 @@ reads one and the shared one. These are the ranges of three requests to a develo
 | First page of all sites' report | Not measured | 1.5 to 1.9 s |
 | Index | 13.4 MB | 11.7 MB |
 
-All of these still grow with history. Storing each site's balances at segment boundaries would let a replay start there.
+All of these still grow with history. The [posting index](posting-index.md) has replaced this index and the inexact replay.

@@ -25,6 +25,9 @@ impl Reason {
     /// The operation may be a retry of one that the view has forgotten, and its application does not
     /// [tolerate](Application::tolerates_duplicate) that.
     pub const RETRY_UNDECIDABLE: Self = Self::from_parts(9, "retry_undecidable");
+    /// Both [`WRITER_REVOKED`](Self::WRITER_REVOKED), whose name it has, and [`DUPLICATE`](Self::DUPLICATE), which the
+    /// application is told. Such an entry is no conflict.
+    pub const REVOKED_DUPLICATE: Self = Self::from_parts(10, Self::WRITER_REVOKED.name);
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
 
@@ -118,6 +121,7 @@ impl OutcomeCode {
             Reason::TOO_LARGE,
             Reason::WAIVED,
             Reason::RETRY_UNDECIDABLE,
+            Reason::REVOKED_DUPLICATE,
         ];
         let mut reasons = built_in.iter().chain(application.reasons());
         let reason = reasons.find(|reason| reason.code == self.0).copied();

@@ -258,8 +258,9 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
 fn searches_continue_into_unconfirmed_entries() {
     let mut hub = TestNode::start_founder();
     let device = hub.start_member("tablet", &["writer"]);
-    device.write_confirmed(&[
-        json!({"type": "stock.receive", "site": "a", "item": "rice", "lot": "L", "quantity": 5}),
+    // A device that writes before its first sample adds a `clock.verify`.
+    crate::reconciliation::wait_for_clock_sample(&device);
+    device.write_confirmed(&[ json!({"type": "stock.receive", "site": "a", "item": "rice", "lot": "L", "quantity": 5}),
         build_receive("a", "rice", 100),
         build_receive("a", "rice flour", 1),
         json!({"type": "handoff.offer", "handoff": "h", "from": "a", "to": "b", "item": "rice", "quantity": 10}),

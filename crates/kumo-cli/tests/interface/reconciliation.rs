@@ -1,5 +1,7 @@
 //! Counts and movements of separate tablets, which the leader orders by physical time.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -11,32 +13,40 @@ fn put_clock(node: &TestNode, body: Value) -> Response {
     send_request(node.build_request(Method::PUT, "/v1/clock").json(&body))
 }
 
-/// A hub, two tablets, and the shelves of their camp.
+pub fn wait_for_clock_sample(device: &TestNode) {
+    wait_until("the device has a sample", || {
+        put_clock(device, json!({"advance_seconds": 0})).expect_ok()["sample"].is_object()
+    });
+}
+
+/// A hub, its tablets, and the shelves of their camp.
 struct Camp {
     hub: TestNode,
-    tablets: [TestNode; 2],
+    tablets: Vec<TestNode>,
     shelves: Vec<u64>,
 }
 
 impl Camp {
     /// Stocks `row_count` shelves, and disconnects the tablets from the hub and from each other.
     fn start_offline(row_count: usize) -> Self {
+        Self::start_with_tablets(row_count, 2)
+    }
+
+    fn start_with_tablets(row_count: usize, tablet_count: usize) -> Self {
         let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "5"]);
         hub.start(&["--site", "hub"]);
         hub.wait_until_ready();
         let receipts = (0..row_count).map(|row| build_receive("camp", &format_item(row), 500));
         hub.write_confirmed(&Vec::from_iter(receipts));
-        let tablets = ["first", "second"].map(|name| {
-            let mut tablet = hub.start_member(name, &["writer"]);
-            wait_until("the tablet has a sample", || {
-                put_clock(&tablet, json!({"advance_seconds": 0})).expect_ok()["sample"].is_object()
-            });
+        let tablets = (0..tablet_count).map(|index| {
+            let mut tablet = hub.start_member(&format!("tablet-{index}"), &["writer"]);
+            wait_for_clock_sample(&tablet);
             tablet.disconnect();
             tablet
         });
         Self {
+            tablets: tablets.collect(),
             hub,
-            tablets,
             shelves: vec![500; row_count],
         }
     }
@@ -72,6 +82,43 @@ impl Camp {
 
     fn count_goods(&mut self, tablet: usize) {
         self.write_rows(tablet, |row, shelf| json!({"type": "stock.count", "site": "camp", "item": format_item(row), "counted": shelf}));
+    }
+
+    /// Saves 8 movements of each row between 8:00 and 18:00, and a stocktake of two hours. A tenth of the counts find a loss.
+    fn work_for_one_day(&mut self, stocktake_hour: i64, random: &mut ChaCha8Rng) {
+        let (mut tasks, counting_tablet, mut now) =
+            (Vec::new(), random.random_range(0..self.tablets.len()), 0);
+        for row in 0..self.shelves.len() {
+            tasks.push((60 * stocktake_hour + random.random_range(0..120), row, true));
+            tasks.extend([(); 8].map(|()| (random.random_range(8 * 60..18 * 60), row, false)));
+        }
+        tasks.sort_unstable();
+        for (minute, row, is_count) in tasks {
+            for node in self
+                .tablets
+                .iter()
+                .chain([&self.hub])
+                .filter(|_| minute > now)
+            {
+                put_clock(node, json!({"advance_seconds": 60 * (minute - now)})).expect_ok();
+            }
+            let quantity = if is_count {
+                random.random_bool(0.1).into()
+            } else {
+                random.random_range(1..=10)
+            };
+            (now, self.shelves[row]) = (minute, self.shelves[row] - quantity);
+            match is_count {
+                true => self.tablets[counting_tablet].write(crate::corrections::build_count(
+                    "camp",
+                    &format_item(row),
+                    self.shelves[row],
+                )),
+                false => self.tablets[random.random_range(0..self.tablets.len())]
+                    .write(build_issue("camp", &format_item(row), quantity)),
+            };
+        }
+        self.advance_hours(24 - now / 60);
     }
 
     fn count_entries(&self, operation_type: &str) -> usize {
@@ -242,4 +289,42 @@ fn a_count_records_the_last_count_that_it_saw_and_can_be_sent_again() {
     assert_eq!(counts[1]["observed_count_id"], "1");
     node.write_confirmed(&counts);
     assert_eq!(node.get_items("/v1/stock")[0]["needs_recount"], true);
+}
+
+#[test]
+#[ignore = "prints the figures of real processes for docs/reconciliation.md"]
+fn four_days_on_separate_tablets_leave_no_row_wrong_and_unflagged() {
+    for stocktake_hour in [18, 12] {
+        let (mut camp, mut random) = (
+            Camp::start_with_tablets(300, 4),
+            ChaCha8Rng::seed_from_u64(1),
+        );
+        (0..4).for_each(|_| camp.work_for_one_day(stocktake_hour, &mut random));
+        camp.tablets
+            .iter_mut()
+            .for_each(|tablet| tablet.reconnect(&camp.hub));
+        let mut last_rows = Value::Null;
+        wait_until("the rows no longer change", || {
+            std::thread::sleep(3 * kumo_ledger::reconcile::DEBOUNCE_INTERVAL);
+            std::mem::replace(
+                &mut last_rows,
+                camp.hub.get_items("/v1/stock?view=confirmed&limit=1000"),
+            ) == last_rows
+        });
+        let (mut right_count, mut flagged_count) = (0, 0);
+        for (row, shelf) in last_rows.as_array().unwrap().iter().zip(&camp.shelves) {
+            let (is_right, is_flagged) = (row["quantity"] == *shelf, row["needs_recount"] == true);
+            assert!(
+                is_right || is_flagged,
+                "{row} differs from its shelf, {shelf}"
+            );
+            (right_count, flagged_count) = (
+                right_count + u32::from(is_right),
+                flagged_count + u32::from(is_flagged),
+            );
+        }
+        println!(
+            "stocktake at {stocktake_hour}:00: {right_count} of 300 rows are right, and {flagged_count} flagged"
+        );
+    }
 }

@@ -12,7 +12,7 @@ use super::replay_rows::{LOG_TABLE, ROW_HISTORY_TABLE, ReplayRows};
 use super::run::{RunWriter, convert_io_error};
 use crate::operation::{Action, MovementKind, Operation, visit_operations};
 use crate::rows::{StockKey, Table};
-use crate::{Ledger, RULES_VERSION};
+use crate::{Ledger, RULES_VERSION, tag};
 
 /// History is read in steps of this many entries.
 const STEP_ENTRY_COUNT: u64 = 8192;
@@ -133,6 +133,13 @@ impl Batch {
         keys: &Range<Vec<u8>>,
         rows: &mut ReplayRows<'_>,
     ) -> bool {
+        match bytes.first() {
+            Some(tag::TASK_CREATE..=tag::TASK_HANDOFF) => return false,
+            Some(
+                tag::STOCK_RECEIVE..=tag::STOCK_ADJUST | tag::HANDOFF_OFFER..=tag::HANDOFF_CANCEL,
+            ) if !is_rejected && rows.selects_all_rows() => return true,
+            _ => {}
+        }
         let (key, mut is_relevant) = (&mut self.key, false);
         // A malformed entry changes no row.
         let result = visit_operations(bytes, |operation| {

@@ -9,7 +9,8 @@ use foldhash::HashMap;
 use kumo_clock::ClockEvidence;
 use kumo_log::{EntryId, PublicKey, codec};
 use kumo_view::{
-    Application, Conflict, Context, OrderedEntry, OrderedHistory, Transaction, ViewError, Writer,
+    Application, Conflict, Context, OrderedEntry, OrderedHistory, Reason, Transaction, ViewError,
+    Writer,
 };
 
 use super::batch::{Batch, encode_log_key};
@@ -17,6 +18,7 @@ use super::merge::PostingWriter;
 use super::replay_rows::ReplayRows;
 use super::run::{Run, RunWriter, convert_io_error};
 use super::{Header, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key};
+use crate::operation::{Action, Operation, visit_operations};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
 
@@ -26,14 +28,15 @@ pub(super) struct Replay<'a> {
     pub rows: ReplayRows<'a>,
     /// The header of the current entry's postings.
     pub header: Header,
-    /// The number of each item key.
-    items: HashMap<Box<[u8]>, u32>,
-    /// Each posting's item, header, and range in `bodies`.
+
+    /// Each posting's row, header, and range in `bodies`.
     postings: Vec<(u32, Header, Range<usize>)>,
     bodies: Vec<u8>,
     /// The current operation's losses that no posting has taken, by stock key.
     pub losses: HashMap<Vec<u8>, i64>,
     pub key_buffer: Vec<u8>,
+    /// A buffer for the current entry's operations.
+    operations: Vec<Operation<'a>>,
     sources: Vec<(u64, Source)>,
     timestamps_ms: OnceCell<HashMap<EntryId, i64>>,
 }
@@ -54,11 +57,12 @@ impl<'a> Replay<'a> {
             batch,
             rows,
             header: Header::default(),
-            items: HashMap::default(),
+
             postings: Vec::new(),
             bodies: Vec::new(),
             losses: HashMap::default(),
             key_buffer: Vec::new(),
+            operations: Vec::new(),
             sources: Vec::new(),
             timestamps_ms: OnceCell::new(),
         }
@@ -127,7 +131,7 @@ impl<'a> Replay<'a> {
 
     fn replay_entry(
         &mut self,
-        entry: OrderedEntry<'_>,
+        entry: OrderedEntry<'a>,
         context: &Context<'_>,
     ) -> Result<(), ViewError> {
         self.rows.is_rejected_by_writer = entry.outcome.is_applied() && !entry.is_applied_by_writer;
@@ -135,13 +139,21 @@ impl<'a> Replay<'a> {
         if self.rows.has_earlier_rules {
             return self.add_earlier_postings(&entry, context);
         }
-        let operations = crate::operation::decode_operations(entry.operation).unwrap_or_default();
+        let mut operations = std::mem::take(&mut self.operations);
+        operations.clear();
+        if visit_operations(entry.operation, |operation| {
+            operations.push(operation.clone())
+        })
+        .is_err()
+        {
+            return Ok(());
+        }
         let (conflict_rows, mut effects) = (self.copy_conflict_rows(&operations), Vec::new());
         if entry.outcome.is_applied() {
             let mut executor = Executor::new(entry.operation, context, &mut self.rows);
             let has_only_movements = operations
                 .iter()
-                .all(|operation| matches!(operation.action, crate::operation::Action::Move(_)));
+                .all(|operation| matches!(operation.action, Action::Move(_)));
             executor.effects = (!has_only_movements).then_some(&mut effects);
             // A check may fail on a row that the replay does not keep.
             let _ = executor.apply_entry();
@@ -154,13 +166,17 @@ impl<'a> Replay<'a> {
                 is_conflict,
             },
             &operations,
-        )
+        )?;
+        self.operations = operations;
+        Ok(())
     }
 
     /// Does what the view does if `entry` is rejected. Returns whether it is a conflict.
     fn record_rejection(&mut self, entry: &OrderedEntry<'_>, context: &Context<'_>) -> bool {
-        let Some(reason) = entry.outcome.reason() else {
-            return false;
+        let reason = match entry.outcome.reason() {
+            None => return false,
+            Some(Reason::REVOKED_DUPLICATE) => Reason::DUPLICATE,
+            Some(reason) => reason,
         };
         if !entry.is_applied_by_writer {
             Ledger.record_expected_rejection(entry.operation, reason, context, &mut self.rows);
@@ -243,41 +259,27 @@ impl<'a> Replay<'a> {
     }
 
     pub fn push_posting(&mut self, stock_key: &[u8], posting: &Posting<'_>) {
-        let (item_key, next_item, start) = (
-            get_item_key(stock_key),
-            self.items.len() as u32,
-            self.bodies.len(),
-        );
-        let item = self
-            .items
-            .get(item_key)
-            .copied()
-            .unwrap_or_else(|| *self.items.entry(item_key.into()).or_insert(next_item));
+        let (row, start) = (self.rows.insert_key(stock_key), self.bodies.len());
         postcard::to_extend(posting, &mut self.bodies).expect("a vector accepts every write");
         self.postings
-            .push((item, self.header, start..self.bodies.len()));
+            .push((row, self.header, start..self.bodies.len()));
     }
 
     pub fn write_records(mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
-        let mut items = Vec::from_iter(self.items);
-        items.sort_unstable();
-        let mut ranks = vec![0; items.len()];
-        (0_u32..)
-            .zip(&items)
-            .for_each(|(rank, (_, item))| ranks[*item as usize] = rank);
+        let ranks = self.rows.rank_items();
         let mut order = Vec::from_iter(
             self.postings
                 .iter()
-                .map(|(item, ..)| ranks[*item as usize])
+                .map(|&(row, ..)| ranks[row as usize])
                 .zip(0_u32..),
         );
         order.sort_unstable();
         let (mut posting_writer, mut key) =
             (PostingWriter::default(), vec![Section::Postings as u8]);
-        for (rank, index) in order {
-            let (_, header, range) = &self.postings[index as usize];
+        for (_, index) in order {
+            let (row, header, range) = &self.postings[index as usize];
             key.truncate(1);
-            key.extend_from_slice(&items[rank as usize].0);
+            key.extend_from_slice(get_item_key(self.rows.get_key(*row)));
             posting_writer.push_posting(writer, &key, *header, &self.bodies[range.clone()])?;
         }
         posting_writer.finish_item(writer)?;

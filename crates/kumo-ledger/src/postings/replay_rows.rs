@@ -1,12 +1,13 @@
 //! The rows that one batch reads and writes. They are a copy of those of the view on which postings depend.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
-use std::rc::Rc;
 
-use foldhash::HashMap;
+use hashbrown::HashTable;
 use kumo_log::{DecodeError, EntryId, codec};
 use kumo_view::{Rows, Slot, Transaction, ViewError};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Section;
 use super::batch::is_site_selected;
@@ -38,10 +39,11 @@ impl RowHistory {
     }
 }
 
+/// Its bytes are inline, because cache misses dominate the time of a replay.
 #[derive(Default)]
 struct Row {
-    key: Rc<[u8]>,
-    value: Option<Vec<u8>>,
+    key: SmallVec<[u8; 48]>,
+    value: Option<SmallVec<[u8; 32]>>,
     is_loaded: bool,
     is_changed: bool,
 }
@@ -51,9 +53,11 @@ pub(super) struct ReplayRows<'a> {
     selected_keys: &'a Range<Vec<u8>>,
     pub has_earlier_rules: bool,
     rows: Vec<Row>,
-    indexes: HashMap<Rc<[u8]>, u32>,
-    /// The indexes of the prefetched rows, by ascending key.
-    sorted_indexes: Vec<u32>,
+    /// The hash and the index of each row.
+    indexes: HashTable<(u32, u32)>,
+    hasher: foldhash::fast::RandomState,
+    /// The first bytes of the key and the index of each prefetched row, by ascending key.
+    sorted_indexes: Vec<([u64; 4], u32)>,
     /// The row of each slot of the current entry.
     pub slots: Vec<u32>,
     pub is_rejected_by_writer: bool,
@@ -71,7 +75,8 @@ impl<'a> ReplayRows<'a> {
                 is_loaded: true,
                 ..Row::default()
             }],
-            indexes: HashMap::default(),
+            indexes: HashTable::new(),
+            hasher: Default::default(),
             sorted_indexes: Vec::new(),
             slots: Vec::new(),
             is_rejected_by_writer: false,
@@ -84,17 +89,41 @@ impl<'a> ReplayRows<'a> {
         if self.is_ignored(key) {
             return IGNORED_ROW as u32;
         }
-        self.indexes.get(key).copied().unwrap_or_else(|| {
-            let (key, index) = (Rc::<[u8]>::from(key), self.rows.len() as u32);
-            self.indexes.insert(key.clone(), index);
-            self.rows.push(Row {
-                key,
-                value: None,
-                is_loaded: false,
-                is_changed: false,
+        let (hash, rows) = (self.hasher.hash_one(key) as u32, &mut self.rows);
+        let widen_hash = |&(hash, _): &(u32, u32)| u64::from(hash) << u32::BITS | u64::from(hash);
+        let is_match =
+            |&(other, index): &(u32, u32)| other == hash && *rows[index as usize].key == *key;
+        let entry = self
+            .indexes
+            .entry(widen_hash(&(hash, 0)), is_match, widen_hash);
+        let entry = entry.or_insert_with(|| {
+            rows.push(Row {
+                key: SmallVec::from_slice(key),
+                ..Row::default()
             });
-            index
-        })
+            (hash, rows.len() as u32 - 1)
+        });
+        entry.get().1
+    }
+
+    pub fn get_key(&self, index: u32) -> &[u8] {
+        &self.rows[index as usize].key
+    }
+
+    /// Returns a number for each row, which orders stock rows by their item keys.
+    pub fn rank_items(&mut self) -> Vec<u32> {
+        self.sort_indexes();
+        let (mut ranks, mut rank, mut last_key) = (vec![0; self.rows.len()], 0, &[][..]);
+        for &(_, index) in &self.sorted_indexes {
+            let item_key = super::get_item_key(self.get_key(index));
+            rank += u32::from(std::mem::replace(&mut last_key, item_key) != item_key);
+            ranks[index as usize] = rank;
+        }
+        ranks
+    }
+
+    pub fn selects_all_rows(&self) -> bool {
+        self.selected_keys.start.len() == 1 && self.selected_keys.end.get(1) == Some(&0xff)
     }
 
     /// The outcomes are known, so a table that only checks read is not needed.
@@ -121,14 +150,15 @@ impl<'a> ReplayRows<'a> {
     }
 
     pub fn is_selected(&self, stock_key: &[u8]) -> bool {
-        *self.selected_keys.start <= *stock_key && *stock_key < *self.selected_keys.end
+        self.selects_all_rows()
+            || (*self.selected_keys.start <= *stock_key && *stock_key < *self.selected_keys.end)
     }
 
     /// Reads the inserted rows in one pass over the runs.
     pub fn prefetch_rows(&mut self) {
         self.sort_indexes();
         for offset in 0..self.sorted_indexes.len() {
-            self.load_row(self.sorted_indexes[offset] as usize);
+            self.load_row(self.sorted_indexes[offset].1 as usize);
         }
     }
 
@@ -138,7 +168,7 @@ impl<'a> ReplayRows<'a> {
         for row in self
             .sorted_indexes
             .iter()
-            .map(|&index| &self.rows[index as usize])
+            .map(|&(_, index)| &self.rows[index as usize])
             .filter(|row| row.is_changed)
         {
             key.truncate(1);
@@ -179,17 +209,26 @@ impl<'a> ReplayRows<'a> {
     }
 
     fn sort_indexes(&mut self) {
-        self.sorted_indexes
-            .extend(self.sorted_indexes.len() as u32..self.rows.len() as u32);
-        self.sorted_indexes
-            .sort_by_key(|&index| &*self.rows[index as usize].key);
+        let rows = &self.rows;
+        for (index, row) in rows.iter().enumerate().skip(self.sorted_indexes.len()) {
+            let (mut prefix, length) = ([[0; 8]; 4], row.key.len().min(size_of::<[u64; 4]>()));
+            prefix.as_flattened_mut()[..length].copy_from_slice(&row.key[..length]);
+            self.sorted_indexes
+                .push((prefix.map(u64::from_be_bytes), index as u32));
+        }
+        self.sorted_indexes.sort_by(|first, second| {
+            first
+                .0
+                .cmp(&second.0)
+                .then_with(|| rows[first.1 as usize].key.cmp(&rows[second.1 as usize].key))
+        });
     }
 
     fn load_row(&mut self, index: usize) {
         let row = &mut self.rows[index];
         if !std::mem::replace(&mut row.is_loaded, true) {
             match self.base.get(&row.key) {
-                Ok(value) => row.value = value,
+                Ok(value) => row.value = value.as_deref().map(SmallVec::from_slice),
                 Err(error) => self.failure = Some(error),
             }
             self.remove_other_sites(index);
@@ -198,10 +237,11 @@ impl<'a> ReplayRows<'a> {
 
     /// Removes the transit lines of the sites that are not selected, because the entries that close them are skipped.
     fn remove_other_sites(&mut self, index: usize) {
+        if self.has_earlier_rules || self.selects_all_rows() {
+            return;
+        }
         let row = &mut self.rows[index];
-        if !self.has_earlier_rules
-            && self.selected_keys.start.len() > 1
-            && [Table::Transit as u8, Table::RejectedDispatch as u8].contains(&row.key[0])
+        if [Table::Transit as u8, Table::RejectedDispatch as u8].contains(&row.key[0])
             && let Some(Ok(mut transit)) = row.value.as_deref().map(TransitRow::decode)
         {
             transit.lines.retain(|line| {
@@ -209,7 +249,8 @@ impl<'a> ReplayRows<'a> {
                     .iter()
                     .any(|site| is_site_selected(self.selected_keys, site))
             });
-            row.value = (!transit.lines.is_empty()).then(|| transit.encode().to_vec());
+            row.value =
+                (!transit.lines.is_empty()).then(|| SmallVec::from_slice(&transit.encode()));
         }
     }
 
@@ -218,10 +259,7 @@ impl<'a> ReplayRows<'a> {
         if index != IGNORED_ROW {
             let row = &mut self.rows[index];
             (row.is_loaded, row.is_changed) = (true, true);
-            match value {
-                Some(value) => value.clone_into(row.value.get_or_insert_default()),
-                None => row.value = None,
-            }
+            row.value = value.map(SmallVec::from_slice);
             self.remove_other_sites(index);
         }
     }

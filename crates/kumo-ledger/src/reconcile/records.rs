@@ -108,10 +108,12 @@ impl RowRecords {
             posting.outcome.decode(&Ledger),
             posting.flags,
         );
-        // A removed writer's duplicate has the reason `writer_revoked`.
+        // A removed writer's retry of a request of earlier rules is not marked as a duplicate.
         self.has_duplicate |= matches!(
             outcome,
-            Outcome::Rejected(Reason::DUPLICATE | Reason::WRITER_REVOKED)
+            Outcome::Rejected(
+                Reason::DUPLICATE | Reason::REVOKED_DUPLICATE | Reason::WRITER_REVOKED
+            )
         );
         self.has_duplicate |=
             flags.contains(PostingFlags::MAY_BE_REPEATED) && !outcome.is_applied();

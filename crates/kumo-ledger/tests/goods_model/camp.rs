@@ -1,5 +1,6 @@
 //! How many rows are right, and how many flagged, after honest clerks have worked on separate tablets for days.
 
+use kumo_ledger::MAX_RECORDING_DELAY_SECONDS;
 use rand::RngExt;
 use serde_json::json;
 
@@ -27,9 +28,50 @@ struct Accuracy {
     right_count: usize,
     flagged_count: usize,
     conflict_count: usize,
+    /// The rows with a movement that another tablet recorded within the recording delay of their last count. Exact
+    /// clocks could not order those either.
+    ambiguous_count: usize,
+    /// Those of them whose count found a loss. No order explains its variance.
+    ambiguous_loss_count: usize,
+    /// Those whose loss equals such a movement that followed. A choice of the order without a variance would hide it.
+    masked_loss_count: usize,
+}
+
+/// One saved operation. For a count, `delta` is the loss that it found.
+struct Work {
+    row: usize,
+    tablet: usize,
+    is_count: bool,
+    delta: i64,
+    recorded_at_ms: i64,
 }
 
 impl Accuracy {
+    fn add_ambiguous_rows(&mut self, history: &[Work]) {
+        for row in 0..ROW_COUNT {
+            let index = history
+                .iter()
+                .rposition(|work| work.row == row && work.is_count)
+                .unwrap();
+            let count = &history[index];
+            let is_close = |work: &&Work| {
+                work.row == row
+                    && work.tablet != count.tablet
+                    && work.recorded_at_ms.abs_diff(count.recorded_at_ms)
+                        <= 1000 * MAX_RECORDING_DELAY_SECONDS
+            };
+            let is_ambiguous = history.iter().any(|work| is_close(&work));
+            self.ambiguous_count += usize::from(is_ambiguous);
+            self.ambiguous_loss_count += usize::from(is_ambiguous && count.delta != 0);
+            self.masked_loss_count += usize::from(
+                history[index..]
+                    .iter()
+                    .filter(is_close)
+                    .any(|work| work.delta == count.delta),
+            );
+        }
+    }
+
     fn add_rows(&mut self, fleet: &Fleet, shelves: &[i64]) {
         self.conflict_count += list_conflicts(fleet.confirmed_view()).len();
         for (index, &shelf) in shelves.iter().enumerate() {
@@ -88,8 +130,9 @@ fn measure_accuracy(routine: Routine, camp_count: u64) -> [Accuracy; 2] {
             fleet.synchronize_with_hub(node);
         }
         fleet.start_period();
+        let mut history = Vec::new();
         for (time_ms, row, tablet, is_count) in plan_work(&mut fleet, routine) {
-            let quantity = fleet.random.random_range(1..=10);
+            let (quantity, old_shelf) = (fleet.random.random_range(1..=10), shelves[row]);
             let mut operation = if is_count {
                 shelves[row] -= i64::from(fleet.random.random_bool(0.1));
                 json!({"type": "stock.count", "counted": shelves[row]})
@@ -103,6 +146,13 @@ fn measure_accuracy(routine: Routine, camp_count: u64) -> [Accuracy; 2] {
             (operation["site"], operation["item"], fleet.now_ms) =
                 (json!("camp"), json!(format!("item-{row}")), time_ms);
             let delay_ms = fleet.random.random_range(0..2 * MINUTE_MS);
+            history.push(Work {
+                row,
+                tablet,
+                is_count,
+                delta: shelves[row] - old_shelf,
+                recorded_at_ms: time_ms + delay_ms,
+            });
             fleet
                 .write_request(HUB_COUNT + tablet, &operation, Precheck::On, None, delay_ms)
                 .unwrap();
@@ -112,6 +162,7 @@ fn measure_accuracy(routine: Routine, camp_count: u64) -> [Accuracy; 2] {
         accuracies[0].add_rows(&fleet, &shelves);
         fleet.reconcile_until_idle().unwrap();
         accuracies[1].add_rows(&fleet, &shelves);
+        accuracies[1].add_ambiguous_rows(&history);
     }
     println!("{routine:?}: {accuracies:?}");
     accuracies

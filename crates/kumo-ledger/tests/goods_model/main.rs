@@ -83,6 +83,11 @@ fn no_row_is_wrong_and_unflagged() {
 }
 
 #[test]
+fn the_postings_of_a_removed_writers_repeated_dispatch_add_up_to_the_balances() {
+    check_seeds([7_009_391, 7_012_399, 7_015_042].into_iter());
+}
+
+#[test]
 #[ignore = "runs the seeds in KUMO_SEEDS, such as 1000..51000"]
 fn no_row_is_wrong_and_unflagged_in_the_given_seeds() {
     let text =

@@ -312,9 +312,10 @@ impl Checker {
         if !(view.chain().membership().get_roles(&revocation.writer)).contains(Role::Writer) {
             for &(id, outcome) in &self.confirmed {
                 if revocation.is_earlier_entry(id)
-                    && outcome.reason() == Some(Reason::WRITER_REVOKED)
+                    && let Some(reason @ (Reason::WRITER_REVOKED | Reason::REVOKED_DUPLICATE)) =
+                        outcome.reason()
                 {
-                    model.replay.insert_rejection(id, Reason::WRITER_REVOKED);
+                    model.replay.insert_rejection(id, reason);
                 }
             }
         }

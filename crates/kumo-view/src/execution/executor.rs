@@ -189,7 +189,9 @@ impl Executor {
             ..*context
         };
         let duplicate = (attempt == Some(Attempt::Duplicate)).then_some(Reason::DUPLICATE);
-        let outcome = match (is_revoked.then_some(Reason::WRITER_REVOKED))
+        let revoked_reason =
+            duplicate.map_or(Reason::WRITER_REVOKED, |_| Reason::REVOKED_DUPLICATE);
+        let outcome = match (is_revoked.then_some(revoked_reason))
             .or(rejection)
             .or(attempt.and_then(|attempt| attempt.find_rejection(application, bytes, context)))
         {

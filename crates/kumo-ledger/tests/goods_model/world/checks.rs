@@ -165,7 +165,11 @@ impl World {
             keys.extend((!is_counted).then_some(key));
         }
         // Until a delivery is posted, nothing contradicts a false report about it.
-        for truck in &self.trucks {
+        let has_false_receipt = self
+            .records
+            .iter()
+            .any(|record| record.kind == RecordKind::FalseReceipt);
+        for truck in self.trucks.iter().filter(|_| has_false_receipt) {
             if truck
                 .delivery
                 .is_some_and(|(_, record)| is_excused(&&self.records[record]))

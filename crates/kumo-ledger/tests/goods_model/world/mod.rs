@@ -95,6 +95,8 @@ const FEATURE_PROBABILITIES: [(Feature, f64); 26] = [
 struct Record {
     operation: Value,
     kind: RecordKind,
+    /// The node of its first attempt.
+    node: usize,
     /// The rows whose balance it changes.
     keys: Vec<RowKey>,
     /// When the work was done.

@@ -81,6 +81,7 @@ impl World {
         Record {
             operation: build_batch(draft.operations.clone()),
             kind,
+            node: draft.node,
             keys: draft.keys.clone(),
             time_ms: self.fleet.now_ms,
             is_late: false,
@@ -213,6 +214,7 @@ impl World {
             .iter()
             .map(|deferred| &self.records[deferred.record]);
         if records.any(|record| record.keys.contains(&key))
+            && self.has_current_rules(node)
             && read_row(self.fleet.read_view(node), key.0, key.1).balance == self.shelves[&key]
             && let Some(time_ms) = self.theft_times_ms.get_mut(&key)
         {
@@ -275,8 +277,12 @@ impl World {
             })
         };
         let counted_sites = Vec::from_iter(keys.iter().filter(is_counted).map(|(site, _)| site));
-        // Right after a count, its time cannot tell whether it includes the movement.
-        let is_recent = self.fleet.now_ms - time_ms < 20 * MINUTE_MS;
+        // A device assumes that a movement follows its own recent count, if its clock says so.
+        let is_recent = self.records.iter().any(|count| {
+            count.kind == RecordKind::Count
+                && count.node == node
+                && self.fleet.now_ms - count.time_ms < 25 * MINUTE_MS
+        });
         if (self.fleet.random.random() || is_recent) && !counted_sites.is_empty() {
             operation["before_count"] = json!(counted_sites);
         }
