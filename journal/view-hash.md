@@ -18,3 +18,15 @@ records which of them have keys in each range. A range is hashed again if such a
 kept up to 16 MiB of flushed layers. The worker does nothing for the cache, so a node that nobody asks pays nothing.
 
 The first request after a flush, a spill or a snapshot reads every row. So does one after a large merge, whose keys are in nearly every range.
+
+## Cost
+
+A hub's CPU time for one request, with a million stock rows, at a load average of 120:
+
+| Rows written since the last request | ms |
+| --- | --- |
+| The first request | 83 |
+| 0 | 0.8 to 1.6 |
+| 1 | 1.3 to 2.0 |
+| 28 | 3.5 to 9.1 |
+| 5,000 | 87 to 152 |

@@ -44,7 +44,7 @@ That left conflicts, and values under versions 1 and 2, whose outcomes are relea
 ## Writes, from protocol version 2 on
 
 An entry that writes more than 32 MiB of values is rejected as `too_large`, in every application, and the engine stores none of the
-excess. The test is `entries_that_write_up_to_or_beyond_the_limit_take_bounded_memory`.
+excess. The test is `entries_that_write_up_to_or_beyond_the_limit_take_bounded_memory`. The largest accepted entry allocates 192 MiB there, with stores in memory.
 
 ## Still open in history that was confirmed before that
 

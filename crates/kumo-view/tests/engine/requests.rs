@@ -175,3 +175,23 @@ fn the_rows_of_requests_grow_neither_with_writes_nor_with_restarts() {
         );
     }
 }
+
+#[test]
+fn a_duplicate_of_a_clients_key_is_signed_in_a_form_that_needs_no_fingerprint() {
+    let mut world = World::new(ViewConfig::default());
+    world.requests.extend([build_tag(0, 0); 2]);
+    for _ in 0..2 {
+        world.write_locally(0, &[[ADD, 1, 1]]).unwrap();
+    }
+    let retry = world
+        .read(ViewKind::Latest)
+        .read_history(1, 1)
+        .unwrap()
+        .remove(0);
+    let request = retry.entry().payload.request().unwrap();
+    let mut world = World::new(ViewConfig::default());
+    assert_eq!(
+        apply_request(&mut world, 2, request, &[ADD, 1, 1]),
+        DUPLICATE
+    );
+}
