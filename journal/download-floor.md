@@ -78,6 +78,20 @@ A device stored every snapshot, 37 a day, and each rewrote all chunks: 0.23 GB a
 do not help, since 65,536 entries change about one row in 25. Storing differences would add a second format. A connected device now stores one snapshot
 per 524,288 entries at these sizes, an eighth of those writes (computed). Its base is then up to five hours older.
 
+## Results
+
+One verified run of each, at load averages of 70 to 140. No run had an idle machine.
+
+| | Merge, s | Rows, MB | All bytes down, MB | The relay's CPU, s |
+| --- | --- | --- | --- | --- |
+| Rich, before | 47.7 | 9.52 | 10.64 | 30.9 |
+| Rich, after | 72.9 | 9.49 | 11.15 | 27.4 |
+| `bgan`, after | 167.1 | 4.10 | 5.06 | 15.7 |
+
+Neither is faster. The codec's gain only pays for the new hash in counted rows. In the later rich run, the stream took 52 s instead of 38 for the same bytes,
+probably because its threads lacked CPU time. Packet headers and repeated packets are about 5% of the bytes. That leaves 0.6 to 1.1 MB, which we did not divide among
+later checkpoints, reconciles and parity packets.
+
 ## Not tried
 
 A request that precedes the offer would start the rows about 1.3 s earlier on `field`. But two devices of a truck often open an uplink
