@@ -29,6 +29,10 @@ after a count with a variance.
 - **The `flags` counter can count flags.** Whether a row was flagged depends on retry detection, which history does not record. A stock
   card could then not tell whether a reconcile took effect, and moved any difference into its last count. The counter now depends
   on history alone, and a difference gets its own line.
+- **The writer's hash costs nothing, because it has few values.** A chunk paid its entropy in each of four byte columns, which took the
+  standard snapshot at 29 days to 13.0 MB. References to repeated integers gave 12.2 MB, and under 12 once times used them too.
+- **The benchmark will not notice.** It wrote its first batches in the second of a million opening counts, which flagged 13,965 rows
+  instead of 1,504. Its setup now lets an hour pass.
 
 ## What remains undecidable
 

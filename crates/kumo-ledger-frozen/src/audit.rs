@@ -52,8 +52,7 @@ pub fn may_change_stock(bytes: &[u8]) -> bool {
 
 /// Whether a stock row may depend on the row `key`, once the outcomes are known.
 pub fn may_affect_stock(key: &[u8]) -> bool {
-    ![Table::Task as u8, Table::Value as u8, Table::Request as u8].contains(&key[0])
-        || is_marker_key(key)
+    ![Table::Task as u8, Table::Value as u8].contains(&key[0]) || is_marker_key(key)
 }
 
 /// Executes the entry `bytes`, which the view applied, and returns its movements. Its declared keys are the first slots

@@ -84,7 +84,7 @@ fn no_row_is_wrong_and_unflagged() {
 
 #[test]
 fn the_postings_of_a_removed_writers_repeated_dispatch_add_up_to_the_balances() {
-    check_seeds([7_009_391, 7_012_399, 7_015_042].into_iter());
+    check_seeds([7_009_391, 7_012_399, 7_015_042, 7_039_548].into_iter());
 }
 
 #[test]
