@@ -62,4 +62,5 @@ Five backlogs are 7.9 MB of coded checkpoints, or 34 s of every downlink. The fi
 - A truck that uploads got packs, so that they could omit its own entries. It therefore downloaded the other trucks' entries at 11 bytes each. It now joins the coded stream while it lacks more of those than of its own.
 - A relay that lacked CPU time for a moment asked for packs up to five times in two seconds, and each request quadrupled the period. Requests within a period no longer count.
 
-The second run took 110 s at twice the load, where the relays really decoded more slowly than their links. Only the simulator shows that the trucks now get the stream.
+The second run took 110 s at twice the load, where the relays really decoded more slowly than their links. With a quarter of the operations, two runs took 15.0 and 34.3 s.
+In the first, a camp downloaded 7.2 bytes per operation and the trucks got the stream. The camps' p99 was 10.8 and 16.8 s, so no run has met the goal of 2.5 s.
