@@ -67,7 +67,7 @@ A delta has a format byte that 0.1.0 does not know, so that release empties the 
 
 Installing a snapshot of 6 MB wrote a base of 36 MB, which was most of a truck device's disk writes. Pages are now compressed with LZ4, by the library.
 The same view took 7.4 MB instead of 19.5. Applying 240,000 entries in checkpoints of 1,500 took 1.36 to 1.72 s of CPU, against 1.30 to 1.53 s
-(simultaneous runs at a load average of 160). Each table names its compression, so stored views open unchanged.
+(simultaneous runs at a load average of 160). In a profile of that benchmark, decompression has 8% of the samples. Each table names its compression, so stored views open unchanged.
 
 ## Spills
 

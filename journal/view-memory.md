@@ -44,6 +44,19 @@ over 32,768 new entries since the view was idle.
 The relay still kept its records, because its backlogs arrive in timestamp order and left a fifth of the tail in place. Records are therefore
 dropped when half of the tail is executed again, instead of seven eighths.
 
+### What remains
+
+One full-size merge with this and [compression](view-flush.md#compression), at a load average of 140, so that its 63 s mean nothing:
+
+| A truck device | Before, on an idle machine | Now | Goal | Largest parts |
+| --- | --- | --- | --- | --- |
+| Largest RSS, MiB | 218 | 183 | 96 | Probably the relay, with its codecs |
+| RSS of others, MiB | 177, in a loaded run with 6 devices | 121, 124 | 96 | 31 of file pages, and 60 of private memory during the download. The peak follows the installation. |
+| Disk writes, MB | 59 | 32 | 30 | 20 for the view store, and 11 by the core thread for chunks and history |
+| CPU, s | 4.3 | 3.9 | 2 | View 1.6, core 0.8, flush 0.7, compute 0.4, network 0.4 |
+
+All three goals are missed. No function has over 5% of a truck device's profile. The view executes the tail again after the installation, while the old view is still published.
+
 ## Idle memory
 
 A heap profile of an idle device had 1 to 2 MB of live data, while its private pages were 18 to 22 MiB. The rest is the allocator's.
