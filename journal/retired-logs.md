@@ -93,3 +93,12 @@ process start of 1,200 devices, and measures one device's storage, without its v
 - If no hub has the history of a log any more, nobody can decide its late entries. They stay on their device. A merge of its bundle could repeat confirmed ones, and was not tested.
 - The starts of periods still take one varint each, about 250 bytes a year. A view evaluates old checkpoints with the newest chain state, so dropping
   old starts would make an outcome depend on when it is computed. Terms were already limited to 4,096.
+
+## Open bug: a lookup that a new confirmer answers
+
+A device accepts the response to a lookup only from a confirmer of its own chain, or of the snapshot that it installs.
+If its nearest hub was promoted after that snapshot, the device discards every response and stays behind. Its writes stay
+saved, and its status says that entries of old logs wait for a hub. It does not download the hub's newer snapshot.
+
+Seeds 11000206 and 2000012000183 fail with `Liveness` in this way. An untested workaround is to link the device to an older
+confirmer. The likely fix is to download a newer snapshot while a lookup blocks the stored one.
