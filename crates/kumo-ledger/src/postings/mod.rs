@@ -27,9 +27,6 @@ pub(crate) use self::reader::{ItemReader, SourceReader};
 use self::run::{Run, RunWriter, convert_io_error};
 use crate::rows::Table;
 
-/// A reader fails once the runs that it has built for itself exceed this size.
-const MAX_MEMORY_BYTES: usize = 256 << 20;
-
 /// The lengths of runs, in entries. All users of one directory must have the same.
 #[derive(Clone, Copy, Debug)]
 pub struct RunLengths {
@@ -41,6 +38,8 @@ pub struct RunLengths {
     pub summarized: u64,
     /// A run of this length is not merged again, and has every row that a replay needs.
     pub sealed: u64,
+    /// A reader fails once the runs that it has built for itself exceed this many bytes.
+    pub max_memory_bytes: usize,
 }
 
 impl Default for RunLengths {
@@ -50,6 +49,7 @@ impl Default for RunLengths {
             max_batch: 1 << 17,
             summarized: 1 << 19,
             sealed: 1 << 24,
+            max_memory_bytes: 256 << 20,
         }
     }
 }
@@ -186,7 +186,8 @@ impl PostingIndex<'_> {
         let (stored_count, stored_length) = (self.runs.len(), self.indexed_length());
         while self.indexed_length() < self.end {
             if cancellation.load(Ordering::Relaxed)
-                || self.runs.iter().map(Run::memory_bytes).sum::<usize>() > MAX_MEMORY_BYTES
+                || self.runs.iter().map(Run::memory_bytes).sum::<usize>()
+                    > self.lengths.max_memory_bytes
             {
                 return Err(ViewError::Load(format!(
                     "the posting index has only {stored_length} of {} entries so far",

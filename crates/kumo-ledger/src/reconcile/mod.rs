@@ -31,6 +31,9 @@ const MERGE_END_INTERVAL: Duration = Duration::from_millis(1500);
 /// After more new entries, reading the whole stock table is faster than reading their rows.
 const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
 
+/// A row with more postings since its last counts stays flagged. They take about 45 MB.
+const MAX_POSTING_COUNT: usize = 1 << 18;
+
 /// The counters of a row that a reconcile depends on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct RowVersion {
@@ -65,6 +68,7 @@ struct WatchedRow {
 /// The ledger's [`Reconciler`]. Its memory is proportional to the number of flagged rows.
 #[derive(Clone, Default)]
 pub struct StockReconciler {
+    max_posting_count: Option<usize>,
     observed_length: Option<u64>,
     observed_at: Duration,
     /// The time from which no merge is in progress.
@@ -73,6 +77,14 @@ pub struct StockReconciler {
 }
 
 impl StockReconciler {
+    /// Returns a reconciler that replays at most `max_posting_count` postings of a row, instead of 2^18.
+    pub fn with_posting_limit(max_posting_count: usize) -> Self {
+        Self {
+            max_posting_count: Some(max_posting_count),
+            ..Self::default()
+        }
+    }
+
     fn observe_row(&mut self, key: &[u8], row: &StockRow, period: i64, now: Duration) {
         let is_unchanged =
             |watched: &WatchedRow| RowVersion::new(row, watched.version.period) == watched.version;
@@ -212,8 +224,15 @@ impl Reconciler for StockReconciler {
             end: history.order.length(),
             cancellation: &false.into(),
         };
-        let mut plan =
-            request.read_index(|index| plan::plan_reconciles(history, index, &rows, clocks))?;
+        let mut plan = request.read_index(|index| {
+            plan::plan_reconciles(
+                history,
+                index,
+                &rows,
+                clocks,
+                self.max_posting_count.unwrap_or(MAX_POSTING_COUNT),
+            )
+        })?;
         for (key, row) in rows {
             // If the line has no effect, the row lacks this increment, and is replayed again.
             let mut version = RowVersion::new(&row, history.writer.periods.current());

@@ -42,6 +42,7 @@ pub(super) fn plan_reconciles(
     index: &PostingIndex<'_>,
     rows: &[(Vec<u8>, StockRow)],
     hub_clocks: &HubClocks,
+    max_posting_count: usize,
 ) -> Result<Plan, ViewError> {
     let (mut clocks, mut sources) = (ClockMap::new(&hub_clocks.samples), HashMap::default());
     for (position, source) in index
@@ -75,7 +76,7 @@ pub(super) fn plan_reconciles(
                 if let Ok(index) = lots.binary_search_by_key(&posting.lot, String::as_bytes)
                     && records[index].progress == Progress::Open
                 {
-                    if records[index].needs_posting(header, posting) {
+                    if records[index].needs_posting(header, posting, max_posting_count) {
                         let source = match sources.entry(header.source) {
                             Entry::Occupied(entry) => entry.into_mut(),
                             Entry::Vacant(entry) => {

@@ -14,9 +14,6 @@ use crate::postings::{Header, Posting, PostingFlags, Source};
 use crate::rows::RECORDING_MARGIN_SECONDS;
 use crate::{Ledger, reason, tag};
 
-/// A row with more postings since its last counts stays flagged. They take about 45 MB.
-const MAX_POSTING_COUNT: usize = 1 << 18;
-
 /// A posting, whether or not it is in effect.
 pub(super) struct PostingRecord {
     pub change: Change,
@@ -61,13 +58,18 @@ impl RowRecords {
     }
 
     /// Sets `progress` for the preceding `posting`, and returns whether the row needs that.
-    pub fn needs_posting(&mut self, header: &Header, posting: &Posting<'_>) -> bool {
+    pub fn needs_posting(
+        &mut self,
+        header: &Header,
+        posting: &Posting<'_>,
+        max_posting_count: usize,
+    ) -> bool {
         if self
             .find_start()
             .is_some_and(|start| header.checkpoint_index < start)
         {
             self.progress = Progress::Complete;
-        } else if self.postings.len() >= MAX_POSTING_COUNT {
+        } else if self.postings.len() >= max_posting_count {
             self.progress = Progress::Failed;
         } else if posting.flags.contains(PostingFlags::EARLIER_RULES) {
             // A count of earlier rules is no base of a replay, so no date may precede it.

@@ -1,6 +1,7 @@
 //! Short histories. Most are counterexamples that the random histories have found.
 
-use kumo_ledger::postings::{RunLengths, extend_index};
+use kumo_ledger::postings::{IndexRequest, RunLengths, encode_key_range, extend_index};
+use kumo_ledger::reconcile::StockReconciler;
 use kumo_log::EntryId;
 use serde_json::{Value, json};
 
@@ -393,8 +394,38 @@ fn opposite_decisions_of_earlier_rules_flag_the_row_after_the_raise() {
 }
 
 #[test]
-fn rows_with_many_postings_are_reconciled_together() {
+fn a_reader_refuses_to_replay_more_than_its_memory_limit_until_the_index_is_stored() {
     let mut scenario = Scenario::new();
+    (0..3).for_each(|_| _ = scenario.write_after(1, FIRST, build_issue(), None));
+    scenario.reconcile_row(&[FIRST]);
+    let (history, data_directory) = (
+        &scenario.fleet.confirmed_order(),
+        scenario.fleet.data_directory.path(),
+    );
+    let lengths = RunLengths {
+        min_stored: 1,
+        max_batch: 1,
+        max_memory_bytes: 1,
+        ..RunLengths::default()
+    };
+    let request = IndexRequest {
+        history,
+        data_directory,
+        lengths,
+        keys: encode_key_range(&[]),
+        end: 4,
+        cancellation: &false.into(),
+    };
+    let error = request.read_index(|_| Ok(())).unwrap_err();
+    assert!(error.to_string().contains("only 0 of 4 entries"), "{error}");
+    while extend_index(history, data_directory, lengths, &|| false).unwrap() {}
+    request.read_index(|_| Ok(())).unwrap();
+}
+
+#[test]
+fn a_row_past_the_posting_limit_stays_flagged() {
+    let mut scenario = Scenario::new();
+    scenario.fleet.nodes[0].reconciler = StockReconciler::with_posting_limit(100);
 
     let items = [("beans", 40), ("oil", 40), ("salt", 40), ("water", 120)];
     for round in 0..=120 {
@@ -422,7 +453,7 @@ fn rows_with_many_postings_are_reconciled_together() {
     let rows = items.map(|(item, _)| read_row(scenario.fleet.confirmed_view(), "camp", item));
     assert_eq!(
         rows.map(|row| (row.balance, row.needs_recount())),
-        [(40, false), (40, false), (40, false), (120, false)]
+        [(40, false), (40, false), (40, false), (240, true)]
     );
 }
 

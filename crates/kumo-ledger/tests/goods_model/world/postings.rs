@@ -15,6 +15,7 @@ const SHORT_RUNS: RunLengths = RunLengths {
     max_batch: 4,
     summarized: 12,
     sealed: 24,
+    max_memory_bytes: usize::MAX,
 };
 
 /// By item key, the totals before, in and after a period.
