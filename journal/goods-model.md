@@ -38,6 +38,9 @@ stock row wrong and unflagged. At those rates, further runs will probably find m
 Three histories of that run ended early, because delivered goods stayed in transit. [That bug](bugs/transit-after-raise.md) needs a
 conflict from earlier rules.
 
+With deferred records and a check of the [posting index](posting-index.md), about 100,000 further histories had one wrong row without a flag.
+A late movement was confirmed after its row had been collected with the count. The writer's node now records that flag in the entry.
+
 ## What failed
 
 - **Uniform random histories miss lost entries.** With rows and writers chosen evenly, 5,000 histories did not notice that

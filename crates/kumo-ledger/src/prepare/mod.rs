@@ -170,6 +170,19 @@ impl Preparer<'_> {
                     observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
                 }
             }
+            // A count of an earlier period can be collected with its row before this entry is confirmed.
+            let (recording, mut last_count) = (
+                self.executor
+                    .describe_recording(options.occurred_at, observed),
+                row.last_count,
+            );
+            if counts.counts == 0
+                && !counts.is_before_count
+                && last_count.is_close_to(recording)
+                && last_count.record_later_movement(recording, sites[1] != Some(key.site))
+            {
+                observed.recount_causes |= RecountCauses::CONCURRENT;
+            }
             // The inflow would hide the shortfall, although the missing goods may be others.
             if row.balance < 0
                 && sites[1] == Some(key.site)

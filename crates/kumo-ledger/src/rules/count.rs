@@ -9,7 +9,7 @@ use crate::rows::{Recording, RecountCauses, StockRow, Table};
 
 impl<'a> Executor<'a> {
     #[inline(always)]
-    pub(super) fn describe_recording(
+    pub(crate) fn describe_recording(
         &self,
         occurred_at: Option<u64>,
         observed: &Observed,

@@ -178,6 +178,23 @@ fn a_concurrent_movement_that_cancelled_the_variance_of_a_late_one_flags_the_rec
 }
 
 #[test]
+fn a_late_movement_flags_its_row_even_if_the_count_is_collected_before_the_merge() {
+    let mut scenario = Scenario::new();
+    scenario.write_after(60, SECOND, build_count(0), None);
+    scenario.reconcile_row(&[SECOND]);
+    scenario.fleet.start_period();
+    scenario.fleet.download_checkpoints(FIRST);
+    scenario.write_after(
+        1,
+        FIRST,
+        json!({"type": "stock.receive", "site": "camp", "item": "rice", "quantity": 2}),
+        None,
+    );
+    scenario.fleet.start_period();
+    assert_eq!(scenario.reconcile_row(&[FIRST]), (2, true));
+}
+
+#[test]
 fn a_count_with_occurred_at_precedes_a_later_movement_of_another_tablet() {
     for has_instance in [true, false] {
         let mut scenario = Scenario::new();
