@@ -57,10 +57,6 @@ fn a_hub_opens_with_its_view_delta_its_card_index_and_its_fleet_records() {
     );
     let index_path = hub.data_directory().join("data/card-index");
     crate::support::wait_until("the earlier index is deleted", || !index_path.exists());
-    hub.write_confirmed(&vec![
-        crate::support::build_receive("south", "salt", 1);
-        1024
-    ]);
     crate::support::wait_until("the hub has stored a run of the posting index", || {
         let mut entries = fs::read_dir(index_path.with_file_name("posting-index"))
             .into_iter()
