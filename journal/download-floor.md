@@ -92,6 +92,9 @@ Neither is faster. The codec's gain only pays for the new hash in counted rows. 
 probably because its threads lacked CPU time. Packet headers and repeated packets are about 5% of the bytes. That leaves 0.6 to 1.1 MB, which we did not divide among
 later checkpoints, reconciles and parity packets.
 
+On `starlink`, a verified merge took 8.8 s instead of 19.0, at a load average of 20 to 60, and the relay used 7.5 s of CPU instead of 12.4. The bytes had
+arrived after 1.8 s instead of 11.6. The first device stored the snapshot 3 s later; we did not find out whether it waited for its decoder or its disk.
+
 ## Not tried
 
 A request that precedes the offer would start the rows about 1.3 s earlier on `field`. But two devices of a truck often open an uplink
