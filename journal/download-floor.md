@@ -60,7 +60,8 @@ Encoding once for all trucks needs equal bases and resume points, which trucks r
 ## The base
 
 The relay built its base for 0.55 to 2.2 s before it sent its request. That happens only after an absence of under ten minutes, as the benchmark's is.
-An offline device now builds it after 30 to 60 s, which also keeps it if the tablet is switched off soon after leaving.
+Building it after 30 to 60 s offline was tried, and is part of the results below. It was removed as the probable cause of a failed pruning test:
+on a busy machine, such builds change when a device prunes.
 
 ## A second snapshot
 

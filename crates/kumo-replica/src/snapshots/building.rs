@@ -28,8 +28,6 @@ const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_micros(3);
 /// A few changes rewrite every chunk. A device therefore stores only this many snapshots per
 /// [view interval](Candidates::get_view_interval), so that it writes a constant number of bytes per entry.
 const COPIES_PER_VIEW_INTERVAL: u64 = 4;
-/// An offline device builds this much sooner: no later candidate will arrive, and a restart would lose the capture.
-const OFFLINE_DELAY_DIVISOR: u32 = 10;
 
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
 pub(crate) struct Build {
@@ -67,8 +65,6 @@ pub(crate) struct Demand {
     pub has_unstored_request: bool,
     /// The view lacks history that only a snapshot replaces.
     pub is_view_incomplete: bool,
-    /// The node has no route to a confirmer, so its newest snapshot will be the base of its next download.
-    pub is_offline: bool,
 }
 
 impl Demand {
@@ -152,11 +148,8 @@ impl Builder {
             .confirmed_length
             .saturating_sub(catalog.get_committed_length());
         let view_interval = candidates.get_view_interval(catalog.row_count());
-        let delay = match demand.is_offline {
-            true => self.config.device_delay / OFFLINE_DELAY_DIVISOR,
-            false => self.config.device_delay,
-        };
-        let idle_at = candidate.captured_at + delay.mul_f64(candidate.delay_factor);
+        let idle_at =
+            candidate.captured_at + self.config.device_delay.mul_f64(candidate.delay_factor);
         if demand.has_fast_forward_target {
             // The download replaces this copy.
             return demand.is_view_incomplete || storage.is_confirmer(&env.key());
@@ -171,11 +164,10 @@ impl Builder {
             return is_needed;
         }
         let copy_interval = view_interval / COPIES_PER_VIEW_INTERVAL;
-        let is_due = demand.is_offline
-            || catalog.committed().is_none_or(|committed| {
-                manifest.confirmed_length / copy_interval
-                    > committed.manifest.confirmed_length / copy_interval
-            });
+        let is_due = catalog.committed().is_none_or(|committed| {
+            manifest.confirmed_length / copy_interval
+                > committed.manifest.confirmed_length / copy_interval
+        });
         if !is_due {
             env.drop_in_job(candidates.remove_candidate(candidate.capture.point));
         }

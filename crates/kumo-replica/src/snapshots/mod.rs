@@ -56,7 +56,7 @@ use crate::{
         installation::Installation,
         member_updates::MemberUpdates,
         migration::{Migration, MigrationJobOutput},
-        outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest, has_hub_route},
+        outcomes::{OutcomeJobOutput, OutcomeRepair, OutcomeRequest},
         pruning::{Pruning, discard_damaged_history},
         upload::Uploader,
     },
@@ -554,7 +554,6 @@ impl SnapshotManager {
                 .uploads()
                 .has_unstored_request(self.catalog.stored_chunks()),
             is_view_incomplete: self.view.get_status().needs_snapshot,
-            is_offline: !has_hub_route(storage, peers),
         }
     }
 
