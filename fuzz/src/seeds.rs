@@ -449,7 +449,7 @@ fn generate_requests() -> Vec<Vec<u8>> {
 pub(crate) fn generate_hub_queries() -> impl Iterator<Item = String> {
     let searches = [
         r#""Card":{"site":"north","item":"rice","skipped_count":1,"limit":2}"#,
-        r#""Period":{"times_ms":{"start":0,"end":9},"keys":{"start":[115],"end":[116]},"limit":2}"#,
+        r#""Period":{"times_ms":{"start":0,"end":9},"keys":{"start":[115],"end":[116]},"limit":2,"has_tail":true}"#,
         r#""Writer":{"keys":[],"start":0,"limit":2,"is_descending":false}"#,
         r#""Writer":{"keys":[],"start":9,"limit":2,"is_descending":true}"#,
         r#""Unmarked":{"site":"north","start":0,"limit":2}"#,
