@@ -25,6 +25,8 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The delay before a page is requested again.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// That delay once a write begins to wait, since the request may have been lost with its link.
+const AWAITED_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest wait of a write for the reload. It then counts as one that may be a duplicate.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(20);
 /// Writes no longer wait after this many requests for one page, since no confirmer may have that history.
@@ -100,6 +102,14 @@ impl KeyReload {
         {
             self.start_scan(context);
             if self.must_delay_writes(context) {
+                if self.delayed_writes.is_empty()
+                    && let Some(Scan {
+                        request_at: Some(time),
+                        ..
+                    }) = &mut self.scan
+                {
+                    *time = time.saturating_sub(PAGE_TIMEOUT - AWAITED_PAGE_TIMEOUT);
+                }
                 (self.delayed_writes).push((context.env.now() + MAX_WRITE_DELAY, id, request));
                 return None;
             }
