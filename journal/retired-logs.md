@@ -94,11 +94,16 @@ process start of 1,200 devices, and measures one device's storage, without its v
 - The starts of periods still take one varint each, about 250 bytes a year. A view evaluates old checkpoints with the newest chain state, so dropping
   old starts would make an outcome depend on when it is computed. Terms were already limited to 4,096.
 
-## Open bug: a lookup that a new confirmer answers
+## A lookup that a new confirmer answers
 
-A device accepts the response to a lookup only from a confirmer of its own chain, or of the snapshot that it installs.
-If its nearest hub was promoted after that snapshot, the device discards every response and stays behind. Its writes stay
-saved, and its status says that entries of old logs wait for a hub. It does not download the hub's newer snapshot.
+A node accepted a response only from a confirmer of its own chain, or of the snapshot that it was installing. If its only hub was promoted after that
+snapshot, it discarded every response and stayed behind. Seeds 11000206 and 2000012000183 found it. Requests for outcomes, branches and keys had the same check.
 
-Seeds 11000206 and 2000012000183 fail with `Liveness` in this way. An untested workaround is to link the device to an older
-confirmer. The likely fix is to download a newer snapshot while a lookup blocks the stored one.
+| Option | Result |
+| --- | --- |
+| Download a newer snapshot | Not built. A promotion makes no snapshot, so there may be none. |
+| Accept the confirmers of a member update | Only a node that is linked to a hub gets one. |
+| **The response proves its signer's role** | Chosen. It costs two bytes while the epochs are equal, and the callers' own lists of later confirmers are gone. |
+
+The scripted test then showed a second case: a lagging *hub* got no member update, and so took the new hub for a stranger. It now gets one with
+a recommended snapshot, and learns from it only that the sender is a confirmer. The three tests are `*_at_a_hub_that_is_newer_than_the_snapshot`.

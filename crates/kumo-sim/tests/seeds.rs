@@ -58,6 +58,8 @@ const REGRESSION_SEEDS: &[u64] = &[
     1_000_915_001_871,
     1_919_012_935,
     1_919_014_930,
+    11_000_206,
+    2_000_012_000_183,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.

@@ -120,14 +120,7 @@ impl QuorumReports {
                     .map(|(_, report)| compute_hash(report)),
             );
             self.request_link = Some(link);
-            send_request(
-                env,
-                Destination::ConfirmerBehind {
-                    link,
-                    later_confirmers: Vec::new(),
-                },
-                &request,
-            );
+            send_request(env, Destination::ConfirmerBehind(link), &request);
         }
     }
 

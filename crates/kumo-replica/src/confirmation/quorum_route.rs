@@ -57,10 +57,7 @@ impl QuorumRoute {
         {
             self.request_at = env.now() + REQUEST_INTERVAL;
             env.wake_at(self.request_at);
-            let destination = Destination::ConfirmerBehind {
-                link,
-                later_confirmers: Vec::new(),
-            };
+            let destination = Destination::ConfirmerBehind(link);
             send_request(env, destination, &QuorumRouteRequest(distance));
         }
     }

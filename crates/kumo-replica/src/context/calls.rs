@@ -36,12 +36,7 @@ pub enum Destination {
     /// cloned member answers.
     Member(PublicKey),
     /// The first confirmer behind a link.
-    ConfirmerBehind {
-        /// The link.
-        link: LinkId,
-        /// Keys that count as confirmers although the stored chain does not list them yet.
-        later_confirmers: Vec<PublicKey>,
-    },
+    ConfirmerBehind(LinkId),
 }
 
 /// An encoded request.
@@ -50,6 +45,8 @@ pub struct OutgoingCall {
     pub(crate) destination: Destination,
     pub(crate) method: Method,
     pub(crate) body: Bytes,
+    /// The newest epoch whose confirmers the sender has verified. The router sets it.
+    pub(crate) verified_epoch: u64,
 }
 
 /// A link that a request has crossed, as its receiver saw it.
@@ -67,6 +64,8 @@ pub(crate) struct ReturnAddress {
     pub request_hash: Hash,
     /// From the sender on. It is empty for this node's own request.
     pub path: Vec<Hop>,
+    /// The epoch from which the response must prove that its signer is a confirmer, unless the request named a member.
+    pub proof_epoch: Option<u64>,
 }
 
 /// What a component asks of the router.

@@ -5,7 +5,7 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
-use kumo_chain::{ChainState, Checkpoint, Genesis, Roles};
+use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Genesis, Roles};
 use kumo_log::{Hash, Head, LogId, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
 use kumo_store::{HistoryRecord, Storage, StoreError};
@@ -29,6 +29,8 @@ pub(crate) struct ChainStorage {
     pub unknown_logs: BTreeMap<LogId, u64>,
     /// Whether the stored or the expected history has retired logs that the chain does not know yet.
     pub has_unscanned_logs: bool,
+    /// The newest confirmers that a snapshot or a member update has proven.
+    proven_confirmers: Option<ConfirmerSet>,
 }
 
 impl ChainStorage {
@@ -39,6 +41,7 @@ impl ChainStorage {
             chosen_checkpoint: None,
             unknown_logs: BTreeMap::new(),
             has_unscanned_logs: true,
+            proven_confirmers: None,
         }
     }
 
@@ -119,6 +122,27 @@ impl ChainStorage {
 
     pub fn is_confirmer(&self, key: &PublicKey) -> bool {
         self.chain().confirmers().find_index(key).is_some()
+    }
+
+    pub fn record_proven_confirmers(&mut self, confirmers: &ConfirmerSet) {
+        if confirmers.epoch > self.get_verified_epoch() {
+            self.proven_confirmers = Some(confirmers.clone());
+        }
+    }
+
+    /// The confirmers of the chain, and then those of a later epoch if one is proven.
+    pub fn iter_verified_confirmers(&self) -> impl Iterator<Item = &ConfirmerSet> {
+        let stored = self.chain().confirmers();
+        let proven = self.proven_confirmers.iter();
+        std::iter::once(stored).chain(proven.filter(|set| set.epoch > stored.epoch))
+    }
+
+    pub fn get_verified_epoch(&self) -> u64 {
+        (self.iter_verified_confirmers()).fold(0, |_, set| set.epoch)
+    }
+
+    pub fn is_verified_confirmer(&self, key: &PublicKey) -> bool {
+        (self.iter_verified_confirmers()).any(|set| set.find_index(key).is_some())
     }
 
     pub fn get_roles(&self, key: &PublicKey) -> Roles {

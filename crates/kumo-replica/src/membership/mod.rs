@@ -6,7 +6,6 @@
 
 mod abandoned_promotions;
 pub(crate) mod change_guards;
-mod confirmer_proofs;
 pub(crate) mod hub_changes;
 pub(crate) mod own_changes;
 pub(crate) mod proofs;

@@ -20,9 +20,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     confirmation::ConfirmationDriver,
-    context::{Context, event::Event},
-    membership::confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
-    rpc::{Call, Destination, Method, RpcRequest, send_request},
+    context::{Context, environment::Environment, event::Event},
+    rpc::{
+        Call, Destination, Method, RpcRequest,
+        confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
+        send_request,
+    },
 };
 
 /// The time between two rounds of requests to all confirmers, for one removed peer.
@@ -87,6 +90,15 @@ impl MembershipProofs {
     /// The keys that count as members until the chain or a member update has them.
     pub fn get_proven_keys(&self) -> &BTreeSet<PublicKey> {
         &self.proven_keys
+    }
+
+    /// Returns whether `key` is new.
+    pub fn add_proven_key(&mut self, env: &mut Environment, key: PublicKey) -> bool {
+        let is_new = self.proven_keys.insert(key);
+        if is_new {
+            env.emit_event(Event::MembersChanged);
+        }
+        is_new
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -169,12 +181,11 @@ impl MembershipProofs {
                 if let Some(key) = context.peers.get(link).map(|peer| peer.key)
                     && let Some(challenge) = self.challenges.get_mut(&link)
                     && challenge.add_attestation(context, key, &attestation)
-                    && self.proven_keys.insert(key)
+                    && self.add_proven_key(&mut context.env, key)
                 {
                     context
                         .peers
                         .send(link, &ProofMessage::Completed.to_message());
-                    context.env.emit_event(Event::MembersChanged);
                 }
             }
         }

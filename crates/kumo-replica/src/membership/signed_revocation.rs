@@ -21,11 +21,9 @@ use crate::{
         storage::ChainStorage,
     },
     local_log::recovered_runs::compute_confirmed_hash,
-    membership::{
-        confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
-        removed_receipts::read_pages,
-    },
+    membership::removed_receipts::read_pages,
     replication::retired_logs::add_writer_logs,
+    rpc::confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
 };
 
 /// The most logs whose branch one statement identifies.

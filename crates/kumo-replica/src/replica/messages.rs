@@ -91,7 +91,7 @@ impl Replica {
                 if is_diverged && RecordKind::ChosenChain.is_present(&context.storage) => {}
             Message::Snapshot(SnapshotMessage::Members(update)) => self
                 .member_updates
-                .handle_member_update(&context.storage, &mut context.env, link, key, update),
+                .handle_member_update(&mut context.storage, &mut context.env, link, key, update),
             Message::Snapshot(message) => {
                 self.snapshots
                     .handle_message(context, &self.member_updates, link, message)

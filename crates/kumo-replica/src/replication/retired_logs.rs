@@ -11,7 +11,7 @@ use kumo_log::{EntryId, LogId, batch::RunInfo, codec};
 use kumo_order::{RunStatus, recovery::ChainPosition};
 use kumo_store::StoreError;
 use kumo_sync::{
-    fetch::{Backoff, RequestTracker, SourceSelector},
+    fetch::{Backoff, RequestTracker},
     replication::EntryExchange,
 };
 
@@ -26,7 +26,7 @@ use crate::{
         storage::ChainStorage,
     },
     replication::history_repair::HistoryRepair,
-    rpc::{Call, Destination, Responder, send_request},
+    rpc::{Call, Responder, poll_confirmer_destination, send_request},
 };
 
 /// The time between two searches for unknown logs.
@@ -129,6 +129,7 @@ pub(crate) fn complete_snapshot_chain(
     env: &Environment,
     chain: &mut ChainState,
 ) -> Result<bool, StoreError> {
+    storage.record_proven_confirmers(chain.confirmers());
     let horizon = chain.horizon();
     if horizon > storage.checkpoint_count() {
         chain.add_known_logs(
@@ -148,7 +149,8 @@ pub(crate) fn complete_snapshot_chain(
 impl RetiredLogs {
     pub fn describe_problem(&self) -> Option<String> {
         let log_count = self.blocked_log_count;
-        (log_count > 0 && self.request.failure_count() > 0).then(|| {
+        let is_unanswered = self.request.failure_count() > 0 || self.request.source().is_none();
+        (log_count > 0 && is_unanswered).then(|| {
             format!("entries of {log_count} old logs wait until a hub says which of them are confirmed; connect this node to a hub that has all history")
         })
     }
@@ -191,9 +193,12 @@ impl RetiredLogs {
         if is_needed || !self.missing_logs.is_empty() {
             context.env.wake_at(self.search_at);
         }
-        match is_needed {
-            true => self.send_log_request(context, next_chain, &request),
-            false => self.request = RequestTracker::default(),
+        if !is_needed {
+            self.request = RequestTracker::default();
+        } else if let Some(destination) =
+            poll_confirmer_destination(context, &mut self.request, REQUEST_TIMEOUT)
+        {
+            send_request(&mut context.env, destination, &request);
         }
     }
 
@@ -240,48 +245,6 @@ impl RetiredLogs {
         }
     }
 
-    /// Asks the linked confirmers in turn, or else the route to them.
-    fn send_log_request(
-        &mut self,
-        Context {
-            storage,
-            peers,
-            env,
-        }: &mut Context,
-        next_chain: Option<&ChainState>,
-        request: &LogRequest,
-    ) {
-        if (self.request.get_deadline(peers, REQUEST_TIMEOUT))
-            .is_some_and(|deadline| !env.is_due(deadline))
-        {
-            return;
-        }
-        self.request.fail_request();
-        let later_confirmers = next_chain
-            .unwrap_or(storage.chain())
-            .confirmers()
-            .keys
-            .clone();
-        let sources = peers
-            .iter()
-            .filter(|(link, peer)| later_confirmers.contains(&peer.key) || peers.is_upward(*link));
-        match SourceSelector::new(peers, sources.map(|(link, _)| link)).select_next(&self.request) {
-            Some(link) => {
-                self.request.start_request(env.now(), link);
-                send_request(
-                    env,
-                    Destination::ConfirmerBehind {
-                        link,
-                        later_confirmers,
-                    },
-                    request,
-                );
-            }
-            None if self.request.failure_count() == 0 => self.request.record_failure(),
-            None => {}
-        }
-    }
-
     pub fn handle_response(
         &mut self,
         (request, states): (LogRequest, LogStates),
@@ -297,7 +260,7 @@ impl RetiredLogs {
         };
         match result {
             Ok(true) => {
-                (self.request, self.search_at) = Default::default();
+                (self.request, self.search_at, self.blocked_log_count) = Default::default();
                 self.rewrites_end_at = self.rewrites_end_at.max(context.env.now())
                     + compute_rewrite_interval(context.storage.chain());
             }

@@ -1,6 +1,7 @@
 //! Requests and responses on a link.
 
 use bytes::Bytes;
+use kumo_chain::ConfirmerProof;
 use kumo_log::{DatabaseId, Domain, Hash, Keypair, PublicKey, Signature, codec};
 use kumo_sync::{
     replication::{Message, Topic, TopicMessage},
@@ -79,6 +80,7 @@ pub(super) struct RequestContent {
     pub receiver: Option<PublicKey>,
     pub method: Method,
     pub body: Bytes,
+    pub verified_epoch: u64,
 }
 
 impl RequestContent {
@@ -100,10 +102,11 @@ impl SignedRequest {
             sender: keypair.public_key(),
             receiver: match call.destination {
                 Destination::Member(key) => Some(key),
-                Destination::NearestConfirmer | Destination::ConfirmerBehind { .. } => None,
+                Destination::NearestConfirmer | Destination::ConfirmerBehind(_) => None,
             },
             method: call.method,
             body: call.body.clone(),
+            verified_epoch: call.verified_epoch,
         };
         let signature = keypair.sign(Domain::Request, database, &content.compute_hash().0);
         Self { content, signature }
@@ -141,6 +144,8 @@ pub struct SignedResponse {
     /// The encoded [`RpcRequest::Response`](super::RpcRequest::Response).
     pub body: Bytes,
     signature: Signature,
+    /// They lead from the sender's verified epoch to the signer's.
+    pub(super) proofs: Vec<ConfirmerProof>,
 }
 
 impl SignedResponse {
@@ -159,6 +164,7 @@ impl SignedResponse {
             signer: keypair.public_key(),
             body,
             signature,
+            proofs: Vec::new(),
         }
     }
 

@@ -1,9 +1,11 @@
 //! Requests between members, which relays and confirmers forward.
 //!
 //! Requests and responses are signed, so no relay can change them. A response names the hash of its request, which
-//! has a random nonce, so it is fresh. Delivery is unreliable, and each caller repeats its own requests.
+//! has a random nonce, so it is fresh. A confirmer of a later epoch than the sender knows proves its role in the
+//! response. Delivery is unreliable, and each caller repeats its own requests.
 
 pub(crate) mod application_queries;
+pub(crate) mod confirmer_proofs;
 pub(crate) mod message;
 pub(crate) mod ping;
 pub(crate) mod router;
@@ -12,10 +14,12 @@ use std::marker::PhantomData;
 
 use bytes::Bytes;
 use kumo_log::{PublicKey, codec};
+use kumo_sync::fetch::{Backoff, RequestTracker, SourceSelector};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub use crate::context::calls::{Destination, Method, OutgoingCall};
 use crate::context::{
+    Context,
     calls::{ReturnAddress, RpcCommand},
     environment::Environment,
     event::Event,
@@ -34,6 +38,7 @@ pub trait RpcRequest: Serialize + DeserializeOwned {
             destination,
             method: Self::METHOD,
             body: codec::encode(self).into(),
+            verified_epoch: 0,
         }
     }
 }
@@ -47,6 +52,29 @@ pub(crate) fn send_request(
     env.emit_event(Event::Rpc(RpcCommand::SendRequest(
         request.to_call(destination),
     )));
+}
+
+/// Starts the next request of `tracker`, unless the last one is outstanding and within `timeout`. It goes to the linked
+/// confirmers in turn, or else along the route to them.
+pub(crate) fn poll_confirmer_destination(
+    Context {
+        storage,
+        peers,
+        env,
+    }: &mut Context,
+    tracker: &mut RequestTracker,
+    timeout: Backoff,
+) -> Option<Destination> {
+    if (tracker.get_deadline(peers, timeout)).is_some_and(|deadline| !env.is_due(deadline)) {
+        return None;
+    }
+    tracker.fail_request();
+    let sources = (peers.iter())
+        .filter(|(link, peer)| storage.is_verified_confirmer(&peer.key) || peers.is_upward(*link));
+    let link = SourceSelector::new(peers, sources.map(|(link, _)| link)).select_next(tracker)?;
+    tracker.start_request(env.now(), link);
+    env.wake_at(tracker.get_deadline(peers, timeout)?);
+    Some(Destination::ConfirmerBehind(link))
 }
 
 /// An authenticated request for this node.

@@ -15,6 +15,7 @@ use rand::RngExt;
 
 use super::{
     CompletedCall, IncomingCall,
+    confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
     message::{RpcMessage, SignedRequest, SignedResponse},
 };
 use crate::{
@@ -71,9 +72,10 @@ impl RpcRouter {
         &mut self,
         context: &mut Context,
         locator: MemberLocator<'_>,
-        call: OutgoingCall,
+        mut call: OutgoingCall,
         client: Option<RequestId>,
     ) -> Option<Delivery> {
+        call.verified_epoch = context.storage.get_verified_epoch();
         let (env, method) = (&mut context.env, call.method);
         let (nonce, now) = (env.random().random(), env.now());
         let request = SignedRequest::sign(env.keypair(), &env.database(), nonce, &call);
@@ -89,11 +91,11 @@ impl RpcRouter {
         });
 
         let request_hash = request.compute_hash();
-        let is_local = !matches!(call.destination, Destination::ConfirmerBehind { .. })
+        let is_local = !matches!(call.destination, Destination::ConfirmerBehind(_))
             && is_receiver(context, &request);
         let links = match is_local {
             true => Vec::new(),
-            false if let Destination::ConfirmerBehind { link, .. } = call.destination => vec![link],
+            false if let Destination::ConfirmerBehind(link) = call.destination => vec![link],
             false => select_links(context, locator, &request, None),
         };
         forward_request(&mut context.peers, &links, &request, Vec::new());
@@ -178,8 +180,7 @@ impl RpcRouter {
         {
             return Some(build_delivery(request, path));
         }
-        let request_hash = request.compute_hash();
-        self.send_response(context, ReturnAddress { request_hash, path }, None)
+        self.send_response(context, build_address(&request, path), None)
     }
 
     /// A relay may not know of a removal yet, so this node checks every node that will see `body`.
@@ -189,9 +190,23 @@ impl RpcRouter {
         address: ReturnAddress,
         body: Option<Bytes>,
     ) -> Option<Delivery> {
-        let (env, ReturnAddress { request_hash, path }) = (&context.env, address);
-        let response = (body.filter(|_| has_only_members(context, &path)))
-            .map(|body| SignedResponse::sign(env.keypair(), &env.database(), request_hash, body));
+        let (
+            env,
+            ReturnAddress {
+                request_hash,
+                path,
+                proof_epoch,
+            },
+        ) = (&context.env, address);
+        let body = body.filter(|_| has_only_members(context, &path));
+        let response = body.map(|body| {
+            let mut response =
+                SignedResponse::sign(env.keypair(), &env.database(), request_hash, body);
+            response.proofs = proof_epoch.map_or(Vec::new(), |epoch| {
+                collect_confirmer_proofs(&context.storage, epoch)
+            });
+            response
+        });
         let link_ids = path.iter().map(|hop| hop.link_id).collect();
         self.handle_response(context, request_hash, response, link_ids)
     }
@@ -230,13 +245,12 @@ impl RpcRouter {
             (self.pending.iter()).rposition(|pending| pending.request_hash == request_hash)?;
         let (call, client) = (self.pending[index].call.clone(), self.pending[index].client);
         let response = response.filter(|response| {
-            let is_confirmer = context.storage.is_confirmer(&response.signer);
             let is_expected_signer = match &call.destination {
-                Destination::NearestConfirmer => is_confirmer,
                 Destination::Member(key) => response.signer == *key,
-                Destination::ConfirmerBehind {
-                    later_confirmers, ..
-                } => is_confirmer || later_confirmers.contains(&response.signer),
+                Destination::NearestConfirmer | Destination::ConfirmerBehind(_) => {
+                    context.storage.is_verified_confirmer(&response.signer)
+                        || verify_confirmer(context, &response.proofs, &response.signer).is_some()
+                }
             };
             is_expected_signer && response.verify(&context.env.database(), request_hash)
         });
@@ -295,13 +309,21 @@ fn has_only_members(context: &Context, path: &[Hop]) -> bool {
     (path.iter()).all(|hop| !context.storage.get_roles(&hop.key).is_empty())
 }
 
+fn build_address(request: &SignedRequest, path: Vec<Hop>) -> ReturnAddress {
+    let content = &request.content;
+    ReturnAddress {
+        request_hash: request.compute_hash(),
+        path,
+        proof_epoch: content.receiver.is_none().then_some(content.verified_epoch),
+    }
+}
+
 fn build_delivery(request: SignedRequest, path: Vec<Hop>) -> Delivery {
-    let (request_hash, content) = (request.compute_hash(), request.content);
     Delivery::Request(IncomingCall {
-        method: content.method,
-        body: content.body,
-        sender: content.sender,
-        address: ReturnAddress { request_hash, path },
+        address: build_address(&request, path),
+        method: request.content.method,
+        body: request.content.body,
+        sender: request.content.sender,
     })
 }
 

@@ -5,8 +5,8 @@
 //! The members that are linked to the confirmer come first. They usually include the rest of the device's
 //! site, so only the relay that keeps its link receives the whole list, at 32 bytes per member.
 //!
-//! A device that is told to download a snapshot also gets an update at that snapshot's checkpoint count,
-//! without which it passes no chunk on.
+//! A node that is told to download a snapshot also gets an update at that snapshot's checkpoint count,
+//! without which a device passes no chunk on. A confirmer learns from it only that the sender is a confirmer.
 //!
 //! An update decides which peers are served, and nothing else: entries are judged by the chain.
 
@@ -272,8 +272,7 @@ impl MemberUpdates {
                     update_at: now,
                     full_update_at: now + FULL_UPDATE_DELAY,
                 };
-                let is_required =
-                    self.is_update_required(&context.storage, snapshots, link, &peer.key);
+                let is_required = self.is_update_required(snapshots, link);
                 let recipient = self.recipients.entry(link);
                 let recipient = recipient.or_insert_with(|| Some(create_recipient())).take();
                 let recipient = recipient.or_else(|| is_required.then(create_recipient));
@@ -289,16 +288,9 @@ impl MemberUpdates {
         }
     }
 
-    /// Whether the device on `link` was told to download a snapshot that is newer than its last update.
-    fn is_update_required(
-        &self,
-        storage: &ChainStorage,
-        snapshots: &SnapshotManager,
-        link: LinkId,
-        key: &PublicKey,
-    ) -> bool {
-        let sent_count = self.sent_counts.get(&link).unwrap_or(&0);
-        snapshots.get_recommended_count(link) > *sent_count && !storage.is_confirmer(key)
+    /// Whether the peer on `link` was told to download a snapshot that is newer than its last update.
+    fn is_update_required(&self, snapshots: &SnapshotManager, link: LinkId) -> bool {
+        snapshots.get_recommended_count(link) > *self.sent_counts.get(&link).unwrap_or(&0)
     }
 
     /// Sends what is due on `link`. Returns `recipient` if more may follow.
@@ -310,9 +302,9 @@ impl MemberUpdates {
         mut recipient: Recipient,
     ) -> Option<Recipient> {
         let (chain, peer) = (context.storage.chain(), context.peers.get(link)?);
-        let is_required = self.is_update_required(&context.storage, snapshots, link, &peer.key);
+        let is_required = self.is_update_required(snapshots, link);
         let has_members = peer.checkpoint_count() >= chain.last_effect_count();
-        if (has_members && !is_required) || context.storage.is_confirmer(&peer.key) {
+        if !is_required && (has_members || context.storage.is_confirmer(&peer.key)) {
             return None;
         }
         let (membership, is_full) = (
@@ -372,7 +364,7 @@ impl MemberUpdates {
     /// Adopts `update` if `sender` is a confirmer of the epoch that it proves, and no later epoch is known.
     pub fn handle_member_update(
         &mut self,
-        storage: &ChainStorage,
+        storage: &mut ChainStorage,
         env: &mut Environment,
         link: LinkId,
         sender: PublicKey,
@@ -400,9 +392,13 @@ impl MemberUpdates {
             Ok(confirmers) if confirmers.find_index(&sender).is_none() => {
                 env.close_link(link, &"the sender of a member update is not a confirmer");
             }
-            // Only its own chain makes a node a confirmer.
-            Ok(confirmers) if confirmers.find_index(&env.key()).is_some() => {}
+            // Only its own chain makes a node a confirmer. It may need the sender to install a snapshot.
+            Ok(confirmers) if confirmers.find_index(&env.key()).is_some() => {
+                storage.record_proven_confirmers(&confirmers);
+                self.proofs.add_proven_key(env, sender);
+            }
             Ok(confirmers) => {
+                storage.record_proven_confirmers(&confirmers);
                 // A former confirmer's key may be stolen, so what an earlier epoch said is dropped.
                 let earlier = self.received.take();
                 if let Some((mut earlier, _)) = earlier.filter(|(earlier, set)| {

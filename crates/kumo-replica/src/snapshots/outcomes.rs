@@ -12,7 +12,7 @@ use kumo_log::{DecodeError, EntryId, LogId, PublicKey, codec};
 use kumo_order::{order_checkpoint, recovery::ChainPosition};
 use kumo_store::HistoryReader;
 use kumo_sync::{
-    fetch::{Backoff, RequestTracker, SourceSelector},
+    fetch::{Backoff, RequestTracker},
     replication::{LogRange, Peers},
 };
 use kumo_view::{
@@ -25,7 +25,7 @@ use crate::{
         Context, confirmers::has_confirmer_link, environment::Environment, storage::ChainStorage,
     },
     replication::history_repair::RequiredHistory,
-    rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
+    rpc::{Call, Method, Responder, RpcRequest, poll_confirmer_destination, send_request},
     snapshots::{SnapshotJobOutput, catalog::Catalog},
 };
 
@@ -76,8 +76,6 @@ pub(crate) enum OutcomeJobOutput {
 struct SkippedOutcomes {
     /// The checkpoint count of its snapshot.
     checkpoint_count: u64,
-    /// The confirmers at that snapshot, which the stored chain may not list.
-    confirmers: Vec<PublicKey>,
     ranges: Vec<LogRange>,
     /// For how much of the wait the node has had a responsive link.
     linked_duration: Duration,
@@ -163,7 +161,6 @@ impl OutcomeRepair {
         }
         self.skipped = Some(SkippedOutcomes {
             checkpoint_count: chain.checkpoint_count(),
-            confirmers: chain.confirmers().keys.to_vec(),
             ranges,
             linked_duration: Duration::ZERO,
             linked_at: None,
@@ -289,37 +286,15 @@ impl OutcomeRepair {
         });
     }
 
-    /// Asks the confirmers that this node is linked to in turn, or else its route to them.
     fn send_outcome_request(&mut self, context: &mut Context) {
-        let deadline = self.request.get_deadline(&context.peers, REQUEST_TIMEOUT);
-        if deadline.is_some_and(|deadline| !context.env.is_due(deadline)) {
-            return;
+        if let Some(position) = self.position
+            && let Some(destination) =
+                poll_confirmer_destination(context, &mut self.request, REQUEST_TIMEOUT)
+        {
+            let ranges = limit_ranges(&self.missing);
+            let request = OutcomeRequest { position, ranges };
+            send_request(&mut context.env, destination, &request);
         }
-        self.request.fail_request();
-        let source = rank_sources(&context.storage, &context.peers).select_next(&self.request);
-        let Some((link, position)) = source.zip(self.position) else {
-            return;
-        };
-        self.request.start_request(context.env.now(), link);
-        let skipped = self.skipped.as_ref();
-        let later_confirmers = skipped.map_or_else(Vec::new, |skipped| skipped.confirmers.clone());
-        let request = OutcomeRequest {
-            position,
-            ranges: limit_ranges(&self.missing),
-        };
-        send_request(
-            &mut context.env,
-            Destination::ConfirmerBehind {
-                link,
-                later_confirmers,
-            },
-            &request,
-        );
-        context.env.wake_at(
-            self.request
-                .get_deadline(&context.peers, REQUEST_TIMEOUT)
-                .unwrap_or(Duration::MAX),
-        );
     }
 
     pub fn answer_request(&mut self, call: Call<OutcomeRequest>, context: &mut Context) {
@@ -419,13 +394,6 @@ fn is_complete_candidate(storage: &ChainStorage, catalog: &Catalog, env: &Enviro
 
 pub(super) fn has_hub_route(storage: &ChainStorage, peers: &Peers) -> bool {
     peers.local_status().quorum_distance.is_some() || has_confirmer_link(storage, peers)
-}
-
-fn rank_sources(storage: &ChainStorage, peers: &Peers) -> SourceSelector {
-    let sources = peers
-        .iter()
-        .filter(|(link, peer)| storage.is_confirmer(&peer.key) || peers.is_upward(*link));
-    SourceSelector::new(peers, sources.map(|(link, _)| link))
 }
 
 fn count_entries(ranges: &[LogRange]) -> u64 {

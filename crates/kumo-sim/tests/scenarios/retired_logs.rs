@@ -4,7 +4,7 @@ use kumo_chain::{ChainState, Change};
 use kumo_log::{Head, LogId, LogWriter};
 use kumo_sim::{Cluster, NodeId, Violation, WriteId, WriteState};
 
-use crate::snapshots::{create_config, write_history};
+use crate::snapshots::{INTERVAL, create_config, write_history};
 use crate::support::*;
 
 const HUB: NodeId = 0;
@@ -256,4 +256,56 @@ fn a_hub_without_the_retired_logs_signs_no_revocation() -> TestResult {
         1
     );
     Ok(())
+}
+
+/// `late_node` writes while it is isolated for a generation. It then reaches only a hub that was enrolled after the
+/// newest snapshot, through `relay` if there is one.
+fn check_lookup_at_new_hub(late_node: NodeId, relay: Option<NodeId>) -> TestResult {
+    let mut config = kumo_sim::ClusterConfig {
+        spare_count: 1,
+        ..create_config(2)
+    };
+    config.network.lateral_probability = 1.0;
+    let (cluster, new_hub) = (&mut start_with_config(config)?, RELAY);
+    cluster.isolate_nodes(&[late_node]);
+    save_operations(cluster, late_node, &[PUT])?;
+    retire_logs(cluster)?;
+    while cluster.chain().confirmed_length() % INTERVAL != 1 {
+        confirm_write(cluster, HUB)?;
+    }
+    run_seconds(cluster, 5)?;
+    let snapshot_count = cluster.chain().confirmed_length() / INTERVAL;
+    confirm_roles(cluster, HUB, &[(new_hub, CONFIRMER_ROLES)])?;
+    run_seconds(cluster, 30)?;
+    assert_eq!(
+        cluster.chain().confirmed_length() / INTERVAL,
+        snapshot_count
+    );
+    for node in (0..new_hub).filter(|node| *node != late_node && Some(*node) != relay) {
+        cluster.stop_node(node, false);
+    }
+    cluster.heal_network();
+    if relay.is_some() {
+        cluster.block_direction(new_hub, late_node);
+    }
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_chain(cluster, late_node).checkpoint_count() == cluster.chain().checkpoint_count()
+    })?;
+    finish_scenario(cluster)
+}
+
+#[test]
+fn a_device_looks_up_its_log_at_a_hub_that_is_newer_than_the_snapshot() -> TestResult {
+    check_lookup_at_new_hub(LATE, None)
+}
+
+#[test]
+fn a_device_behind_a_relay_looks_up_its_log_at_a_hub_that_is_newer_than_the_snapshot() -> TestResult
+{
+    check_lookup_at_new_hub(LATE, Some(BUSY))
+}
+
+#[test]
+fn a_hub_looks_up_its_log_at_a_hub_that_is_newer_than_the_snapshot() -> TestResult {
+    check_lookup_at_new_hub(2, None)
 }

@@ -1,4 +1,4 @@
-//! Shows a removed node that a signer is a confirmer of a later epoch than that of its chain.
+//! Shows a node that a signer is a confirmer of a later epoch than that of its chain.
 
 use kumo_chain::{ConfirmerProof, ConfirmerSet, EpochProof};
 use kumo_log::PublicKey;
@@ -6,10 +6,10 @@ use kumo_log::PublicKey;
 use crate::context::{Context, storage::ChainStorage};
 
 /// The most epochs that one message proves. Each takes about 1.5 KB with 15 confirmers.
-const MAX_PROOF_COUNT: usize = 32;
+const MAX_PROOF_COUNT: usize = 256;
 
 /// The proofs from the end of `first_epoch` on, up to the first that this node cannot give.
-pub(super) fn collect_confirmer_proofs(
+pub(crate) fn collect_confirmer_proofs(
     storage: &ChainStorage,
     first_epoch: u64,
 ) -> Vec<ConfirmerProof> {
@@ -29,15 +29,17 @@ pub(super) fn collect_confirmer_proofs(
         .collect()
 }
 
-/// The confirmers to which `proofs` lead from those of the stored chain, if `signer` is one of them.
-pub(super) fn verify_confirmer(
+/// The confirmers to which `proofs` lead from a set that this node has verified, if `signer` is one of them.
+pub(crate) fn verify_confirmer(
     Context { storage, env, .. }: &Context,
     proofs: &[ConfirmerProof],
     signer: &PublicKey,
 ) -> Option<ConfirmerSet> {
-    let known = storage.chain().confirmers();
-    let confirmers = known
-        .follow_proofs(&env.database(), proofs, env.accepted_takeovers())
-        .ok()?;
-    confirmers.find_index(signer).map(|_| confirmers)
+    storage.iter_verified_confirmers().find_map(|known| {
+        let proofs = &proofs[proofs.partition_point(|proof| proof.epoch() < known.epoch)..];
+        let confirmers = known.follow_proofs(&env.database(), proofs, env.accepted_takeovers());
+        confirmers
+            .ok()
+            .filter(|set| set.find_index(signer).is_some())
+    })
 }
