@@ -34,10 +34,24 @@ after a count with a variance.
 - **The benchmark will not notice.** It wrote its first batches in the second of a million opening counts, which flagged 13,965 rows
   instead of 1,504. Its setup now lets an hour pass.
 
+## The counting device
+
+The first design exempted the count's own writer. A device that counted 70 and then recorded the issue of 30 showed 40 with no flag.
+
+| Option | Result |
+| --- | --- |
+| The precheck refuses a movement that equals the variance | Misses two issues of 10 and 20, and breaks released programs that count and then issue. |
+| Flag every close movement, as for other devices | A count that finds 1 unit missing would flag the next issue of 50. |
+| **Flag it on any device, but an outflow only if the shortage can contain it** | Chosen. `before_count: []` avoids the flag. |
+
+A larger outflow is included only together with an inflow, and that sets the flag. The row stores the shortage's bit length instead of
+the writer's hash. The price is a flag on a single device that moves goods just after a recount, or whose clock is unconfirmed.
+The goods model no longer makes a device record its work in order.
+
 ## What remains undecidable
 
 - A count of 70 follows a visible issue of 30. Either it includes the issue, or its clerk counted first and opened the form later.
   Flagging both would mean that no recount of a shelf in use clears a flag. A form therefore sends the `instance` that it showed.
-- One device counts 70 and then issues 30. The entries are the same if its clerks did that work in the other order.
+- A count of 70 precedes an undated issue of 30 by an hour. Either the issue was recorded late, or 30 other units were stolen.
 - A receipt of 5 is recorded just after a count without a variance. Either it followed the count, or it preceded it and 5 were stolen.
   The row then has what the records say, and the next count finds the loss.

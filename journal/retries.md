@@ -37,6 +37,9 @@ device, so those are saved as possible duplicates. Its two executions are equal 
   more tagged requests.
 - Matching short and long tags by their common 32 bits would have lost a write on about one in 2,000 devices with a backlog of 8,000 such entries. A write's first
   operation now always has the short form.
+- **An operation that is idempotent may be repeated.** That holds only if nothing lies between the attempts. A forgotten `kv.put` overwrote
+  a newer value, and a `task.create` reopened a completed task. Only operations that flag their rows now apply as possible duplicates.
+  A version in each value would decide the first case, but not a deleted row.
 
 ## Cost
 

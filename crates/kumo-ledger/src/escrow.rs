@@ -11,7 +11,7 @@ use kumo_view::{Rows, ViewError, Writer};
 
 use crate::operation::SiteList;
 use crate::rows::{
-    ItemRow, LotRow, PolicyCounts, Reservation, SHARE_PREFIX, SiteRow, StockKey, StockRow, Table,
+    EscrowRow, ItemRow, LotRow, Reservation, SHARE_PREFIX, SiteRow, StockKey, StockRow, Table,
     decode_key, decode_record, format_share_name,
 };
 use crate::{SECONDS_PER_DAY, tag};
@@ -21,7 +21,7 @@ const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
 /// The next call plans the operations beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
-/// Returns the reservations and releases that the node of `writer` should save at `now_ms`.
+/// Returns the transfers, reservations and releases that the node of `writer` should save at `now_ms`.
 pub(crate) fn plan_shares(
     rows: &dyn Rows,
     membership: &Membership,
@@ -37,12 +37,12 @@ pub(crate) fn plan_shares(
         writer: &writer.name,
         day,
     };
-    let mut operations = planner.plan_releases()?;
-    let is_default_owner = policies
-        .protected_items
-        .values()
-        .any(|owner| *owner == writer.name);
-    let mut sites = if is_default_owner {
+    let mut operations = planner.plan_transfers(writer.is_admin);
+    if !operations.is_empty() {
+        return Ok(operations);
+    }
+    operations = planner.plan_releases()?;
+    let mut sites = if policies.default_owner == writer.name {
         list_stock_sites(rows)?
     } else {
         BTreeSet::new()
@@ -58,11 +58,7 @@ pub(crate) fn plan_shares(
         .filter(|site| policies.is_site_allowed(&writer.name, site))
     {
         let holders = planner.list_holders(site);
-        for item in policies
-            .protected_items
-            .keys()
-            .filter(|item| policies.find_owner(site, item) == Some(&writer.name))
-        {
+        for item in &policies.protected_items {
             operations.extend(planner.plan_refills(site, item, &holders)?);
         }
     }
@@ -88,13 +84,16 @@ fn list_stock_sites(rows: &dyn Rows) -> Result<BTreeSet<Vec<u8>>, ViewError> {
     }
 }
 
-/// Empty unless an item is protected.
+/// Empty unless an item has been protected.
 #[derive(Default)]
 struct Policies {
-    /// Each with its [default owner](ItemRow::default_owner).
-    protected_items: BTreeMap<Vec<u8>, String>,
-    /// The escrow owner of each site that has one.
+    protected_items: BTreeSet<Vec<u8>>,
+    /// The owner of each site without an entry in `owners`.
+    default_owner: String,
+    /// The owner of each site that has an [`EscrowRow`].
     owners: BTreeMap<Vec<u8>, String>,
+    /// The [`SiteRow::escrow_owner`] of each site that has one.
+    designated_owners: BTreeMap<Vec<u8>, String>,
     /// The [`SiteList`] of each member that has one.
     member_sites: BTreeMap<String, Vec<u8>>,
 }
@@ -102,26 +101,30 @@ struct Policies {
 impl Policies {
     fn load(rows: &dyn Rows) -> Result<Self, ViewError> {
         let mut policies = Self::default();
-        let counts: Option<PolicyCounts> = rows
-            .get(PolicyCounts::KEY)?
-            .as_deref()
-            .map(decode_record)
-            .transpose()?;
-        if counts.is_none_or(|counts| counts.protected_item_count == 0) {
+        if EscrowRow::find_value(rows, EscrowRow::DEFAULT_SITE)?.is_none() {
             return Ok(policies);
         }
-        for table in [Table::Item, Table::Site, Table::MemberSites] {
+        for table in [Table::Escrow, Table::Item, Table::Site, Table::MemberSites] {
             scan_prefix(rows, &[table as u8], |key, value| {
                 let [name] = decode_key(key)?;
                 match table {
-                    Table::Item => policies.protected_items.extend(
-                        decode_record::<ItemRow<'_>>(value)?
-                            .default_owner
-                            .map(|owner| (name.into(), String::from_utf8_lossy(owner).into())),
-                    ),
+                    Table::Escrow => {
+                        let owner = decode_record::<EscrowRow<'_>>(value)?.owner;
+                        let owner = String::from_utf8_lossy(owner).into();
+                        match name.as_bytes() {
+                            EscrowRow::DEFAULT_SITE => policies.default_owner = owner,
+                            site => drop(policies.owners.insert(site.into(), owner)),
+                        }
+                    }
+                    Table::Item => {
+                        let is_protected = decode_record::<ItemRow<'_>>(value)?.is_protected;
+                        policies
+                            .protected_items
+                            .extend(is_protected.then(|| name.into()));
+                    }
                     Table::Site => {
                         let owner = decode_record::<SiteRow<'_>>(value)?.escrow_owner;
-                        policies.owners.extend(
+                        policies.designated_owners.extend(
                             owner.map(|owner| (name.into(), String::from_utf8_lossy(owner).into())),
                         );
                     }
@@ -133,10 +136,8 @@ impl Policies {
         Ok(policies)
     }
 
-    /// Returns `None` unless `item` is protected.
-    fn find_owner(&self, site: &[u8], item: &[u8]) -> Option<&String> {
-        let default_owner = self.protected_items.get(item)?;
-        Some(self.owners.get(site).unwrap_or(default_owner))
+    fn get_owner(&self, site: &[u8]) -> &str {
+        self.owners.get(site).unwrap_or(&self.default_owner)
     }
 
     fn is_site_allowed(&self, member: &str, site: &[u8]) -> bool {
@@ -155,6 +156,24 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
+    /// The owner's node passes each site to its designated owner. If `is_admin`, this node does so for an owner that
+    /// cannot write, and replaces such a default owner.
+    fn plan_transfers(&self, is_admin: bool) -> Vec<Vec<u8>> {
+        let has_default_owner = !self.policies.default_owner.is_empty();
+        (self.policies.designated_owners.iter())
+            .map(|(site, successor)| (&site[..], &successor[..]))
+            .chain(has_default_owner.then_some((EscrowRow::DEFAULT_SITE, self.writer)))
+            .filter_map(|(site, successor)| {
+                let owner = self.policies.get_owner(site);
+                let is_due = owner != successor
+                    && (owner == self.writer || (is_admin && !self.can_write(owner)))
+                    && self.can_write(successor);
+                is_due.then(|| encode_transfer(site, owner, successor))
+            })
+            .take(MAX_OPERATION_COUNT)
+            .collect()
+    }
+
     fn plan_releases(&self) -> Result<Vec<Vec<u8>>, ViewError> {
         let mut operations = Vec::new();
         scan_prefix(
@@ -162,10 +181,10 @@ impl Planner<'_> {
             &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
             |key, value| {
                 let Reservation { holder, stock, .. } = Reservation::decode(value)?;
-                let owner = self.policies.find_owner(stock.site, stock.item);
-                let is_owner = owner.is_some_and(|owner| owner == self.writer);
+                let is_protected = self.policies.protected_items.contains(stock.item);
+                let is_owner = is_protected && self.policies.get_owner(stock.site) == self.writer;
                 let is_obsolete = match holder == self.writer.as_bytes() {
-                    true => owner.is_none() || is_owner || !self.is_usable(stock)?,
+                    true => !is_protected || is_owner || !self.is_usable(stock)?,
                     false => {
                         is_owner && !self.can_draw(&String::from_utf8_lossy(holder), stock.site)
                     }
@@ -259,10 +278,13 @@ impl Planner<'_> {
     }
 
     fn can_draw(&self, member: &str, site: &[u8]) -> bool {
+        self.can_write(member) && self.policies.is_site_allowed(member, site)
+    }
+
+    fn can_write(&self, member: &str) -> bool {
         self.membership
             .find_member(member)
             .is_some_and(|member| member.roles.contains(Role::Writer))
-            && self.policies.is_site_allowed(member, site)
     }
 
     /// Whether the lot of `stock` is neither held nor expired.
@@ -292,6 +314,17 @@ impl Planner<'_> {
             .transpose()?
             .map_or(0, |share| share.quantity))
     }
+}
+
+fn encode_transfer(site: &[u8], from: &str, to: &str) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_integer(&mut bytes, tag::ESCROW_TRANSFER, 0);
+    if site != EscrowRow::DEFAULT_SITE {
+        write_bytes(&mut bytes, tag::SITE, site);
+    }
+    write_bytes(&mut bytes, tag::MEMBER, from.as_bytes());
+    write_bytes(&mut bytes, tag::MEMBER, to.as_bytes());
+    bytes
 }
 
 fn encode_operation(type_tag: u8, reservation: &str) -> Vec<u8> {

@@ -116,6 +116,9 @@ const EXPIRES_ON: Field = Field::new("expires_on", tag::DATE, Kind::Date);
 const HOLD: Field = Field::new_name("hold", tag::HOLD);
 const MEMBER: Field = Field::new_name("member", tag::MEMBER);
 const ESCROW_OWNER: Field = MEMBER.with_name("escrow_owner").into_optional();
+const OPTIONAL_SITE: Field = SITE.into_optional();
+const PREVIOUS_OWNER: Field = MEMBER.with_name("previous_owner");
+const NEXT_OWNER: Field = MEMBER.with_name("owner");
 
 const COUNT_ID: Field = Field::from_observations(&[OBSERVED_COUNT_ID.into_optional()]);
 /// These rules identify a count by its number in the writer period, so `observed_count_id` needs no bytes.
@@ -209,10 +212,19 @@ const TYPES: &[OperationType] = &[
     define_type!("lot.release", LOT_RELEASE: HOLD),
     define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES),
     define_type!("site.set", SITE_SET: SITE NAME ESCROW_OWNER),
+    define_type!("escrow.transfer", ESCROW_TRANSFER: OPTIONAL_SITE PREVIOUS_OWNER NEXT_OWNER).with_check(check_automatic_type),
     define_type!("clock.verify", CLOCK_VERIFY:),
     // After the list, a note could not be told from that of the last operation.
     OperationType { name: "batch", tag: tag::BATCH, fields: &[NOTE, OPERATOR, OPERATIONS], check_members: None },
 ];
+
+/// An admin's client could otherwise replace an escrow owner that still spends offline.
+fn check_automatic_type(_: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
+    let message = "is written only by a node; name an `escrow_owner` with `site.set`";
+    is_recorded
+        .then_some(())
+        .ok_or_else(|| ParseError::new(message).add_parent("type"))
+}
 
 fn check_lot_selection(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
     let Some(value) = members.take(FIRST_EXPIRING.name) else {

@@ -55,7 +55,7 @@ pub fn clean_operation(
     }
     let (mut output, mut scope) = (Vec::with_capacity(operation.len()), Scope::default());
     for (field_tag, value) in iter_fields(operation) {
-        if field_tag <= tag::CLOCK_VERIFY {
+        if field_tag <= tag::LAST_TYPE {
             scope = Scope {
                 type_tag: field_tag,
                 ..Scope::default()

@@ -4,27 +4,28 @@ use kumo_ledger_frozen::formats::Prefix;
 use serde_json::Value;
 
 use crate::RULES_VERSION;
-use crate::operation::{Action, ValueChange, visit_operations};
+use crate::operation::{Action, MovementKind, visit_operations};
 
 /// The first version of the rules that records idempotency keys in its operations.
 const FIRST_VERSION_WITH_REQUESTS: u32 = 3;
 
-/// Whether applying `bytes` twice flags its rows, or has the effect of applying it once.
+/// Whether applying `bytes` twice flags each row that it changes twice.
 pub(crate) fn tolerates_duplicate(bytes: &[u8], rules_version: u32) -> bool {
     if rules_version < RULES_VERSION {
         // Those versions flag nothing, but never forget an attached request.
         return Prefix::is_next(bytes)
             && Prefix::split_entry(bytes).is_ok_and(|(prefix, ..)| prefix.request.is_some());
     }
-    let mut has_addition = false;
+    let mut is_tolerated = true;
     let result = visit_operations(bytes, |operation| {
-        if let Action::Transact(_, mutations) = &operation.action {
-            has_addition |= mutations
-                .iter()
-                .any(|mutation| matches!(mutation.change, ValueChange::Add(_)));
-        }
+        is_tolerated &= match &operation.action {
+            Action::Move(movement) => !matches!(movement.kind, MovementKind::AcknowledgeLoss(_)),
+            Action::EndHandoff(_) | Action::Count(_) | Action::Decide(_) => true,
+            // Any other row has no flag, and a later entry may have changed it since the first attempt.
+            _ => false,
+        };
     });
-    result.is_err() || !has_addition
+    result.is_err() || is_tolerated
 }
 
 /// Hashes the JSON of `bytes` without the fields that its writer's node adds.

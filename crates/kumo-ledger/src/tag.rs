@@ -20,13 +20,15 @@ pub const LOT_RELEASE: u8 = 0x1f;
 pub const MEMBER_SET_SITES: u8 = 0x20;
 pub const SITE_SET: u8 = 0x21;
 pub const CLOCK_VERIFY: u8 = 0x22;
+pub const ESCROW_TRANSFER: u8 = 0x23;
+pub const LAST_TYPE: u8 = ESCROW_TRANSFER;
 
 // Integers that a client sets.
-pub const COMPLETED: u8 = 0x23;
 pub const OCCURRED_AT: u8 = 0x24;
+pub const DATE: u8 = OCCURRED_AT;
 pub const REQUESTS_RECOUNT: u8 = 0x25;
 pub const OVERRIDE_ESCROW: u8 = 0x2b;
-pub const DATE: u8 = 0x2c;
+pub const COMPLETED: u8 = 0x2c;
 /// Any other boolean.
 pub const BOOLEAN: u8 = 0x2d;
 /// The length of a list of sites.

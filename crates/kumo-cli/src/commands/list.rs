@@ -62,7 +62,10 @@ pub const ITEMS: List = List::new(
     "/v1/items",
     &["item", "name", "unit", "barcode", "protected"],
 );
-pub const SITES: List = List::new("/v1/sites", &["site", "name", "escrow_owner"]);
+pub const SITES: List = List::new(
+    "/v1/sites",
+    &["site", "name", "escrow_owner", "previous_escrow_owner"],
+);
 pub const LOTS: List = List::new("/v1/lots", &["item", "lot", "expires_on", "held"]);
 pub const HOLDS: List = List::new("/v1/holds", &["hold", "item", "lot"]);
 pub const SITE_RIGHTS: List = List::new("/v1/site-rights", &["member", "sites"]);

@@ -764,8 +764,7 @@ fn known_issue_a_merge_under_the_first_rules_subtracts_an_issue_twice() {
 
 /// An issue that happens after the count has the same entries.
 #[test]
-#[should_panic(expected = "the issue was subtracted twice")]
-fn known_issue_a_movement_that_is_recorded_after_a_count_that_includes_it_counts_twice() {
+fn a_movement_that_is_recorded_after_a_count_that_includes_it_flags_its_row() {
     let hub = TestNode::start_founder();
     hub.write(build_receive("north", "rice", 100));
     hub.write(build_count("north", "rice", 70));

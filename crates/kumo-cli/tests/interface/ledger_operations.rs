@@ -109,7 +109,7 @@ fn the_catalogue_is_listed_and_refuses_other_names() {
         list_fields(&sites, "site"),
         json!(["a", "b", "c", "north", "south"])
     );
-    assert_eq!(list_csv_rows(&hub, &["sites"])[3], "north,NORTH,");
+    assert_eq!(list_csv_rows(&hub, &["sites"])[3], "north,NORTH,,");
     hub.post("/v1/operations", &build_receive("north", "insulln", 1))
         .assert_error(409, "unknown_item", "insulin");
     hub.assert_command_fails(
@@ -285,8 +285,8 @@ fn a_movement_can_override_escrow_precede_a_count_or_request_a_recount() {
     let hub = TestNode::start_with_rules(5);
     hub.write_confirmed(&[
         build_count("north", "insulin", 100),
-        json!({"type": "item.set", "item": "insulin", "protected": true}),
         json!({"type": "site.set", "site": "north", "escrow_owner": "pharmacy"}),
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
     ]);
     let issue = build_issue("north", "insulin", 10);
     hub.post("/v1/operations", &issue)

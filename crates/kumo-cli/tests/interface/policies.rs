@@ -102,3 +102,42 @@ fn protection_alone_gives_the_last_pallet_to_one_member_of_its_site() {
     statuses.sort_unstable();
     assert_eq!(statuses, [200, 409]);
 }
+
+#[test]
+fn escrow_passes_to_its_successor_once_the_owner_reconnects_or_is_removed() {
+    let hub = start_hub();
+    let build_site = |owner| json!({"type": "site.set", "site": "depot", "escrow_owner": owner});
+    let wait_for_owner = |node: &TestNode, owner| {
+        wait_until(&format!("{owner} is the escrow owner"), || {
+            node.get_items("/v1/sites?view=confirmed")
+                == json!([{"site": "depot", "escrow_owner": owner}])
+        })
+    };
+    let [mut ana, mut bo] = ["ana", "bo"].map(|name| hub.start_member(name, &["writer"]));
+    let (receive, issue) = (
+        build_receive("depot", "insulin", 1),
+        build_issue("depot", "insulin", 1),
+    );
+    let protection = json!({"type": "item.set", "item": "insulin", "protected": true});
+    hub.write_confirmed(&[receive.clone(), protection, build_site("ana")]);
+    wait_for_owner(&ana, "ana");
+
+    ana.disconnect();
+    hub.write_confirmed(&[build_site("bo")]);
+    bo.wait_for_same_view(&hub);
+    bo.post("/v1/operations", &issue)
+        .assert_error(409, "not_owner", "previous escrow owner `ana`");
+    assert_eq!(bo.get_items("/v1/sites")[0]["previous_escrow_owner"], "ana");
+    ana.write(issue.clone());
+    ana.reconnect(&hub);
+    wait_for_owner(&bo, "bo");
+    bo.post("/v1/operations", &issue)
+        .assert_error(409, "insufficient_stock", "0 available");
+
+    bo.disconnect();
+    hub.write_confirmed(&[receive, build_site("ana")]);
+    hub.run_text(&["member", "remove", "bo"], b"");
+    wait_for_owner(&ana, "ana");
+    ana.write_confirmed(&[issue]);
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}

@@ -264,7 +264,7 @@ fn a_duplicate_stays_one_if_its_key_expires_before_its_confirmation() {
 }
 
 #[test]
-fn an_addition_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
+fn a_change_of_a_value_or_task_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
     let (hub, mut device) = start_pair("5", &["--period-entries", "1000"]);
     let (data_path, backup_path) = (
         device.data_directory().join("data"),
@@ -274,8 +274,16 @@ fn an_addition_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
     copy_directory(&data_path, &backup_path);
     device.start(&["--peer", &hub.listen_address]);
     device.wait_for_same_view(&hub);
-    let key = issue_key(&device, &build_addition());
-    post_with_key(&device, &key, &build_addition()).expect_ok();
+    let build_put = |value| json!({"type": "kv.put", "key": "gate", "value": value});
+    let creation = json!({"type": "task.create", "task": "t", "site": "north", "title": "Count"});
+    let requests = [build_addition(), build_put("open"), creation].map(|operation| {
+        let key = issue_key(&device, &operation);
+        post_with_key(&device, &key, &operation).expect_ok();
+        (key, operation)
+    });
+    device.write(build_put("closed"));
+    device.write(json!({"type": "task.claim", "task": "t"}));
+    device.write(json!({"type": "task.complete", "task": "t"}));
     device.wait_for_same_view(&hub);
 
     device.disconnect();
@@ -284,16 +292,22 @@ fn an_addition_that_may_repeat_a_forgotten_attempt_is_a_conflict() {
     copy_directory(&backup_path, &data_path);
     device.start(&[]);
     device.wait_until_ready();
-    let receipt = post_with_key(&device, &key, &build_addition()).expect_ok();
-    assert_eq!(receipt["outcome"], "applied");
+    for (key, operation) in &requests {
+        assert_eq!(
+            post_with_key(&device, key, operation).expect_ok()["outcome"],
+            "applied"
+        );
+    }
     start_period(&hub);
     start_period(&hub);
     device.reconnect(&hub);
     assert_eq!(hub.get("/v1/kv/counter").expect_ok()["value"], 1);
-    assert_eq!(
-        hub.get_items("/v1/conflicts")[0]["reason"],
-        "retry_undecidable"
-    );
+    assert_eq!(hub.get("/v1/kv/gate").expect_ok()["value"], "closed");
+    assert_eq!(hub.get_items("/v1/tasks"), json!([]));
+    let conflicts = hub.get_items("/v1/conflicts");
+    for index in 0..requests.len() {
+        assert_eq!(conflicts[index]["reason"], "retry_undecidable");
+    }
 }
 
 #[test]

@@ -98,7 +98,10 @@ impl CatalogueFile {
                 CatalogueKind::Items => json!(query::get_item(rows, &code)?),
                 CatalogueKind::Sites => json!(query::get_site(rows, &code)?),
             };
-            let stored_fields = || stored.as_object().into_iter().flatten();
+            let stored_fields = || {
+                (stored.as_object().into_iter().flatten())
+                    .filter(|(field, _)| self.kind.schema().optional.contains(&field.as_str()))
+            };
             for (field, value) in stored_fields() {
                 if operation[field].is_null() && !value.is_null() {
                     operation[field] = value.clone();

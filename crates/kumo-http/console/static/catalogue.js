@@ -67,7 +67,7 @@ function createAdminButtons() {
         fields: [{ name: "item", label: "Code" }, ...listItemFields({})],
         findWarning: async ({ item, barcode }) =>
           (await findCatalogueItem(item))
-            ? `This replaces the item ${isolateName(item)}, and ends its protection if it has one.`
+            ? `This replaces the item ${isolateName(item)}.`
             : checkBarcode(item, barcode),
         className: "primary",
       },

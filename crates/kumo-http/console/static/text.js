@@ -103,6 +103,7 @@ function describePolicies(operation) {
   return {
     "item.set": `Set the item ${describeItem(operation)} in the catalogue${operation.protected ? ", protected" : ""}`,
     "site.set": `Set the site ${isolateName(operation.site ?? "")}`,
+    "escrow.transfer": `Pass the protected stock to ${isolateName(operation.owner ?? "")}`,
     "lot.set": `Set the expiry of ${describeItem(operation)} to ${operation.expires_on}`,
     "lot.hold": `Hold ${describeItem(operation)} as ${isolateName(operation.hold)}`,
     "lot.release": `Release the hold ${isolateName(operation.hold)}`,

@@ -12,7 +12,7 @@ use super::{
     Malformed, Movement, MovementKind, MovementOptions, Mutation, Observed, Operation, Policy,
     ReconcileLine, Shipment, SiteList, Target, TaskChange, ValueChange,
 };
-use crate::rows::{ItemRow, SiteRow, TransitLine};
+use crate::rows::{EscrowRow, ItemRow, SiteRow, TransitLine};
 use crate::{
     MAX_CLOCK_BYTES, MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, MAX_TIME,
     SECONDS_PER_DAY, tag,
@@ -22,7 +22,7 @@ use crate::{
 #[inline(always)]
 pub fn get_writer_period(bytes: &[u8]) -> i64 {
     match *bytes {
-        [type_tag @ ..=tag::CLOCK_VERIFY, ..] => {
+        [type_tag @ ..=tag::LAST_TYPE, ..] => {
             let value =
                 FieldReader::<false> { input: bytes }.read_integer(type_tag, 0, MAX_QUANTITY);
             value.unwrap_or(0) as i64 - 1
@@ -291,6 +291,11 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             tag::CONFLICT_CORRECT => decide(DecisionKind::Correct, self.read_entry_id()?),
             tag::CONFLICT_RESOLVE => decide(DecisionKind::Resolve, self.read_entry_id()?),
             tag::ENTRY_REVERSE => decide(DecisionKind::Reverse, self.read_entry_id()?),
+            tag::ESCROW_TRANSFER => Action::TransferEscrow {
+                site: (self.read_optional_name(tag::SITE)?).unwrap_or(EscrowRow::DEFAULT_SITE),
+                from: self.read_name(tag::MEMBER)?,
+                to: self.read_name(tag::MEMBER)?,
+            },
             tag::CLOCK_VERIFY => Action::VerifyClock,
             _ => Action::SetPolicy(self.read_policy(type_tag)?),
         })
@@ -445,7 +450,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             overrides_escrow: is_outflow && self.read_boolean(tag::OVERRIDE_ESCROW)?,
             occurred_at: self.read_occurred_at()?,
             reason: self.read_optional_name(tag::REASON)?,
-            before_count: self.read_sites()?.unwrap_or_default(),
+            before_count: self.read_sites()?,
             requests_recount: self.read_boolean(tag::REQUESTS_RECOUNT)?,
         })
     }
@@ -475,20 +480,19 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                     self.read_optional_name(tag::UNIT)?,
                     self.read_optional_name(tag::BARCODE)?,
                 );
-                let starts_catalogue =
-                    name.or(unit).or(barcode).is_some() || !self.has_next(tag::BOOLEAN);
-                let is_protected = self.read_boolean(tag::BOOLEAN)?;
-                Policy::SetItem(
+                let keeps_protection = !self.has_next(tag::BOOLEAN);
+                let row = ItemRow {
+                    is_protected: self.read_boolean(tag::BOOLEAN)?,
+                    starts_catalogue: name.or(unit).or(barcode).is_some() || keeps_protection,
+                    name,
+                    unit,
+                    barcode,
+                };
+                Policy::SetItem {
                     item,
-                    ItemRow {
-                        is_protected,
-                        starts_catalogue,
-                        name,
-                        unit,
-                        barcode,
-                        default_owner: None,
-                    },
-                )
+                    row,
+                    keeps_protection,
+                }
             }
             tag::SITE_SET => {
                 let (site, name) = (

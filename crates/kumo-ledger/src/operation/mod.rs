@@ -115,6 +115,12 @@ pub enum Action<'a> {
     Mutate(Mutation<'a>),
     Transact(Vec<Condition<'a>>, Vec<Mutation<'a>>),
     SetPolicy(Policy<'a>),
+    /// `site` may be [`EscrowRow::DEFAULT_SITE`](crate::rows::EscrowRow::DEFAULT_SITE).
+    TransferEscrow {
+        site: &'a [u8],
+        from: &'a [u8],
+        to: &'a [u8],
+    },
     /// Has no effect. Its entry carries evidence about the writer's clock.
     VerifyClock,
 }
@@ -196,7 +202,12 @@ impl<'a> Target<'a> {
 #[derive(Clone)]
 #[allow(missing_docs)]
 pub enum Policy<'a> {
-    SetItem(&'a [u8], ItemRow<'a>),
+    /// `keeps_protection` is set if the operation omits `protected`.
+    SetItem {
+        item: &'a [u8],
+        row: ItemRow<'a>,
+        keeps_protection: bool,
+    },
     SetSite(&'a [u8], SiteRow<'a>),
     /// `expires_on` counts the days since 1970.
     SetLot {

@@ -135,7 +135,21 @@ pub struct MovementOptions<'a> {
     /// Why they moved.
     pub reason: Option<&'a [u8]>,
     /// The sites whose last count includes the movement.
-    pub before_count: SiteList<'a>,
+    pub before_count: Option<SiteList<'a>>,
+}
+
+impl MovementOptions<'_> {
+    /// Whether the client states that the last count at `site` includes the movement.
+    #[inline(always)]
+    pub fn precedes_count(&self, site: &[u8]) -> bool {
+        self.before_count.is_some_and(|sites| sites.contains(site))
+    }
+
+    /// Whether the client states, by an empty `before_count`, that no count in its node's view includes the movement.
+    #[inline(always)]
+    pub fn follows_counts(&self) -> bool {
+        self.before_count.is_some_and(|sites| sites.0.is_empty())
+    }
 }
 
 /// The effect of a [`Movement`] on one stock row.
@@ -193,18 +207,26 @@ impl<'a> Movement<'a> {
         ))
     }
 
-    /// Calls `visit` with what the writer saw for each of the [postings](Self::postings), until it fails.
+    /// Calls `visit` with the nominal delta and what the writer saw for each of the [postings](Self::postings), until it fails.
     #[inline(always)]
     pub(crate) fn visit_observed_counts<E>(
         &mut self,
-        mut visit: impl FnMut(StockKey<'a>, &mut ObservedCounts) -> Result<(), E>,
+        mut visit: impl FnMut(StockKey<'a>, i64, &mut ObservedCounts) -> Result<(), E>,
     ) -> Result<(), E> {
         for line in self.lines.iter_mut() {
             if let Some(site) = self.source {
-                visit(line.get_key(site), &mut line.observed[0])?;
+                visit(
+                    line.get_key(site),
+                    -(line.quantity as i64),
+                    &mut line.observed[0],
+                )?;
             }
             if let Some(site) = self.destination {
-                visit(line.get_key(site), &mut line.observed[1])?;
+                visit(
+                    line.get_key(site),
+                    line.quantity as i64,
+                    &mut line.observed[1],
+                )?;
             }
         }
         Ok(())
@@ -217,8 +239,7 @@ impl<'a> Movement<'a> {
         nominal_delta: i64,
         observed: ObservedCounts,
     ) -> Posting<'a> {
-        let is_before_count =
-            observed.is_before_count || self.options.before_count.contains(key.site);
+        let is_before_count = observed.is_before_count || self.options.precedes_count(key.site);
         Posting {
             key,
             nominal_delta,

@@ -183,7 +183,7 @@ impl<'a> Movement<'a> {
         if self.options.is_first_expiring && reader.has_next(tag::LIST_LENGTH) {
             self.read_selected_lots(reader)?;
         }
-        self.visit_observed_counts(|_, observed| {
+        self.visit_observed_counts(|_, _, observed| {
             if reader.has_next(tag::COUNTS) {
                 observed.counts = reader.read_integer(tag::COUNTS, 0, MAX_QUANTITY)?;
             }
@@ -216,7 +216,7 @@ impl<'a> Movement<'a> {
         reader: &mut FieldReader<'a, CHECK_TEXT>,
     ) -> Result<(), Malformed> {
         let (mut index, mut next_index) = (0, reader.read_optional_amount(tag::COUNTED_POSTING)?);
-        self.visit_observed_counts(|_, observed| {
+        self.visit_observed_counts(|_, _, observed| {
             if next_index == Some(index) {
                 observed.is_before_count = true;
                 next_index = reader.read_optional_amount(tag::COUNTED_POSTING)?;

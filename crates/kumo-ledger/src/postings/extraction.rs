@@ -360,8 +360,9 @@ fn describe_change<'a>(
             );
             posting.flags.set(
                 PostingFlags::BEFORE_COUNT,
-                options.before_count.contains(stock.site),
+                options.precedes_count(stock.site),
             );
+            (posting.flags).set(PostingFlags::FOLLOWS_COUNTS, options.follows_counts());
         }
         Action::EndHandoff(end) => posting.shipment = Some(end.name),
         Action::Count(count) => {

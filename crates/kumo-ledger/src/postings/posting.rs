@@ -68,6 +68,8 @@ bitflags::bitflags! {
         const MAY_BE_REPEATED = 1 << 5;
         /// Rules version 1 to 4 executed it.
         const EARLIER_RULES = 1 << 6;
+        /// The client has given an empty `before_count`.
+        const FOLLOWS_COUNTS = 1 << 7;
     }
 }
 

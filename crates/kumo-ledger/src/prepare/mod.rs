@@ -113,6 +113,7 @@ impl Preparer<'_> {
                 self.observe_decision(decision, &target_bytes, observed);
                 decision::embed_ended_offers(decision, self.bytes);
             }
+            Action::Reserve { stock, .. } => self.check_confirmed_owner(*stock)?,
             Action::ChangeTask(name, _) => self.observe_task(name, observed),
             Action::ReleaseReservation(name) => self.observe_reservation(name, observed),
             _ => {}
@@ -139,6 +140,7 @@ impl Preparer<'_> {
         );
         if let Some(site) = options
             .before_count
+            .unwrap_or_default()
             .iter()
             .find(|&site| !sites.contains(&Some(site)))
         {
@@ -149,12 +151,12 @@ impl Preparer<'_> {
                 )
             });
         }
-        let Ok(()) = movement.visit_observed_counts(|key, counts| {
+        let Ok(()) = movement.visit_observed_counts(|key, delta, counts| {
             let row = self.executor.find_stock(key);
             counts.counts = row.count_since(row.counts, self.executor.period);
             counts.is_before_count = false;
             observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && row.was_counted();
-            if options.before_count.contains(key.site) {
+            if options.precedes_count(key.site) {
                 return Ok::<_, Infallible>(());
             }
             if let Some(occurred_at) = options.occurred_at.filter(|_| row.was_counted()) {
@@ -178,8 +180,9 @@ impl Preparer<'_> {
             );
             if counts.counts == 0
                 && !counts.is_before_count
+                && !options.follows_counts()
                 && last_count.is_close_to(recording)
-                && last_count.record_later_movement(recording, sites[1] != Some(key.site))
+                && last_count.record_later_movement(recording, delta)
             {
                 observed.recount_causes |= RecountCauses::CONCURRENT;
             }

@@ -14,7 +14,8 @@ use super::{
 };
 use crate::operation::SiteList;
 use crate::rows::{
-    HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockRow, Table, decode_key, decode_record,
+    EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockRow, Table, decode_key,
+    decode_record,
 };
 
 /// The last `item.set` of an item.
@@ -43,6 +44,9 @@ pub struct SiteItem {
     /// The member that owns the site's protected stock. Omitted if there is none.
     #[serde(default, skip_serializing_if = "is_default")]
     pub escrow_owner: Option<String>,
+    /// The member that still owns that stock, until its node has transferred it to `escrow_owner`. Omitted afterwards.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub previous_escrow_owner: Option<String>,
 }
 
 impl From<frozen::SiteItem> for SiteItem {
@@ -115,12 +119,18 @@ fn decode_item(key: &[u8], value: &[u8]) -> Result<CatalogueItem, ViewError> {
     })
 }
 
-fn decode_site(key: &[u8], value: &[u8]) -> Result<SiteItem, ViewError> {
+fn decode_site(rows: &dyn Rows, key: &[u8], value: &[u8]) -> Result<SiteItem, ViewError> {
     let ([site], row) = (decode_key(key)?, decode_record::<SiteRow<'_>>(value)?);
     let [name, escrow_owner] = [row.name, row.escrow_owner].map(|text| text.map(convert_text));
+    let owner = match EscrowRow::find_value(rows, site.as_bytes())? {
+        Some(value) => Some(convert_text(decode_record::<EscrowRow<'_>>(&value)?.owner)),
+        None => None,
+    };
     Ok(SiteItem {
         site,
         name,
+        previous_escrow_owner: owner
+            .filter(|owner| escrow_owner.as_ref().is_some_and(|next| next != owner)),
         escrow_owner,
     })
 }
@@ -149,7 +159,7 @@ pub fn get_site(rows: &dyn Rows, site: &str) -> Result<Option<SiteItem>, ViewErr
     get_policy(
         rows,
         &Table::Site.encode_key(&[site.as_bytes()]),
-        decode_site,
+        |key, value| decode_site(rows, key, value),
     )
 }
 
@@ -173,7 +183,7 @@ pub fn has_item_catalogue(rows: &dyn Rows) -> Result<bool, ViewError> {
 fn get_policy<T>(
     rows: &dyn Rows,
     key: &[u8],
-    decode: fn(&[u8], &[u8]) -> Result<T, ViewError>,
+    decode: impl Fn(&[u8], &[u8]) -> Result<T, ViewError>,
 ) -> Result<Option<T>, ViewError> {
     let value = rows.get(key)?.filter(|_| !has_earlier_rules(rows));
     value.map(|value| decode(key, &value)).transpose()
@@ -244,7 +254,7 @@ pub fn list_sites(rows: &dyn Rows, request: PageRequest<'_>) -> Result<Page<Site
         &prefix,
         &[&prefix, &start[1..]].concat(),
         |key, value| {
-            let item = decode_site(key, value)?;
+            let item = decode_site(rows, key, value)?;
             sites.insert(item.site.clone(), item);
             Ok(if sites.len() < max_count {
                 ControlFlow::Continue(())

@@ -17,7 +17,7 @@ pub struct RecountReason {
 const MESSAGES: &[(RecountCauses, &str)] = &[
     (
         RecountCauses::CONCURRENT,
-        "One device counted this stock while another moved or counted it.",
+        "It is unknown whether a count came before or after a movement or another count.",
     ),
     (
         RecountCauses::STALE_COUNT,

@@ -155,6 +155,7 @@ impl RowRecords {
                     origin,
                     delta: posting.nominal_delta,
                     occurred_at_ms,
+                    follows_counts: flags.contains(PostingFlags::FOLLOWS_COUNTS),
                 },
                 outcome,
                 observed_counts: posting.observed_counts,

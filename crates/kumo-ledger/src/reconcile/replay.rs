@@ -57,6 +57,8 @@ pub(super) struct Change {
     pub delta: i64,
     /// The movement's `occurred_at`.
     pub occurred_at_ms: Option<i64>,
+    /// Whether its client states that it followed each count that its writer had seen.
+    pub follows_counts: bool,
 }
 
 /// The result of a replay.
@@ -136,9 +138,7 @@ impl<'a> Timeline<'a> {
                     is_later: occurred_at_ms >= count.origin.timestamp_ms,
                     is_certain: false,
                 });
-            } else if change.origin.follows(&count.origin)
-                && change.origin.writer != count.origin.writer
-            {
+            } else if change.origin.follows(&count.origin) && !change.follows_counts {
                 // The goods may have moved before the count, although their clerk saw it before recording that.
                 let time_order = self.compare_times(&count.origin, &change.origin);
                 order.is_certain = time_order.is_later && time_order.is_certain;

@@ -2,8 +2,6 @@
 //!
 //! `journal/late-records.md` explains why a count without a variance needs no margin.
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::{MAX_CLOCK_DIFFERENCE_SECONDS, MAX_RECORDING_DELAY_SECONDS};
 
 /// The most that the timestamp of a movement exceeds that of a count which includes it, if both clocks are confirmed.
@@ -11,31 +9,29 @@ pub(crate) const RECORDING_MARGIN_SECONDS: u64 =
     MAX_RECORDING_DELAY_SECONDS + MAX_CLOCK_DIFFERENCE_SECONDS;
 /// The value of `time` for a count whose time is unknown.
 const UNKNOWN_TIME: u64 = 1;
-const WRITER_HASH_BITS: u32 = 24;
-const STATE_BITS: u32 = 4;
+const STATE_BITS: u32 = 3;
+/// The value of `outflow_bits` for a count that may include an outflow of any quantity.
+const MAX_OUTFLOW_BITS: u32 = 15;
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     struct CountState: u8 {
         const MAY_INCLUDE_INFLOW = 1;
-        const MAY_INCLUDE_OUTFLOW = 1 << 1;
-        const MAY_INCLUDE_ANY = Self::MAY_INCLUDE_INFLOW.bits() | Self::MAY_INCLUDE_OUTFLOW.bits();
         /// A movement within the margin set no flag, because the variance left no room for it.
-        const HAS_EXEMPTED_MOVEMENT = 1 << 2;
-        const HAS_UNCONFIRMED_CLOCK = 1 << 3;
+        const HAS_EXEMPTED_MOVEMENT = 1 << 1;
+        const HAS_UNCONFIRMED_CLOCK = 1 << 2;
     }
 }
 
-/// Who recorded a count or a movement, and when. Times are in Unix seconds.
+/// When a count or a movement was recorded. Times are in Unix seconds.
 #[derive(Clone, Copy)]
-pub(crate) struct Recording<'a> {
-    pub writer: &'a [u8],
+pub(crate) struct Recording {
     pub recorded_at: u64,
     pub occurred_at: Option<u64>,
     pub has_unconfirmed_clock: bool,
 }
 
-impl Recording<'_> {
+impl Recording {
     /// Whether its date may be more than the margin before its entry.
     #[inline(always)]
     pub fn is_late(&self) -> bool {
@@ -43,11 +39,12 @@ impl Recording<'_> {
             self.has_unconfirmed_clock || time + RECORDING_MARGIN_SECONDS < self.recorded_at
         })
     }
+}
 
-    /// Never returns 0.
-    fn hash_writer(&self) -> u32 {
-        ((xxh3_64(self.writer) >> (u64::BITS - WRITER_HASH_BITS)) as u32).max(1)
-    }
+/// Returns the bit length of a negative `delta`'s magnitude, up to [`MAX_OUTFLOW_BITS`], and 0 for any other.
+#[inline(always)]
+fn compute_outflow_bits(delta: i64) -> u32 {
+    (u64::BITS - delta.min(0).unsigned_abs().leading_zeros()).min(MAX_OUTFLOW_BITS)
 }
 
 /// What a stock row stores of its last count.
@@ -56,8 +53,8 @@ pub(crate) struct LastCount {
     /// Unix seconds, or 0 without a count.
     time: u64,
     state: CountState,
-    /// It is 0 if the count includes no unrecorded movement, or one of several writers may have counted last.
-    writer_hash: u32,
+    /// The [bit length](compute_outflow_bits) of the largest unrecorded outflow that the count may include.
+    outflow_bits: u32,
 }
 
 impl LastCount {
@@ -65,7 +62,7 @@ impl LastCount {
     pub const UNDATED: Self = Self {
         time: UNKNOWN_TIME,
         state: CountState::empty(),
-        writer_hash: 0,
+        outflow_bits: 0,
     };
 
     #[inline(always)]
@@ -73,7 +70,7 @@ impl LastCount {
         Self {
             time,
             state: CountState::from_bits_truncate(details as u8),
-            writer_hash: (details >> STATE_BITS) as u32,
+            outflow_bits: (details >> STATE_BITS) as u32,
         }
     }
 
@@ -81,7 +78,7 @@ impl LastCount {
     pub fn to_integers(self) -> [u64; 2] {
         [
             self.time,
-            u64::from(self.writer_hash) << STATE_BITS | u64::from(self.state.bits()),
+            u64::from(self.outflow_bits) << STATE_BITS | u64::from(self.state.bits()),
         ]
     }
 
@@ -95,57 +92,46 @@ impl LastCount {
     }
 
     /// Records a count that missed nothing. `variance` is `None` if the balance before it was in doubt.
-    pub fn record_exact_count(&mut self, count: Recording<'_>, variance: Option<i64>) {
+    pub fn record_exact_count(&mut self, count: Recording, variance: Option<i64>) {
         let time = count
             .occurred_at
             .unwrap_or(count.recorded_at)
             .max(UNKNOWN_TIME);
-        let mut state = match variance {
-            Some(0) => CountState::empty(),
-            Some(1..) => CountState::MAY_INCLUDE_INFLOW,
-            // An unrecorded loss can exceed an inflow.
-            Some(..0) | None => CountState::MAY_INCLUDE_ANY,
-        };
+        let mut outflow_bits = variance.map_or(MAX_OUTFLOW_BITS, compute_outflow_bits);
+        let mut state = CountState::empty();
+        // An unrecorded loss can exceed an inflow.
+        state.set(CountState::MAY_INCLUDE_INFLOW, variance != Some(0));
         state.set(
             CountState::HAS_UNCONFIRMED_CLOCK,
             count.has_unconfirmed_clock,
         );
         // A movement that the previous count included may still be unrecorded.
-        let are_times_comparable = match self.writer_hash == count.hash_writer() {
-            true => !(state ^ self.state).contains(CountState::HAS_UNCONFIRMED_CLOCK),
-            false => !(state | self.state).contains(CountState::HAS_UNCONFIRMED_CLOCK),
-        };
-        if !are_times_comparable || time <= self.time + RECORDING_MARGIN_SECONDS {
-            state |= self.state & CountState::MAY_INCLUDE_ANY;
+        if self.has_unconfirmed_clock(count) || time <= self.time + RECORDING_MARGIN_SECONDS {
+            state |= self.state & CountState::MAY_INCLUDE_INFLOW;
+            outflow_bits = outflow_bits.max(self.outflow_bits);
         }
-        let writer_hash = if state.intersects(CountState::MAY_INCLUDE_ANY) {
-            count.hash_writer()
-        } else {
-            0
-        };
         *self = Self {
             time,
             state,
-            writer_hash,
+            outflow_bits,
         };
     }
 
     /// Records a count whose variance is unknown, and that may precede the last one.
-    pub fn record_inexact_count(&mut self, count: Recording<'_>) {
+    pub fn record_inexact_count(&mut self, count: Recording) {
         self.time = self
             .time
             .max(count.occurred_at.unwrap_or(count.recorded_at))
             .max(UNKNOWN_TIME);
-        self.state |= CountState::MAY_INCLUDE_ANY;
+        self.forget_variance();
         if count.has_unconfirmed_clock {
             self.state |= CountState::HAS_UNCONFIRMED_CLOCK;
         }
-        self.writer_hash = 0;
     }
 
     /// Whether the times leave it open that `movement` preceded the count.
     #[inline(always)]
-    pub fn is_close_to(&self, movement: Recording<'_>) -> bool {
+    pub fn is_close_to(&self, movement: Recording) -> bool {
         let (time, margin) = match movement.occurred_at {
             Some(time) => (time, MAX_CLOCK_DIFFERENCE_SECONDS),
             None => (movement.recorded_at, RECORDING_MARGIN_SECONDS),
@@ -153,23 +139,17 @@ impl LastCount {
         self.exists() && (time <= self.time + margin || self.has_unconfirmed_clock(movement))
     }
 
-    /// Records a [close](Self::is_close_to) `movement` that is posted after the count. Returns whether the count may include it.
+    /// Records a [close](Self::is_close_to) `movement` that posts `delta` after the count. Returns whether the count may include it.
     #[inline(always)]
-    pub fn record_later_movement(&mut self, movement: Recording<'_>, is_outflow: bool) -> bool {
-        let is_prompt = movement.recorded_at <= self.time + RECORDING_MARGIN_SECONDS;
+    pub fn record_later_movement(&mut self, movement: Recording, delta: i64) -> bool {
         if self.has_unconfirmed_clock(movement) && movement.occurred_at.is_some() {
             return true;
         }
-        // One member's entries have the order of its work, unless a date says otherwise.
-        if self.writer_hash == movement.hash_writer()
-            && (is_prompt || movement.occurred_at.is_none())
-        {
-            return false;
-        }
-        let may_be_included = self.state.contains(match is_outflow {
-            true => CountState::MAY_INCLUDE_OUTFLOW,
-            false => CountState::MAY_INCLUDE_INFLOW,
-        });
+        // The count includes a larger outflow only together with an inflow, which then sets the flag.
+        let may_be_included = match delta {
+            ..0 => compute_outflow_bits(delta) <= self.outflow_bits,
+            0.. => self.state.contains(CountState::MAY_INCLUDE_INFLOW),
+        };
         if !may_be_included {
             self.state |= CountState::HAS_EXEMPTED_MOVEMENT;
         }
@@ -181,14 +161,19 @@ impl LastCount {
     #[cold]
     pub fn record_included_movement(&mut self) -> bool {
         if self.exists() {
-            self.state |= CountState::MAY_INCLUDE_ANY;
+            self.forget_variance();
         }
         self.state.contains(CountState::HAS_EXEMPTED_MOVEMENT)
     }
 
+    fn forget_variance(&mut self) {
+        self.state |= CountState::MAY_INCLUDE_INFLOW;
+        self.outflow_bits = MAX_OUTFLOW_BITS;
+    }
+
     /// Whether the clock of the count or that of `movement` may be wrong by any amount.
     #[inline(always)]
-    pub fn has_unconfirmed_clock(&self, movement: Recording<'_>) -> bool {
+    pub fn has_unconfirmed_clock(&self, movement: Recording) -> bool {
         movement.has_unconfirmed_clock || self.state.contains(CountState::HAS_UNCONFIRMED_CLOCK)
     }
 }

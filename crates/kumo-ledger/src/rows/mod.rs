@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decision::{AcceptanceSources, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
-pub use self::policy::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
+pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
@@ -31,6 +31,8 @@ pub use self::transit::{EndedWaybill, ReceiptRow, TransitLine, TransitRow};
 pub enum Table {
     /// By [the id of a conflict](AcceptanceSources::encode_key): its [`AcceptanceSources`].
     AcceptanceSources = b'A',
+    /// By site: an [`EscrowRow`].
+    Escrow = b'E',
     /// By name: a [`HoldRow`].
     Hold = b'H',
     /// By item: an [`ItemRow`].

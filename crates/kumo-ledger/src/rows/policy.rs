@@ -1,6 +1,9 @@
 //! The rows that admins write. Each is a [record](super::decode_record).
 
+use kumo_view::{Rows, ViewError};
 use serde::{Deserialize, Serialize};
+
+use super::Table;
 
 /// How many policies of each kind are in force. A movement reads no row of a kind that has none.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -17,7 +20,7 @@ pub struct PolicyCounts {
 
 impl PolicyCounts {
     /// The row's key.
-    pub const KEY: &[u8] = &[super::Table::PolicyCounts as u8];
+    pub const KEY: &[u8] = &[Table::PolicyCounts as u8];
 }
 
 /// The last `item.set` of an item.
@@ -31,14 +34,13 @@ pub struct ItemRow<'a> {
     pub name: Option<&'a [u8]>,
     pub unit: Option<&'a [u8]>,
     pub barcode: Option<&'a [u8]>,
-    /// The admin that protected the item. It owns the escrow at each site without an owner.
-    pub default_owner: Option<&'a [u8]>,
 }
 
 /// The last `site.set` of a site.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct SiteRow<'a> {
+    /// The member that an admin has named last. The site's [`EscrowRow`] says whether it is the owner yet.
     #[serde(borrow)]
     pub escrow_owner: Option<&'a [u8]>,
     pub name: Option<&'a [u8]>,
@@ -48,6 +50,28 @@ impl SiteRow<'_> {
     /// Whether the precheck refuses sites without a row.
     pub fn starts_catalogue(&self) -> bool {
         self.name.is_some()
+    }
+}
+
+/// The only member that may claim the unreserved protected stock of a site.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct EscrowRow<'a> {
+    /// Identifies the entry that wrote the row.
+    pub stamp: u64,
+    /// The member's name.
+    pub owner: &'a [u8],
+}
+
+impl EscrowRow<'_> {
+    /// The name of the row that applies to every site without its own. It exists once an item has been protected.
+    pub const DEFAULT_SITE: &'static [u8] = b"";
+
+    /// Returns the value of the row that applies to `site`.
+    pub(crate) fn find_value(rows: &dyn Rows, site: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        match rows.get(&Table::Escrow.encode_key(&[site]))? {
+            None => rows.get(&Table::Escrow.encode_key(&[Self::DEFAULT_SITE])),
+            value => Ok(value),
+        }
     }
 }
 

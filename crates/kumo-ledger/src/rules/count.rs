@@ -7,15 +7,14 @@ use crate::operation::{Count, Observed, ReconcileLine};
 use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_OWNER};
 use crate::rows::{Recording, RecountCauses, StockRow, Table};
 
-impl<'a> Executor<'a> {
+impl Executor<'_> {
     #[inline(always)]
     pub(crate) fn describe_recording(
         &self,
         occurred_at: Option<u64>,
         observed: &Observed,
-    ) -> Recording<'a> {
+    ) -> Recording {
         Recording {
-            writer: self.writer(),
             recorded_at: (self.context.timestamp_ms / 1000).clamp(0, crate::MAX_TIME as i64) as u64,
             occurred_at,
             has_unconfirmed_clock: observed.has_unconfirmed_clock,

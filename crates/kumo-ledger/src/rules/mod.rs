@@ -6,6 +6,7 @@
 mod count;
 mod decision;
 pub(crate) mod earlier;
+mod escrow;
 mod keys;
 mod movement;
 mod policy;
@@ -167,7 +168,9 @@ impl<'a> Executor<'a> {
                 Action::Decide(decision) => {
                     is_earlier && reason == NOT_FOUND && !self.has_earlier_target(decision.id)
                 }
-                Action::Reconcile { .. } | Action::VerifyClock => false,
+                Action::Reconcile { .. } | Action::TransferEscrow { .. } | Action::VerifyClock => {
+                    false
+                }
                 // The escrow owner's node writes these again by itself.
                 Action::Reserve {
                     reservation,
@@ -237,6 +240,7 @@ impl<'a> Executor<'a> {
             Action::Mutate(mutation) => self.mutate_value(mutation),
             Action::Transact(conditions, mutations) => self.transact_values(conditions, mutations),
             Action::SetPolicy(policy) => self.set_policy(policy),
+            Action::TransferEscrow { site, from, to } => self.transfer_escrow(site, from, to),
             Action::VerifyClock => {}
         }
         self.operation_index += 1;

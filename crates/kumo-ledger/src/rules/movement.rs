@@ -61,16 +61,16 @@ impl Executor<'_> {
         }
         if is_included || row.last_count.is_close_to(recording) {
             let is_order_unknown = if is_included {
-                let is_derived_from_date =
-                    !movement.options.before_count.contains(posting.key.site);
+                let is_derived_from_date = !movement.options.precedes_count(posting.key.site);
                 row.last_count.record_included_movement()
                     || (is_derived_from_date && row.last_count.has_unconfirmed_clock(recording))
             } else {
                 posting.delta != 0
+                    && !movement.options.follows_counts()
                     && self.mode != Mode::Reject(Reason::DUPLICATE)
                     && row
                         .last_count
-                        .record_later_movement(recording, posting.delta < 0)
+                        .record_later_movement(recording, posting.delta)
             };
             row.record_order_check(is_order_unknown, &mut causes);
         }

@@ -5,7 +5,7 @@ use kumo_log::codec;
 use super::{Executor, describe_stock, quote_name};
 use crate::operation::{Movement, MovementKind, Policy, SiteList};
 use crate::reason::{ALREADY_EXISTS, LOT_HELD, NOT_FOUND, NOT_OWNER, SITE_NOT_ALLOWED};
-use crate::rows::{HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockKey, Table};
+use crate::rows::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockKey, Table};
 
 /// Updates the `count` of rows with a property, for one whose value has changed from `was_set` to `is_set`.
 fn update_count(count: &mut u64, was_set: bool, is_set: bool) {
@@ -19,13 +19,14 @@ impl Executor<'_> {
         }
         let mut counts = *self.load_policy_counts();
         match *policy {
-            Policy::SetItem(item, row) => {
-                let row = ItemRow {
-                    default_owner: row.is_protected.then(|| self.writer()),
-                    ..row
-                };
+            Policy::SetItem {
+                item,
+                mut row,
+                keeps_protection,
+            } => {
                 let slot = self.resolve_row(Table::Item, &[item]);
                 let old_row: ItemRow<'_> = self.read_record(slot).unwrap_or_default();
+                row.is_protected |= keeps_protection && old_row.is_protected;
                 update_count(
                     &mut counts.protected_item_count,
                     old_row.is_protected,
@@ -37,6 +38,9 @@ impl Executor<'_> {
                     row.starts_catalogue,
                 );
                 self.transaction.put(slot, &codec::encode(&row));
+                if row.is_protected {
+                    self.initialize_escrow(EscrowRow::DEFAULT_SITE, self.writer());
+                }
             }
             Policy::SetSite(site, row) => {
                 let slot = self.resolve_row(Table::Site, &[site]);
@@ -46,7 +50,14 @@ impl Executor<'_> {
                     old_row.starts_catalogue(),
                     row.starts_catalogue(),
                 );
-                self.transaction.put(slot, &codec::encode(&row));
+                let value = codec::encode(&SiteRow {
+                    escrow_owner: row.escrow_owner.or(old_row.escrow_owner),
+                    ..row
+                });
+                self.transaction.put(slot, &value);
+                if let Some(owner) = row.escrow_owner {
+                    self.initialize_escrow(site, owner);
+                }
             }
             Policy::SetLot {
                 item,
@@ -169,37 +180,5 @@ impl Executor<'_> {
     pub(crate) fn find_lot(&mut self, key: StockKey<'_>) -> LotRow {
         self.find_record(Table::Lot, &[key.item, key.lot])
             .unwrap_or_default()
-    }
-
-    /// Whether only another member may claim the unreserved stock of `key`.
-    #[inline(always)]
-    pub(crate) fn is_in_other_escrow(&mut self, key: StockKey<'_>) -> bool {
-        self.is_escrow_owner(key) == Some(false)
-    }
-
-    /// Whether the writer is the escrow owner of `key`, if its item is protected.
-    #[inline(always)]
-    pub(crate) fn is_escrow_owner(&mut self, key: StockKey<'_>) -> Option<bool> {
-        if self.load_policy_counts().protected_item_count == 0 {
-            return None;
-        }
-        let writer = self.writer();
-        let is_default_owner = self
-            .find_record::<ItemRow<'_>>(Table::Item, &[key.item])?
-            .default_owner?
-            == writer;
-        let site: SiteRow<'_> = self
-            .find_record(Table::Site, &[key.site])
-            .unwrap_or_default();
-        Some(
-            site.escrow_owner
-                .map_or(is_default_owner, |owner| owner == writer),
-        )
-    }
-
-    #[cold]
-    pub(super) fn reject_escrow(&mut self, key: StockKey<'_>, quantity: u64) {
-        self.reject(NOT_OWNER, || format!(
-            "{} is protected, and this member's share lacks {quantity}; ask the site's escrow owner, or set `override_escrow`", describe_stock(key)));
     }
 }

@@ -89,7 +89,9 @@ fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error()
         let mut scenario = Scenario::start(RULES_VERSION, [-7, 900, 30, -2]);
         scenario.write_after(60, FIRST, build_issue(), None);
         scenario.write_after(minutes, SECOND, build_count(70), None);
-        scenario.write_after(0, SECOND, build_issue(), None);
+        let mut issue = build_issue();
+        issue["before_count"] = json!([]);
+        scenario.write_after(0, SECOND, issue, None);
         assert_eq!(
             scenario.reconcile_row(&[FIRST, SECOND]),
             (40, expected_flag)
@@ -98,9 +100,13 @@ fn a_concurrent_movement_keeps_the_flag_within_ten_minutes_and_the_clock_error()
 }
 
 #[test]
-fn a_movement_that_saw_the_count_needs_the_margin_only_on_another_tablet() {
-    for (node, minutes, expected_flag) in [(SECOND, 1, false), (FIRST, 1, true), (FIRST, 14, false)]
-    {
+fn a_movement_that_saw_the_count_needs_the_margin_on_any_tablet() {
+    for (node, minutes, expected_flag) in [
+        (SECOND, 1, true),
+        (SECOND, 14, false),
+        (FIRST, 1, true),
+        (FIRST, 14, false),
+    ] {
         let mut scenario = Scenario::new();
         scenario.write_after(60, 1, build_issue(), None);
         scenario.write_after(60, SECOND, build_count(70), None);

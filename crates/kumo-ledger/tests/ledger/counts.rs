@@ -164,6 +164,10 @@ fn movement_that_a_count_includes_is_not_posted_again() {
         ),
         (
             json!({"quantity": 5, "occurred_at": "2027-01-09T12:00:01Z"}),
+            (15, RecountCauses::CONCURRENT),
+        ),
+        (
+            json!({"quantity": 5, "occurred_at": "2027-01-09T12:03:01Z"}),
             (15, RecountCauses::empty()),
         ),
     ] {
@@ -213,4 +217,33 @@ fn late_move_is_posted_only_at_the_uncounted_site() {
         merge_objects(fields, json!({"occurred_at": "2027-01-08T12:00:00Z"})),
     );
     assert_eq!(view.get_exact_balances(), [70, 30]);
+}
+
+#[test]
+fn movement_that_fits_the_variance_of_a_recent_count_flags_its_row_on_any_device() {
+    let mut counted = View::new().with_stock(100);
+    counted.write("ana", build_count(95));
+    for (operation, delay_minutes, is_flagged) in [
+        (build_issue(5), 1, true),
+        (build_issue(2), 13, true),
+        (build_stock("receive", json!({"quantity": 20})), 1, true),
+        (build_issue(5), 14, false),
+        (build_issue(10), 1, false),
+        (
+            build_stock("issue", json!({"quantity": 5, "before_count": []})),
+            1,
+            false,
+        ),
+    ] {
+        for writer in ["ana", "bo"] {
+            let mut view = counted.clone();
+            view.timestamp_ms += delay_minutes * 60_000;
+            view.write(writer, operation.clone());
+            assert_eq!(
+                !view.get_state("north").1.is_empty(),
+                is_flagged,
+                "{writer}: {operation}"
+            );
+        }
+    }
 }

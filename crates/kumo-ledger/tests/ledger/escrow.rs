@@ -19,10 +19,7 @@ fn admin_that_protects_an_item_owns_it_at_sites_without_an_owner() {
     let mut view = protect_rice(1);
     view.assert_refused("ana", build_issue(1), "not_owner");
     view.write_offline("admin", build_issue(1));
-    view.write(
-        "admin",
-        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
-    );
+    view.set_escrow_owner("ana");
     view.assert_refused("admin", build_issue(1), "not_owner");
     view.write("ana", build_issue(1));
 }
@@ -76,20 +73,64 @@ fn override_takes_no_reservation_of_an_unprotected_item() {
 }
 
 #[test]
-#[should_panic(expected = "one unit has two spenders")]
-fn known_issue_an_offline_owner_and_its_successor_take_the_same_unit() {
-    let mut view = protect_rice(1);
+fn successor_spends_only_after_the_confirmed_transfer_of_the_offline_owner() {
+    let mut view = protect_rice(2);
+    view.set_escrow_owner("bo");
     let issue = build_stock("issue", json!({"quantity": 1, "completed": true}));
-    view.write(
-        "admin",
-        json!({"type": "site.set", "site": "north", "escrow_owner": "bo"}),
-    );
     let offline_issue = view.write_offline("bo", issue.clone());
     view.write(
         "admin",
         json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
     );
-    view.write("ana", issue);
+    let message = view.assert_refused("ana", issue.clone(), "not_owner");
+    assert!(message.contains("previous escrow owner `bo`"), "{message}");
+    assert_eq!(view.transfer_escrow("ana", ["bo", "ana"]), "not_owner");
+    assert_eq!(view.transfer_escrow("admin", ["admin", "ana"]), "not_owner");
+
     view.merge(&offline_issue);
-    assert_eq!(view.get_state("north").0, 0, "one unit has two spenders");
+    assert_eq!(view.transfer_escrow("bo", ["bo", "ana"]), APPLIED);
+    let reservation = build_stock("reserve", json!({"reservation": "r", "quantity": 1}));
+    for (writer, operation) in [("bo", &issue), ("ana", &issue), ("ana", &reservation)] {
+        view.assert_refused(writer, operation.clone(), "not_owner");
+    }
+    view.confirm_entries();
+    view.write("ana", issue.clone());
+    view.assert_refused("ana", issue, "insufficient_stock");
+}
+
+#[test]
+fn catalogue_changes_keep_the_protection_and_the_owner() {
+    let build_protection =
+        |is_protected| json!({"type": "item.set", "item": "rice", "protected": is_protected});
+    for owner in ["admin", "bo"] {
+        let mut view = protect_rice(1);
+        if owner != "admin" {
+            view.set_escrow_owner(owner);
+        }
+        for operation in [
+            json!({"type": "site.set", "site": "north", "name": "North"}),
+            json!({"type": "item.set", "item": "rice", "name": "Rice"}),
+            build_protection(true),
+            build_batch([false, true].map(build_protection)),
+        ] {
+            view.write("admin-2", operation);
+            view.write_offline(owner, build_issue(1));
+            view.assert_refused("admin-2", build_issue(1), "not_owner");
+        }
+        let site = kumo_ledger::query::get_site(&view.replay, "north")
+            .unwrap()
+            .unwrap();
+        assert_eq!(
+            site.escrow_owner.as_deref(),
+            Some(owner).filter(|&name| name != "admin")
+        );
+    }
+}
+
+#[test]
+fn client_cannot_write_a_transfer() {
+    let json =
+        br#"{"type": "escrow.transfer", "site": "north", "previous_owner": "bo", "owner": "ana"}"#;
+    let message = kumo_ledger::parse_operation(json).unwrap_err().to_string();
+    assert!(message.contains("`site.set`"), "{message}");
 }

@@ -80,10 +80,10 @@ impl View {
         self
     }
 
-    /// The writers `admin` and `hub` have those roles.
+    /// The writers `admin` and `admin-2` are admins, and `hub` is a confirmer.
     fn build_writer(&self, name: &str) -> Writer {
         Writer {
-            is_admin: name == "admin",
+            is_admin: name.starts_with("admin"),
             is_confirmer: name == "hub",
             is_revoked: self.revoked_writer == Some(name),
             periods: Periods::from_starts(self.rules_start..=self.checkpoint_count),
@@ -217,6 +217,27 @@ impl View {
                 &self.confirmed,
             )
             .unwrap()
+    }
+
+    /// Applies the `escrow.transfer` of `north` that the node of `writer` would save, and returns its outcome.
+    pub fn transfer_escrow(
+        &mut self,
+        writer: &str,
+        [previous_owner, owner]: [&str; 2],
+    ) -> &'static str {
+        let json = json!({"type": "escrow.transfer", "site": "north", "previous_owner": previous_owner, "owner": owner});
+        let bytes = parse_recorded_operation(json.to_string().as_bytes()).unwrap();
+        self.merge(&self.sign_bytes(writer, bytes))
+    }
+
+    /// Passes `north` from the default owner `admin` to `owner`, and confirms that.
+    pub fn set_escrow_owner(&mut self, owner: &str) {
+        self.write(
+            "admin",
+            json!({"type": "site.set", "site": "north", "escrow_owner": owner}),
+        );
+        assert_eq!(self.transfer_escrow("admin", ["admin", owner]), APPLIED);
+        self.confirm_entries();
     }
 
     pub fn confirm_entries(&mut self) {

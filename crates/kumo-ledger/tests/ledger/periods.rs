@@ -14,7 +14,7 @@ fn absence_across_one_period_start_needs_no_recount() {
         build_handoff("offer", "WB-1", 10),
         build_count(85),
         build_handoff_end("accept", "WB-1"),
-        build_issue(5),
+        build_stock("issue", json!({"quantity": 5, "before_count": []})),
     ];
     let backlog = operations.map(|operation| truck.write("bo", operation));
     view.start_periods(1);

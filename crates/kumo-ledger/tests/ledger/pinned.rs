@@ -35,11 +35,11 @@ fn entries_and_rows_of_every_table_are_unchanged() {
             "admin",
             build_batch([hold, build_decision("entry.reverse", &entries[2])]),
         ));
-        assert_eq!(view.list_tables(), "HILLMPRRRSXhhklrsst");
+        assert_eq!(view.list_tables(), "EHILLMPRRRSXhhklrsst");
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [12058812751956616801, 7192204111122363257]);
+    assert_eq!(hashes, [97712200498386369, 13657105288668894391]);
 }
 
 #[test]

@@ -86,10 +86,7 @@ fn protected_stock_has_one_spender_for_each_unit() {
         "admin",
         json!({"type": "item.set", "item": "rice", "protected": true}),
     );
-    view.write(
-        "admin",
-        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
-    );
+    view.set_escrow_owner("ana");
     assert_eq!(view.merge(&claim), "not_owner");
     let stock = kumo_ledger::rows::StockKey {
         site: b"north",

@@ -126,6 +126,7 @@ fn early_receipt_counts_once_and_marks_both_rows_until_its_dispatch() {
 fn dispatch_after_its_receipt_flags_a_counted_source() {
     let mut view = View::new().with_stock(100);
     view.write("ana", build_count(60));
+    view.timestamp_ms += 3_600_000;
     view.write("bo", build_receipt(40, 40));
     view.write("ana", build_handoff("offer", "S-1", 40));
     assert_eq!(view.get_state("north"), (20, RecountCauses::LATE_DISPATCH));

@@ -115,3 +115,25 @@ fn possible_retry_flags_both_ends_of_its_shipment() {
     assert_eq!(view.get_state("north"), (6, RecountCauses::POSSIBLE_RETRY));
     assert_eq!(view.get_state("south"), (0, RecountCauses::POSSIBLE_RETRY));
 }
+
+#[test]
+fn possible_retry_applies_only_if_it_flags_each_row_that_it_changes() {
+    use kumo_view::Application;
+    let is_tolerated = |operation: &serde_json::Value| {
+        let bytes = kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap();
+        kumo_ledger::Ledger.tolerates_duplicate(&bytes, kumo_ledger::RULES_VERSION)
+    };
+    assert!(is_tolerated(&build_batch([build_issue(1), build_count(1)])));
+    for operation in [
+        json!({"type": "kv.put", "key": "k", "value": 1}),
+        json!({"type": "kv.delete", "key": "k"}),
+        json!({"type": "task.create", "task": "t", "site": "north", "title": "Count"}),
+        json!({"type": "task.claim", "task": "t"}),
+        json!({"type": "lot.release", "hold": "h"}),
+        json!({"type": "loss.acknowledge", "site": "north", "item": "rice", "quantity": 1}),
+        build_stock("reserve", json!({"reservation": "r", "quantity": 1})),
+    ] {
+        assert!(!is_tolerated(&operation), "{operation}");
+        assert!(!is_tolerated(&build_batch([operation, build_issue(1)])));
+    }
+}

@@ -1,4 +1,4 @@
-//! Movements that are recorded a few minutes after the goods moved, when another device may have counted them.
+//! Movements that are recorded a few minutes after the goods moved, when any device may have counted them.
 
 use kumo_ledger::MAX_RECORDING_DELAY_SECONDS;
 use rand::RngExt;

@@ -50,9 +50,9 @@ impl World {
             0 => json!({"type": "lot.hold", "hold": item, "item": item, "lot": ""}),
             1 => json!({"type": "lot.release", "hold": item}),
             2 => json!({"type": "batch", "operations": [
+                {"type": "site.set", "site": site, "escrow_owner": member},
                 {"type": "item.set", "item": "insulin", "protected": true},
                 {"type": "item.set", "item": "rice"},
-                {"type": "site.set", "site": site, "escrow_owner": member},
             ]}),
             _ => {
                 json!({"type": "member.set_sites", "member": member, "sites": [SITES[(device - HUB_COUNT) / DEVICES_PER_SITE]]})

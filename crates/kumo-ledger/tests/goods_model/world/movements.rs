@@ -163,6 +163,9 @@ impl World {
         if self.is_sampled(Feature::DeferredRecords, 0.4) && self.has_current_rules(node) {
             return self.defer_record(draft);
         }
+        if self.records.len().is_multiple_of(4) && self.has_current_rules(node) {
+            draft.operations[0]["before_count"] = json!([]);
+        }
         if self.is_sampled(Feature::Batches, 0.4) {
             self.add_movement(&mut draft, site);
         }
@@ -179,8 +182,6 @@ impl World {
         if !self.has_feature(Feature::Counts) {
             return;
         }
-        // The clerks of one device record their work in its order.
-        self.write_deferred_records(self.fleet.now_ms, |deferred| deferred.node == node);
         let mut draft = self.start_draft(node);
         let is_stale = self.is_sampled(Feature::StaleCounts, 0.4) && self.has_current_rules(node);
         let is_batch = self.is_sampled(Feature::Batches, 0.3);
@@ -254,6 +255,7 @@ impl World {
         if !self.has_current_rules(node) {
             return;
         }
+        operation.as_object_mut().unwrap().remove("before_count");
         if operation["type"] != "stock.receive" {
             operation["completed"] = json!(true);
         }

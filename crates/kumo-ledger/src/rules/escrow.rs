@@ -1,0 +1,82 @@
+//! Who may claim unreserved protected stock. `journal/bugs/escrow-handover.md` explains why `site.set` alone cannot change that.
+
+use kumo_log::codec;
+
+use super::{Executor, describe_stock, quote_name};
+use crate::reason::NOT_OWNER;
+use crate::rows::{EscrowRow, ItemRow, SiteRow, StockKey, Table};
+
+impl Executor<'_> {
+    /// Whether only another member may claim the unreserved stock of `key`.
+    #[inline(always)]
+    pub(crate) fn is_in_other_escrow(&mut self, key: StockKey<'_>) -> bool {
+        self.is_escrow_owner(key) == Some(false)
+    }
+
+    /// Whether the writer is the escrow owner of `key`, if its item is protected.
+    #[inline(always)]
+    pub(crate) fn is_escrow_owner(&mut self, key: StockKey<'_>) -> Option<bool> {
+        let is_protected = self.load_policy_counts().protected_item_count > 0
+            && (self.find_record::<ItemRow<'_>>(Table::Item, &[key.item])?).is_protected;
+        let writer = self.writer();
+        is_protected.then(|| (self.find_escrow(key.site)).is_some_and(|row| row.owner == writer))
+    }
+
+    /// Returns the row of `site`, or else the default row.
+    pub(crate) fn find_escrow(&mut self, site: &[u8]) -> Option<EscrowRow<'_>> {
+        let slot = self.resolve_row(Table::Escrow, &[site]);
+        match self.transaction.get(slot).is_some() {
+            true => self.read_record(slot),
+            false => self.find_record(Table::Escrow, &[EscrowRow::DEFAULT_SITE]),
+        }
+    }
+
+    /// Makes `owner` the escrow owner of `site`, if no item has ever been protected.
+    pub(super) fn initialize_escrow(&mut self, site: &[u8], owner: &[u8]) {
+        if self.find_escrow(EscrowRow::DEFAULT_SITE).is_none() {
+            self.write_escrow(site, owner);
+        }
+    }
+
+    /// An admin's node writes the transfer for a member `from` that has lost the writer role.
+    pub(super) fn transfer_escrow(&mut self, site: &[u8], from: &[u8], to: &[u8]) {
+        let is_permitted = from == self.writer() || self.context.writer.is_admin;
+        if !is_permitted || self.find_escrow(site).is_none_or(|row| row.owner != from) {
+            self.reject(NOT_OWNER, || {
+                format!(
+                    "`previous_owner` is {}, which must be the escrow owner and the writer",
+                    quote_name(from)
+                )
+            });
+        }
+        self.write_escrow(site, to);
+    }
+
+    fn write_escrow(&mut self, site: &[u8], owner: &[u8]) {
+        let (slot, stamp) = (
+            self.resolve_row(Table::Escrow, &[site]),
+            self.compute_stamp(),
+        );
+        self.transaction
+            .put(slot, &codec::encode(&EscrowRow { stamp, owner }));
+    }
+
+    /// Rejects a claim on `key` that exceeds the writer's share by `quantity`.
+    #[cold]
+    pub(super) fn reject_escrow(&mut self, key: StockKey<'_>, quantity: u64) {
+        let writer = self.writer();
+        let is_successor = (self.find_record::<SiteRow<'_>>(Table::Site, &[key.site]))
+            .is_some_and(|site| site.escrow_owner == Some(writer));
+        let owner = quote_name(self.find_escrow(key.site).map_or(b"", |row| row.owner));
+        self.reject(NOT_OWNER, || {
+            let advice = match is_successor {
+                true => format!("wait until the previous escrow owner {owner} has reconnected or is removed"),
+                false => format!("ask the site's escrow owner {owner}"),
+            };
+            format!(
+                "{} is protected, and this member's share lacks {quantity}; {advice}, or set `override_escrow`",
+                describe_stock(key)
+            )
+        });
+    }
+}
