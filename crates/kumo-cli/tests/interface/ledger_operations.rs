@@ -302,8 +302,10 @@ fn a_movement_can_override_escrow_precede_a_count_or_request_a_recount() {
         build_receive("north", "insulin", 1),
         json!({"requests_recount": true}),
     ));
+    // The count found a surplus, so it may include the receipt.
+    let reasons = &hub.get_items("/v1/stock")[0]["recount_reasons"];
     assert_eq!(
-        hub.get_items("/v1/stock")[0]["recount_reasons"][0]["code"],
-        "requested"
+        [&reasons[0]["code"], &reasons[1]["code"]],
+        ["concurrent", "requested"]
     );
 }
