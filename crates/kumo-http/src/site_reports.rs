@@ -283,18 +283,19 @@ async fn read_card(
     reader: &ViewReader,
     [site, item]: [String; 2],
 ) -> Result<Vec<CardLine>, NodeError> {
-    let mut lines = Vec::new();
+    let (mut lines, mut skipped_count) = (Vec::new(), 0);
     loop {
         let search = CardSearch {
             site: site.clone(),
             item: item.clone(),
-            skipped_count: lines.len() as u64,
+            skipped_count,
             limit: MAX_PAGE_LIMIT,
         };
         let page = node.search_history(reader, search).await?;
         lines.extend(page.items);
-        if page.next.is_none() {
-            return Ok(lines);
+        match page.next.and_then(|cursor| cursor.parse().ok()) {
+            Some(cursor) => skipped_count = cursor,
+            None => return Ok(lines),
         }
     }
 }

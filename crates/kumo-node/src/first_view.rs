@@ -11,6 +11,8 @@ use crate::{DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settin
 const NO_LINK_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the download waits for the hubs' addresses, besides a few round trips. A hub may not have announced one.
 const ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the download waits for the local index. The node's next start continues it.
+const LOCAL_INDEX_TIMEOUT: Duration = Duration::from_secs(15);
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -34,6 +36,16 @@ pub async fn download_first_view(
     let result = wait_for_membership(&node, application_name).await;
     if result.is_ok() {
         save_hub_addresses(&node).await;
+        if let Ok(length) = node
+            .read_view(ViewKind::Confirmed)
+            .map(|reader| reader.length())
+        {
+            let _ = tokio::time::timeout(
+                LOCAL_INDEX_TIMEOUT,
+                node.shared().local_index.wait_for_length(length),
+            )
+            .await;
+        }
     }
     node.shutdown().await?;
     result

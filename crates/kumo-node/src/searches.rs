@@ -15,6 +15,8 @@ use tokio::sync::Semaphore;
 use crate::{MAX_ANSWER_BYTES, Node, NodeError};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout for a query that the local index has answered too.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a failed query, a confirmer that answers a ping within this time is reachable.
 const PING_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a confirmer waits until its view has a device's confirmed prefix.
@@ -91,19 +93,28 @@ impl Node {
             Err(error @ NodeError::View(ViewError::Pruned(_))) => error,
             result => return result,
         };
-        let request = [&end.to_le_bytes(), &query[..]].concat();
-        let Some(answer) = self.query_hub(request.into(), ANSWER_TIMEOUT).await? else {
-            let is_reachable = self.ping_hub(PING_TIMEOUT).await?.is_some();
-            return Err(if is_reachable {
-                NodeError::HubBusy
-            } else {
-                pruned_error
-            });
+        let request = encode_request(end, &query);
+        let search_local_index = move |context: SearchContext<'_>| {
+            Ok(get_service(context.reader)?.search_local_index(&query, end, context))
         };
-        self.scan_history(reader, move |_| {
-            zstd::bulk::decompress(&answer, MAX_ANSWER_BYTES).map_err(convert_codec_error)
-        })
-        .await
+        let local_answer = self.scan_history(reader, search_local_index).await?;
+        let local_answer = local_answer.map_or(Err(pruned_error), |answer| Ok(answer?));
+        // A hub's answer is preferred, because the local index lacks old entries.
+        let timeout = if local_answer.is_ok() {
+            FALLBACK_TIMEOUT
+        } else {
+            ANSWER_TIMEOUT
+        };
+        match self.query_hub(request, timeout).await? {
+            Some(answer) => {
+                self.scan_history(reader, move |_| decompress_answer(&answer))
+                    .await
+            }
+            None if local_answer.is_err() && self.ping_hub(PING_TIMEOUT).await?.is_some() => {
+                Err(NodeError::HubBusy)
+            }
+            None => local_answer,
+        }
     }
 
     async fn search_confirmed(
@@ -168,6 +179,15 @@ impl Node {
         })
         .await
     }
+}
+
+/// Returns the request for [`Node::answer_search`].
+pub(crate) fn encode_request(end: u64, query: &[u8]) -> Bytes {
+    [&end.to_le_bytes(), query].concat().into()
+}
+
+pub(crate) fn decompress_answer(answer: &[u8]) -> Result<Vec<u8>, ViewError> {
+    zstd::bulk::decompress(answer, MAX_ANSWER_BYTES).map_err(convert_codec_error)
 }
 
 async fn run_blocking<T: Send + 'static>(

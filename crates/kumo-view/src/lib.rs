@@ -66,7 +66,7 @@ pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
 pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, is_counted_request};
 pub use revocation::{ReportedOutcomes, Revocation};
-pub use search::{HistorySearch, HistoryService, SearchContext};
+pub use search::{HistorySearch, HistoryService, LocalIndexOwner, LocalIndexStep, SearchContext};
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
     SnapshotImport, SnapshotPart,

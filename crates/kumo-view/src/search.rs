@@ -23,6 +23,27 @@ impl SearchContext<'_> {
     }
 }
 
+/// The device that keeps a [local index](HistoryService::update_local_index).
+pub struct LocalIndexOwner<'a> {
+    /// Its member's key.
+    pub key: kumo_log::PublicKey,
+    /// Its setting `site`.
+    pub site: Option<&'a str>,
+    /// Its wall clock, which may be wrong.
+    pub now_ms: i64,
+}
+
+/// The result of [`HistoryService::update_local_index`].
+pub enum LocalIndexStep {
+    /// The index needs no further step for this view.
+    Complete,
+    /// Another step is due.
+    Progress,
+    /// The next step needs a confirmer's result of [`HistoryService::search_confirmed`] for these arguments.
+    #[allow(missing_docs)]
+    Query { end: u64, query: Vec<u8> },
+}
+
 /// The part of an application that reads history. No method affects outcomes, and each may block for seconds.
 pub trait HistoryService: Send + Sync {
     /// Answers `query` about the confirmed positions below `end`. Any member may have sent it.
@@ -41,6 +62,27 @@ pub trait HistoryService: Send + Sync {
         _is_cancelled: &dyn Fn() -> bool,
     ) -> Result<bool, ViewError> {
         Ok(false)
+    }
+
+    /// On a device, does one step of indexing what it must answer without a confirmer after pruning. The view of
+    /// `context` is the confirmed one. `answer` belongs to the query of an earlier step.
+    fn update_local_index(
+        &self,
+        _owner: &LocalIndexOwner<'_>,
+        _answer: Option<&[u8]>,
+        _context: SearchContext<'_>,
+    ) -> Result<LocalIndexStep, ViewError> {
+        Ok(LocalIndexStep::Complete)
+    }
+
+    /// Like [`search_confirmed`](Self::search_confirmed), from the local index. Returns `None` for a `query` about other data.
+    fn search_local_index(
+        &self,
+        _query: &[u8],
+        _end: u64,
+        _context: SearchContext<'_>,
+    ) -> Option<Result<Vec<u8>, ViewError>> {
+        None
     }
 
     /// Whether a write of `operations` needs [`check_write`](Self::check_write). It must not block.

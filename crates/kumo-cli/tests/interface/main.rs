@@ -41,6 +41,7 @@ mod restores;
 mod retries;
 mod rules_upgrade;
 mod search;
+mod site_index;
 mod snapshots;
 mod stock_import;
 mod stock_repairs;

@@ -84,7 +84,7 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Value {
     )
 }
 
-fn write_random_operations(node: &TestNode, random: &mut ChaCha8Rng) {
+pub fn write_random_operations(node: &TestNode, random: &mut ChaCha8Rng) {
     let operations = [(); 60].map(|()| generate_operation(random));
     let receipts = node
         .post_lines("?precheck=false", format_lines(&operations))

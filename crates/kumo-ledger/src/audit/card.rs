@@ -6,11 +6,13 @@ use std::ops::{ControlFlow, Range};
 use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
-use super::card_lines::build_line;
+use super::card_lines::{build_carried_line, build_line};
 use super::card_page::{CardLine, CardPage, format_status};
 use super::service::{Query, decode_answer, encode_message, select_postings};
+use crate::names::clean_name;
 use crate::postings::{
-    Header, ItemReader, Posting, PostingFlags, PostingIndex, SourceReader, encode_key_range,
+    CARRIED_BALANCE_TAG, Header, ItemReader, Posting, PostingFlags, PostingIndex, SiteIndex,
+    SourceReader, encode_key_range,
 };
 use crate::query::{Page, scan_prefix};
 use crate::rows::{StockRow, Table, decode_key};
@@ -18,6 +20,9 @@ use crate::{has_earlier_rules, tag};
 
 /// A late movement is attributed to one of this many counts of its lot.
 const MAX_RECENT_COUNTS: usize = 16;
+/// The higher bits of a line's index have the day of the card's carried balances, so that no cursor fits another card.
+const LINE_INDEX_BITS: u32 = 36;
+const DAY_MS: u64 = 86_400_000;
 
 /// Lists every change of one item at one site, with running balances.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +31,7 @@ pub struct CardSearch {
     pub site: String,
     /// The item, as the view spells it.
     pub item: String,
-    /// The number of lines before the page, which is the previous page's cursor.
+    /// The previous page's cursor, or 0. In a complete card, it is the number of lines before the page.
     pub skipped_count: u64,
     /// The most lines to return.
     pub limit: usize,
@@ -91,19 +96,59 @@ impl CardSearch {
         end: u64,
         context: SearchContext<'_>,
     ) -> Result<PartialCard, ViewError> {
-        select_postings(context, self.encode_keys(), end).read_index(|index| {
-            let mut card = PartialCard {
-                page: CardPage::new(self.skipped_count, self.limit),
-                row_histories: Some(index.export_row_histories(&self.encode_keys())?),
-                ..PartialCard::default()
-            };
-            card.add_postings(
-                &mut CardCursors::new(index),
-                &self.encode_keys().start,
-                context.reader,
-            )
+        select_postings(context, self.encode_keys(), end)
+            .read_index(|index| self.read_postings(index, None, context.reader))
+    }
+
+    /// Like [`Self::search_confirmed`], if the device keeps an index of the site.
+    pub(super) fn search_site_index(
+        &self,
+        end: u64,
+        context: SearchContext<'_>,
+    ) -> Option<Result<PartialCard, ViewError>> {
+        let site_index = Some(SiteIndex::new(&self.site, context)).filter(SiteIndex::is_stored)?;
+        Some(
+            site_index.read_index(self.encode_keys(), end, |index, start_ms| {
+                self.read_postings(index, start_ms, context.reader)
+            }),
+        )
+    }
+
+    /// Before `start_ms`, `index` has only carried balances.
+    fn read_postings(
+        &self,
+        index: &PostingIndex<'_>,
+        start_ms: Option<i64>,
+        reader: &ViewReader,
+    ) -> Result<PartialCard, ViewError> {
+        let first_index =
+            start_ms.map_or(0, |start_ms| (start_ms as u64 / DAY_MS) << LINE_INDEX_BITS);
+        if self.skipped_count != 0 && (self.skipped_count ^ first_index) >> LINE_INDEX_BITS != 0 {
+            return Err(ViewError::Pruned(format!(
+                "the card with the cursor {}",
+                self.skipped_count
+            )));
+        }
+        let (keys, mut cursors) = (self.encode_keys(), CardCursors::new(index));
+        let mut card = PartialCard {
+            page: CardPage::new(first_index, self.skipped_count, self.limit),
+            row_histories: Some(index.export_row_histories(&keys)?),
+            ..PartialCard::default()
+        };
+        if let Some(start_ms) = start_ms {
+            let mut has_carried_balance = false;
+            cursors.items.visit_postings(&keys.start, |_, posting| {
+                has_carried_balance |= posting.type_tag == CARRIED_BALANCE_TAG;
+                Ok(())
+            })?;
+            // The line shows that earlier ones may be missing. An empty card makes the caller try the clean name.
+            if !has_carried_balance && clean_name(&self.item) == self.item {
+                card.page
+                    .push_line("", 0, || build_carried_line(0, start_ms - 1000));
+            }
+        }
+        card.add_postings(&mut cursors, &keys.start, reader)
             .map(|()| card)
-        })
     }
 
     /// Reads the card from an index that has every entry of `reader`.
@@ -113,7 +158,7 @@ impl CardSearch {
         reader: &ViewReader,
     ) -> Result<Page<CardLine>, ViewError> {
         let mut card = PartialCard {
-            page: CardPage::new(self.skipped_count, self.limit),
+            page: CardPage::new(0, self.skipped_count, self.limit),
             ..PartialCard::default()
         };
         card.add_postings(cursors, &self.encode_keys().start, reader)?;

@@ -5,7 +5,7 @@ use kumo_view::ViewReader;
 
 use super::card_page::{CardLine, LineOrigin, format_status, format_time};
 use super::get_writer_name;
-use crate::postings::{Header, Posting, Source};
+use crate::postings::{CARRIED_BALANCE_TAG, Header, Posting, Source};
 use crate::query::convert_text;
 
 /// A corrected movement is shown as its clerk recorded it, and a reversal as its own entry.
@@ -15,6 +15,9 @@ pub(super) fn build_line(
     header: &Header,
     posting: &Posting<'_>,
 ) -> CardLine {
+    if posting.type_tag == CARRIED_BALANCE_TAG {
+        return build_carried_line(header.position, header.compute_time_ms(0));
+    }
     let id = EntryId {
         log: source.log,
         index: header.entry_index,
@@ -49,6 +52,20 @@ pub(super) fn build_line(
         shipment: posting.shipment.map(convert_text),
         corrected_by: conflict.map(|_| id.to_string()),
         reverses: reversal.map(|decision| decision.target_id.to_string()),
+        ..CardLine::default()
+    }
+}
+
+/// Describes the sum of the lines up to `position` and `time_ms`.
+pub(super) fn build_carried_line(position: u64, time_ms: i64) -> CardLine {
+    CardLine {
+        position,
+        origin: LineOrigin {
+            time: format_time(time_ms),
+            ..LineOrigin::default()
+        },
+        status: format_status(true),
+        operation_type: "stock.carried_forward".into(),
         ..CardLine::default()
     }
 }

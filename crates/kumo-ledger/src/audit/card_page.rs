@@ -34,6 +34,7 @@ pub struct CardLine {
     /// `confirmed` or `tentative`.
     pub status: String,
     /// The type of the operation. `stock.shortfall` raises a lot that ends below 0 to its listed quantity of 0.
+    /// `stock.carried_forward` sums the lines up to its time, which an offline device lacks.
     #[serde(rename = "type")]
     pub operation_type: String,
     /// The lot, which may be empty.
@@ -87,16 +88,19 @@ pub struct CardPage {
     indexes: std::ops::Range<u64>,
     lines: Vec<CardLine>,
     byte_count: usize,
-    /// The number of lines of the card so far.
+    /// The index of the card's next line.
     line_count: u64,
     /// The balances that are not 0, by lot.
     balances: BTreeMap<String, i64>,
 }
 
 impl CardPage {
-    pub fn new(skipped_count: u64, limit: usize) -> Self {
+    /// The card's first line has `first_index`.
+    pub fn new(first_index: u64, cursor: u64, limit: usize) -> Self {
+        let start = cursor.max(first_index);
         Self {
-            indexes: skipped_count..skipped_count.saturating_add(limit as u64),
+            indexes: start..start.saturating_add(limit as u64),
+            line_count: first_index,
             ..Self::default()
         }
     }

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use super::card::read_balances;
 use super::page::MAX_PAGE_LIMIT;
 use super::service::{Query, decode_answer, encode_message, select_postings};
-use crate::postings::{PostingIndex, Totals, encode_key_range, get_item_key};
+use crate::postings::{PostingIndex, SiteIndex, Totals, encode_key_range, get_item_key};
 use crate::query::{Page, PageRequest, QueryError};
 use crate::rows::{Table, decode_key};
 
@@ -103,19 +103,43 @@ impl PeriodSearch {
         end: u64,
         context: SearchContext<'_>,
     ) -> Result<PartialReport, ViewError> {
-        select_postings(context, self.keys.clone(), end).read_index(|index| {
-            let mut report = PartialReport {
-                search: self.clone(),
-                ..PartialReport::default()
-            };
-            report.add_postings(index)?;
-            report.row_histories = self
-                .has_tail
-                .then(|| index.export_row_histories(&report.search.keys))
-                .transpose()?;
-            report.sent_items.extend(std::mem::take(&mut report.items));
-            Ok(report)
-        })
+        select_postings(context, self.keys.clone(), end)
+            .read_index(|index| self.read_postings(index))
+    }
+
+    /// Like [`Self::search_confirmed`], if the device keeps an index of the site.
+    pub(super) fn search_site_index(
+        &self,
+        end: u64,
+        context: SearchContext<'_>,
+    ) -> Option<Result<PartialReport, ViewError>> {
+        let site = self.site.as_ref()?;
+        let site_index = Some(SiteIndex::new(site, context)).filter(SiteIndex::is_stored)?;
+        Some(
+            site_index.read_index(self.keys.clone(), end, |index, start_ms| match start_ms {
+                Some(start_ms) if self.times_ms.start < start_ms => {
+                    Err(ViewError::Pruned(format!(
+                        "the history of site {site:?} before {}",
+                        super::card_page::format_time(start_ms)
+                    )))
+                }
+                _ => self.read_postings(index),
+            }),
+        )
+    }
+
+    fn read_postings(&self, index: &PostingIndex<'_>) -> Result<PartialReport, ViewError> {
+        let mut report = PartialReport {
+            search: self.clone(),
+            ..PartialReport::default()
+        };
+        report.add_postings(index)?;
+        report.row_histories = self
+            .has_tail
+            .then(|| index.export_row_histories(&report.search.keys))
+            .transpose()?;
+        report.sent_items.extend(std::mem::take(&mut report.items));
+        Ok(report)
     }
 }
 

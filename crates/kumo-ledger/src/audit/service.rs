@@ -1,14 +1,17 @@
-//! Answers the confirmed part of each search. Queries and answers are JSON.
+//! Answers the confirmed part of each search. Queries are JSON, and so are the answers to searches.
 
 use std::ops::Range;
 use std::path::Path;
 
-use kumo_view::{HistoryService, OrderedHistory, Reason, SearchContext, ViewError, ViewReader};
+use kumo_view::{
+    HistoryService, LocalIndexOwner, LocalIndexStep, OrderedHistory, Reason, SearchContext,
+    ViewError, ViewReader,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes, stale_counts};
-use crate::postings::{IndexRequest, RunLengths};
+use crate::postings::{ExtractQuery, IndexRequest, RunLengths};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Query {
@@ -16,6 +19,12 @@ pub(super) enum Query {
     Period(PeriodSearch),
     Writer(WriterSearch),
     Unmarked(UnmarkedSearch),
+    /// Its answer has a run in this version of the index's format.
+    ExtractV1(ExtractQuery),
+}
+
+pub(crate) fn encode_extract_query(query: ExtractQuery) -> Vec<u8> {
+    encode_message(&Query::ExtractV1(query))
 }
 
 /// The ledger's searches, and its posting index.
@@ -32,6 +41,7 @@ impl HistoryService for LedgerHistory {
             Query::Card(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Period(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Writer(search) => encode_message(&search.search_confirmed(end, context.reader)?),
+            Query::ExtractV1(query) => query.build_answer(end, context)?,
             Query::Unmarked(search) => {
                 encode_message(&search.search_range(0..end, Default::default(), context)?)
             }
@@ -45,6 +55,32 @@ impl HistoryService for LedgerHistory {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<bool, ViewError> {
         crate::postings::extend_index(order, data_directory, RunLengths::default(), is_cancelled)
+    }
+
+    fn update_local_index(
+        &self,
+        owner: &LocalIndexOwner<'_>,
+        answer: Option<&[u8]>,
+        context: SearchContext<'_>,
+    ) -> Result<LocalIndexStep, ViewError> {
+        super::own_sites::update_site_indexes(owner, answer, context)
+    }
+
+    fn search_local_index(
+        &self,
+        query: &[u8],
+        end: u64,
+        context: SearchContext<'_>,
+    ) -> Option<Result<Vec<u8>, ViewError>> {
+        Some(match decode_message(query).ok()? {
+            Query::Card(search) => search
+                .search_site_index(end, context)?
+                .map(|card| encode_message(&card)),
+            Query::Period(search) => search
+                .search_site_index(end, context)?
+                .map(|report| encode_message(&report)),
+            _ => return None,
+        })
     }
 
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {
@@ -67,7 +103,7 @@ impl HistoryService for LedgerHistory {
 }
 
 /// Selects the postings of the stock `keys` below position `end`.
-pub(super) fn select_postings(
+pub(crate) fn select_postings(
     context: SearchContext<'_>,
     keys: Range<Vec<u8>>,
     end: u64,

@@ -69,7 +69,7 @@ impl PostingIndex<'_> {
                 .unwrap_or(self.history.rules_version())
                 >= RULES_VERSION;
         rows.prefetch_rows();
-        let mut replay = Replay::new(self.history, &batch, rows);
+        let mut replay = Replay::new(self, &batch, rows);
         replay.replay_batch()?;
         if ends_at_raise {
             replay.migrate_rows(self, &last_entry)?;
@@ -102,7 +102,12 @@ impl Batch {
             true => kumo_ledger_frozen::audit::may_change_stock(bytes),
             false => self.select_rows(bytes, !entry.outcome.is_applied(), keys, rows),
         };
-        let evidence = crate::reconcile::read_evidence(bytes).map(Box::new);
+        // Only the reconciler reads evidence, and it selects all rows.
+        let evidence = rows
+            .selects_all_rows()
+            .then(|| crate::reconcile::read_evidence(bytes))
+            .flatten()
+            .map(Box::new);
         if !is_relevant && evidence.is_none() {
             return;
         }

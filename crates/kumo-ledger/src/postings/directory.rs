@@ -11,10 +11,10 @@ use kumo_view::{OrderedHistory, ViewError};
 use super::run::{Run, convert_io_error};
 use super::{PostingIndex, RunLengths, encode_key_range};
 
-const DIRECTORY_NAME: &str = "posting-index";
+pub(super) const DIRECTORY_NAME: &str = "posting-index";
 /// The directory of the index that earlier releases kept.
 const EARLIER_DIRECTORY_NAME: &str = "card-index";
-const EXTENSION: &str = ".v1";
+pub(super) const EXTENSION: &str = ".v1";
 /// A merge can delete a file between the listing and the attempt to open it.
 const MAX_LISTING_COUNT: usize = 3;
 
@@ -27,6 +27,23 @@ pub fn extend_index(
     is_cancelled: &dyn Fn() -> bool,
 ) -> Result<bool, ViewError> {
     let _ = fs::remove_dir_all(data_directory.join(EARLIER_DIRECTORY_NAME));
+    extend_selected_index(
+        history,
+        data_directory,
+        lengths,
+        encode_key_range(&[]),
+        is_cancelled,
+    )
+}
+
+/// Like [`extend_index`], for an index that has only the postings of the stock `keys`.
+pub(super) fn extend_selected_index(
+    history: &dyn OrderedHistory,
+    data_directory: &Path,
+    lengths: RunLengths,
+    keys: Range<Vec<u8>>,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<bool, ViewError> {
     let directory = data_directory.join(DIRECTORY_NAME);
     let entry_counts = Vec::from_iter(
         list_runs(&directory)
@@ -39,28 +56,47 @@ pub fn extend_index(
     {
         return Ok(false);
     }
+    // A power loss must not cost a hub days of replay. A device may lack the history to build any run again.
+    let min_synced_count = match keys == encode_key_range(&[]) {
+        true => RunLengths::default().sealed,
+        false => 0,
+    };
     let index = PostingIndex {
         history,
         lengths,
-        keys: encode_key_range(&[]),
+        keys,
         base: None,
         runs: open_runs(data_directory),
         end: history.length(),
     };
+    store_run(
+        data_directory,
+        min_synced_count,
+        is_cancelled,
+        |file| match index.find_merge_start(0) {
+            Some(start) => index.write_merged_run(start, file),
+            None => index.write_next_run(file),
+        },
+    )
+    .map(|()| true)
+}
 
+/// Stores the run of `write_run`, and deletes those that it replaces. It is synced if it has `min_synced_count` entries.
+pub(super) fn store_run(
+    data_directory: &Path,
+    min_synced_count: u64,
+    is_cancelled: &dyn Fn() -> bool,
+    write_run: impl FnOnce(&mut dyn Write) -> Result<Range<u64>, ViewError>,
+) -> Result<(), ViewError> {
+    let directory = data_directory.join(DIRECTORY_NAME);
     let _ = fs::create_dir(&directory);
     let temporary_path = directory.join("building");
     let mut file = CancellableFile {
         file: File::create(&temporary_path).map_err(convert_io_error)?,
         is_cancelled,
     };
-    let result = match index.find_merge_start(0) {
-        Some(start) => index.write_merged_run(start, &mut file),
-        None => index.write_next_run(&mut file),
-    };
-    let result = result.and_then(|positions| {
-        // A power loss must not cost days of replay.
-        if positions.end - positions.start >= RunLengths::default().sealed {
+    let result = write_run(&mut file).and_then(|positions| {
+        if positions.end - positions.start >= min_synced_count {
             file.file.sync_all().map_err(convert_io_error)?;
         }
         drop(file);
@@ -74,7 +110,7 @@ pub fn extend_index(
     for path in iter_paths(&directory).filter(|path| !used_paths.contains(path)) {
         let _ = fs::remove_file(path);
     }
-    result.map(|()| true)
+    result
 }
 
 /// Opens the stored runs, up to the first that is missing or damaged.
@@ -96,7 +132,7 @@ pub(super) fn open_runs(data_directory: &Path) -> Vec<Run> {
 }
 
 /// Returns the positions of the longest runs that follow each other from position 0.
-fn list_runs(directory: &Path) -> Vec<Range<u64>> {
+pub(super) fn list_runs(directory: &Path) -> Vec<Range<u64>> {
     let parse_name = |path: PathBuf| {
         let (start, end) = path
             .file_name()?
@@ -118,7 +154,7 @@ fn list_runs(directory: &Path) -> Vec<Range<u64>> {
     runs
 }
 
-fn iter_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+pub(super) fn iter_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(directory)
         .into_iter()
         .flatten()

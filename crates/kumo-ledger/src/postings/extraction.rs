@@ -210,7 +210,7 @@ impl Replay<'_> {
             })?;
             if has_effect && !posting.flags.contains(PostingFlags::HAS_DATE) {
                 let target_timestamp = conflict.map_or_else(
-                    || self.find_timestamp(target_id),
+                    || self.find_timestamp(target_id, key),
                     |(_, time)| Ok(Some(time)),
                 )?;
                 posting.time_offset = target_timestamp.map_or(0, |time| time - timestamp);

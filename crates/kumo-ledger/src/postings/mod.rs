@@ -12,6 +12,7 @@ mod reader;
 mod replay;
 mod replay_rows;
 mod run;
+mod site;
 
 use std::ops::Range;
 use std::path::Path;
@@ -25,6 +26,7 @@ pub use self::posting::Totals;
 pub(crate) use self::posting::{Header, Posting, PostingFlags, Source};
 pub(crate) use self::reader::{ItemReader, SourceReader};
 use self::run::{Run, RunWriter, convert_io_error};
+pub(crate) use self::site::{CARRIED_BALANCE_TAG, ExtractQuery, SiteIndex};
 use crate::rows::Table;
 
 /// The lengths of runs, in entries. All users of one directory must have the same.

@@ -9,8 +9,7 @@ use foldhash::HashMap;
 use kumo_clock::ClockEvidence;
 use kumo_log::{EntryId, PublicKey, codec};
 use kumo_view::{
-    Application, Conflict, Context, OrderedEntry, OrderedHistory, Reason, Transaction, ViewError,
-    Writer,
+    Application, Conflict, Context, OrderedEntry, Reason, Transaction, ViewError, Writer,
 };
 
 use super::batch::{Batch, encode_log_key};
@@ -23,7 +22,7 @@ use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
 
 pub(super) struct Replay<'a> {
-    history: &'a dyn OrderedHistory,
+    index: &'a PostingIndex<'a>,
     batch: &'a Batch,
     pub rows: ReplayRows<'a>,
     /// The header of the current entry's postings.
@@ -51,9 +50,9 @@ pub(super) struct ExecutedEntry<'a> {
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(history: &'a dyn OrderedHistory, batch: &'a Batch, rows: ReplayRows<'a>) -> Self {
+    pub fn new(index: &'a PostingIndex<'a>, batch: &'a Batch, rows: ReplayRows<'a>) -> Self {
         Self {
-            history,
+            index,
             batch,
             rows,
             header: Header::default(),
@@ -84,7 +83,8 @@ impl<'a> Replay<'a> {
                     .slots
                     .extend(&batch.slots[slots.start as usize..slots.end as usize]);
                 let writer = writers.entry(entry.writer).or_insert_with(|| {
-                    self.history
+                    self.index
+                        .history
                         .describe_writer(entry.writer, entry.checkpoint_index)
                 });
                 self.replay_entry(entry, &entry.build_context(writer))?;
@@ -242,8 +242,8 @@ impl<'a> Replay<'a> {
         self.rows.failure.take().map_or(Ok(()), Err)
     }
 
-    /// Returns the timestamp of the earlier entry `id` in Unix seconds, unless the node has pruned it.
-    pub fn find_timestamp(&self, id: EntryId) -> Result<Option<i64>, ViewError> {
+    /// Returns the timestamp of the earlier entry `id` in Unix seconds, from history or from a posting of `stock_key`.
+    pub fn find_timestamp(&self, id: EntryId, stock_key: &[u8]) -> Result<Option<i64>, ViewError> {
         let timestamps_ms = self.timestamps_ms.get_or_init(|| {
             self.batch
                 .entries
@@ -253,9 +253,12 @@ impl<'a> Replay<'a> {
         });
         let timestamp_ms = match timestamps_ms.get(&id) {
             Some(&timestamp_ms) => Some(timestamp_ms),
-            None => self.history.find_timestamp_ms(id)?,
+            None => self.index.history.find_timestamp_ms(id)?,
         };
-        Ok(timestamp_ms.map(|timestamp_ms| timestamp_ms.div_euclid(1000)))
+        match timestamp_ms {
+            Some(timestamp_ms) => Ok(Some(timestamp_ms.div_euclid(1000))),
+            None => self.index.find_timestamp(id, get_item_key(stock_key)),
+        }
     }
 
     pub fn push_posting(&mut self, stock_key: &[u8], posting: &Posting<'_>) {

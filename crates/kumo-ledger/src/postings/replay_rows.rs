@@ -127,7 +127,7 @@ impl<'a> ReplayRows<'a> {
     }
 
     /// The outcomes are known, so a table that only checks read is not needed.
-    fn is_ignored(&self, key: &[u8]) -> bool {
+    pub fn is_ignored(&self, key: &[u8]) -> bool {
         use Table::*;
         let is_in = |tables: &[Table]| tables.iter().any(|&table| table as u8 == key[0]);
         match self.has_earlier_rules {

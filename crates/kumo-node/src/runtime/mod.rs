@@ -18,6 +18,7 @@ mod core_thread;
 mod disk_watchdog;
 mod inbox;
 mod indexer;
+mod local_index;
 mod peer_queue;
 mod priority;
 mod reconciliation;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub inbox: Inbox,
     pub clock: Clock,
     pub hub_route: watch::Sender<kumo_replica::HubRoute>,
+    pub local_index: local_index::LocalIndexProgress,
     pub core_calls: CallCounter,
     pub sync_calls: CallCounter,
     pub disk_state: DiskState,

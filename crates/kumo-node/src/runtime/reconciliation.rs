@@ -31,10 +31,12 @@ pub(super) fn start_thread(
     runtime: &Runtime,
     directory: &DataDirectory,
     key: PublicKey,
+    site: Option<String>,
 ) -> Result<(), SetupError> {
     let client = BackgroundClient {
         shared: Arc::clone(&runtime.shared),
         key,
+        site,
         directory: directory.clone(),
     };
     let thread = spawn_thread(
@@ -51,6 +53,7 @@ pub(super) fn start_thread(
 pub(super) struct BackgroundClient {
     pub shared: Arc<Shared>,
     pub key: PublicKey,
+    pub site: Option<String>,
     pub directory: DataDirectory,
 }
 
@@ -69,6 +72,7 @@ impl BackgroundClient {
                     () = run_sampler(&client) => {}
                     () = run_reconcilers(&client) => {}
                     () = run_indexer(&client) => {}
+                    () = super::local_index::run_local_indexer(&client) => {}
                 }
             });
         client.shared.clock.save_file();

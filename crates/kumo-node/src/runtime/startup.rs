@@ -109,7 +109,12 @@ pub(crate) fn start_runtime(
     record_data_origin(&data_path);
     start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;
     if directory.run_mode == RunMode::Member {
-        super::reconciliation::start_thread(&runtime, directory, identity.public_key())?;
+        super::reconciliation::start_thread(
+            &runtime,
+            directory,
+            identity.public_key(),
+            settings.site.clone(),
+        )?;
     }
     Ok(runtime)
 }
@@ -185,6 +190,7 @@ fn open_shared_state(
         disk_state: Default::default(),
         clock: Clock::open(data_path, clock_offset_ms),
         hub_route: watch::Sender::default(),
+        local_index: Default::default(),
         view,
         history: storage.history().clone(),
         is_readable: false.into(),

@@ -1,0 +1,184 @@
+//! A device without history answers for its own site offline.
+
+use std::path::PathBuf;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::corrections::build_count;
+use crate::ledger_operations::add_fields;
+use crate::reports::write_random_operations;
+use crate::stock_repairs::shift_clock;
+use crate::support::{TestNode, build_issue, build_receive, wait_until};
+
+/// Returns the runs of the only site index of `node`, each with its end position.
+fn list_runs(node: &TestNode) -> Vec<(u64, PathBuf)> {
+    let iter_paths = |directory: PathBuf| {
+        (std::fs::read_dir(directory).into_iter().flatten().flatten()).map(|entry| entry.path())
+    };
+    iter_paths(node.data_directory().join("data/site-index"))
+        .flat_map(|directory| iter_paths(directory.join("posting-index")))
+        .filter_map(|path| {
+            Some((
+                path.file_stem()?
+                    .to_str()?
+                    .split_once('-')?
+                    .1
+                    .parse()
+                    .ok()?,
+                path,
+            ))
+        })
+        .collect()
+}
+
+fn wait_for_index(tablet: &TestNode, hub: &TestNode) {
+    let length = hub.get("/v1/status").body["snapshot_length"]
+        .as_u64()
+        .unwrap();
+    wait_until("the site index has the snapshot's entries", || {
+        list_runs(tablet).iter().any(|(end, _)| *end >= length)
+    });
+}
+
+fn read_items(node: &TestNode, path: &str) -> Vec<Value> {
+    let (mut items, mut cursor) = (Vec::new(), String::new());
+    loop {
+        let page = node.get(&format!("{path}&limit=700{cursor}")).expect_ok();
+        items.extend_from_slice(page["items"].as_array().unwrap());
+        match page["next"].as_str() {
+            Some(next) => cursor = format!("&after={next}"),
+            None => return items,
+        }
+    }
+}
+
+fn read_card(node: &TestNode, item: &str) -> Vec<Value> {
+    read_items(node, &format!("/v1/stock-card?site=a&item={item}"))
+}
+
+fn format_report_path(age_days: i64) -> String {
+    let [from, to] = [age_days, age_days - 35]
+        .map(|days| jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * days));
+    format!("/v1/reports/period?site=a&from={from}&to={to}")
+}
+
+/// Checks that the offline `tablet` has every line of `hub` from `first_position` on, and the sum of the earlier ones.
+#[track_caller]
+fn assert_same_recent_history(tablet: &TestNode, hub: &TestNode, first_position: u64) {
+    tablet
+        .get("/v1/stock-card?site=b&item=rice")
+        .assert_error(410, "pruned", "no hub answered");
+    for item in ["nets", "rice", "salt", "soap", "tents"] {
+        let (mut expected, mut lines) = (read_card(hub, item), read_card(tablet, item));
+        assert_eq!(lines[0]["type"], "stock.carried_forward", "{item}");
+        expected.retain(|line| line["position"].as_u64() >= Some(first_position));
+        lines.retain(|line| line["type"] != "stock.carried_forward");
+        assert_eq!(lines, expected, "{item}");
+    }
+    for path in [90, 55, 20].map(format_report_path) {
+        assert_eq!(read_items(tablet, &path), read_items(hub, &path), "{path}");
+    }
+    tablet.get(&format_report_path(120)).assert_error(
+        410,
+        "pruned",
+        "the history of site \"a\" before",
+    );
+}
+
+#[test]
+fn a_device_keeps_90_days_of_its_site_after_joining_and_after_a_fast_forward() {
+    let (hub, mut random) = (TestNode::start_with_rules(5), ChaCha8Rng::seed_from_u64(1));
+    shift_clock(&hub, -200);
+    let receipts = hub.write_confirmed(&[
+        build_receive("a", "rice", 500),
+        add_fields(build_receive("a", "rice", 70), json!({"lot": "L"})),
+        build_count("a", "rice", 480),
+        build_receive("a", "tents", 3),
+        build_issue("a", "tents", 3),
+    ]);
+    let first_position = receipts[4]["position"].as_u64().unwrap() + 1;
+    shift_clock(&hub, -60);
+    let mistakes =
+        hub.write_confirmed(&[build_issue("a", "rice", 40), build_issue("a", "rice", 9)]);
+    // These postings need three pages.
+    let noted_receipt = add_fields(
+        build_receive("a", "soap", 1),
+        json!({"note": "n".repeat(700)}),
+    );
+    hub.write_confirmed(&vec![noted_receipt; 800]);
+    write_random_operations(&hub, &mut random);
+    shift_clock(&hub, 0);
+    hub.write_until_snapshot();
+
+    let token = hub.run_text(&["invite", "--name", "tablet", "--site", "a"], b"");
+    let mut tablet = TestNode::create();
+    tablet.set_up(&["join", token.trim()]);
+    assert_eq!(list_runs(&tablet).len(), 1);
+    tablet.start(&[]);
+    tablet.wait_for_same_view(&hub);
+    hub.write_confirmed(&[json!({"type": "entry.reverse", "id": mistakes[0]["id"]})]);
+    write_random_operations(&hub, &mut random);
+    hub.write_confirmed(&[build_receive("a", "salt", 1)]);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    assert_same_recent_history(&tablet, &hub, first_position);
+
+    shift_clock(&hub, -30);
+    hub.write_confirmed(&[json!({"type": "entry.reverse", "id": mistakes[1]["id"]})]);
+    write_random_operations(&hub, &mut random);
+    shift_clock(&hub, 0);
+    hub.write_until_snapshot();
+    wait_until("the second snapshot is certified", || {
+        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(100_000)
+    });
+    tablet.reconnect(&hub);
+    assert_eq!(
+        tablet.get("/v1/status").body["counters"]["snapshot_jumps"],
+        1
+    );
+    wait_for_index(&tablet, &hub);
+    tablet.disconnect();
+    assert_same_recent_history(&tablet, &hub, first_position);
+
+    tablet.write(build_receive("a", "tents", 2));
+    let line = read_card(&tablet, "tents").pop().unwrap();
+    assert_eq!(
+        json!([line["status"], line["balance"]]),
+        json!(["tentative", 2])
+    );
+
+    std::fs::write(&list_runs(&tablet)[0].1, "damaged").unwrap();
+    tablet.get("/v1/stock-card?site=a&item=rice").assert_error(
+        410,
+        "pruned",
+        "cards of site \"a\" is incomplete",
+    );
+    tablet.reconnect(&hub);
+    wait_for_index(&tablet, &hub);
+    hub.write_confirmed(&[build_receive("a", "salt", 1)]);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    assert_same_recent_history(&tablet, &hub, first_position);
+
+    // The device extends and compacts the index from its own history.
+    tablet.reconnect(&hub);
+    shift_clock(&hub, 45);
+    shift_clock(&tablet, 45);
+    let receipts = hub.write_confirmed(&vec![build_receive("b", "salt", 1); 8192]);
+    wait_until(
+        "the site index is compacted",
+        || matches!(list_runs(&tablet)[..], [(end, _)] if Some(end) > receipts[0]["position"].as_u64()),
+    );
+    tablet.disconnect();
+    let [line] = &read_card(&tablet, "soap")[..] else {
+        panic!("expected only the carried balance")
+    };
+    assert_eq!(
+        json!([line["type"], line["balance"]]),
+        json!(["stock.carried_forward", 800])
+    );
+    let path = format_report_path(40);
+    assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
+}
