@@ -1,7 +1,8 @@
 //! Shipment names that a node generates: `KS-` and twelve digits of Crockford's base 32, in groups of four.
 //!
 //! The digits are the period modulo 32, a serial number of nine digits, and two check digits. A code names one trip, and
-//! its period tells whether the view still has every receipt of that trip. Only the writer's node reads codes.
+//! its period tells whether the view still has every receipt of that trip.
+//! Parsing is part of the rules, which derive the key of a receipt row from a code.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -72,6 +73,13 @@ impl ShipmentCode {
             }
         }
         Some(Self(number))
+    }
+
+    /// Returns 56 bits: the remainder of the check, which is the same for a period's valid codes, the period's lowest
+    /// bit, and the serial number.
+    pub(crate) fn to_key_number(self) -> u64 {
+        let modulus = 1 << (SERIAL_BITS + 1);
+        self.0 % CHECK_MODULUS as u64 * modulus + (self.0 >> CHECK_BITS) % modulus
     }
 
     /// Whether `name` may be a code with other separators, or with one digit more or less. Unlike most serial numbers,

@@ -28,8 +28,10 @@ fn measure_upload_bytes(arguments: &str) -> usize {
     batches.into_iter().map(encode_batch).sum()
 }
 
-/// Returns the stored bytes of the chunks of open tasks and handoffs, and of all other chunks.
-fn measure_snapshot_bytes(arguments: &str) -> [usize; 2] {
+/// Returns the stored bytes of the chunks of open tasks and handoffs, those of all other chunks, and the number of
+/// open tasks and handoffs.
+fn measure_snapshot(arguments: &str) -> [usize; 3] {
+    let is_open_item = |key: &[u8]| [Table::Task as u8, Table::Transit as u8].contains(&key[0]);
     let mut fleet = create_fleet(arguments);
     fleet.write_missed_work().unwrap();
     let (mut rows, mut byte_counts) = (fleet.view.rows().iter().peekable(), [0; 2]);
@@ -39,11 +41,16 @@ fn measure_snapshot_bytes(arguments: &str) -> [usize; 2] {
             .next_if(|(key, value)| chunker.push_row(key, value))
             .is_some()
         {}
-        byte_counts
-            [usize::from(![Table::Task as u8, Table::Transit as u8].contains(&first_key[0]))] +=
+        byte_counts[usize::from(!is_open_item(first_key))] +=
             chunker.finish_chunk().unwrap().compress().len();
     }
-    byte_counts
+    let open_count = fleet
+        .view
+        .rows()
+        .keys()
+        .filter(|key| is_open_item(key))
+        .count();
+    [byte_counts[0], byte_counts[1], open_count]
 }
 
 #[test]
@@ -57,22 +64,73 @@ fn the_upload_with_console_keys_is_no_larger_than_under_rules_2_without_keys() {
 }
 
 /// The standard workload leaves ever more tasks and handoffs open. No rule may delete those, so they count as they are
-/// after four days.
+/// after four days, and each further one has a budget of its own. The whole snapshot exceeds 12 MB by day 12.
 #[test]
-fn the_standard_snapshot_fits_into_12_megabytes_at_any_age() {
+fn the_standard_snapshot_with_the_open_items_of_day_4_fits_into_12_megabytes_at_any_age() {
     const SCALE_DIVISOR: usize = 100;
     let (item_count, missed_count) = (2_000 / SCALE_DIVISOR, 9_360_000 / SCALE_DIVISOR);
     let arguments = format!(
         "--items {item_count} --missed-operations {missed_count} --backlog 80 --devices 42"
     );
-    let sizes = [4, 15, 29]
-        .map(|age_days| measure_snapshot_bytes(&format!("{arguments} --age-days {age_days}")));
-    let totals = sizes.map(|[_, byte_count]| (sizes[0][0] + byte_count) * SCALE_DIVISOR);
+    let sizes =
+        [4, 15, 29].map(|age_days| measure_snapshot(&format!("{arguments} --age-days {age_days}")));
+    let totals = sizes.map(|[_, byte_count, _]| (sizes[0][0] + byte_count) * SCALE_DIVISOR);
     assert!(
         totals.iter().all(|&total| total <= 12_000_000),
         "{totals:?}"
     );
     assert!(totals[2] <= totals[1] + totals[1] / 10, "{totals:?}");
+    for [open_bytes, _, open_count] in sizes {
+        assert!(
+            open_bytes <= 26 * open_count,
+            "{open_count} open items take {open_bytes} bytes"
+        );
+    }
+}
+
+/// Returns the download bits per receipt row, after 4,000 deliveries. `generate_name` gets the index of a delivery.
+fn measure_receipt_bits(mut generate_name: impl FnMut(usize) -> String) -> f64 {
+    const DELIVERY_COUNT: usize = 4000;
+    let mut view = kumo_view::reference::Replay::new(&kumo_ledger::Ledger);
+    let writer = kumo_view::Writer::new(Default::default(), "ana", kumo_ledger::RULES_VERSION);
+    let id = kumo_log::EntryId {
+        log: Default::default(),
+        index: 0,
+    };
+    let context = kumo_view::Context::new(id, &writer);
+    for index in 0..DELIVERY_COUNT {
+        let name = generate_name(index);
+        let batch = serde_json::json!({"type": "batch", "operations": [
+            {"type": "handoff.offer", "handoff": name, "from": "depot", "to": format!("camp-{}", index % 7),
+                "item": "rice", "quantity": index + 1, "completed": true},
+            {"type": "handoff.accept", "handoff": name},
+        ]});
+        let bytes = kumo_ledger::parse_operation(batch.to_string().as_bytes()).unwrap();
+        let bytes = view.prepare_operation(&context, &bytes);
+        assert!(view.apply_operation(&context, &bytes, true).is_applied());
+    }
+    let rows = view
+        .rows()
+        .iter()
+        .filter(|(key, _)| key[0] == Table::Receipts as u8);
+    let rows = Vec::from_iter(rows.map(|(key, value)| (&key[..], &value[..])));
+    assert_eq!(rows.len(), DELIVERY_COUNT);
+    (8 * kumo_compress::RowEncoder::new()
+        .encode_piece(&[], &rows)
+        .len()) as f64
+        / DELIVERY_COUNT as f64
+}
+
+#[test]
+fn a_complete_delivery_leaves_only_its_key_and_consecutive_codes_share_theirs() {
+    use rand::{RngExt, SeedableRng};
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let generators = [(); 40].map(|()| kumo_ledger::ShipmentCodeGenerator::new(random.random()));
+    let code_bits = measure_receipt_bits(|index| generators[index % 40].generate_code(0));
+    let uuid_bits = measure_receipt_bits(|_| format!("{:032x}", random.random::<u128>()));
+    println!("code {code_bits:.2}, UUID {uuid_bits:.2}");
+    // A set of 4,000 hashes of 40 bits has 29.5 bits per element.
+    assert!(code_bits < 3.0 && uuid_bits < 31.0);
 }
 
 /// Returns the upload bytes per operation of 30 logs with 200 operations that have only a name.

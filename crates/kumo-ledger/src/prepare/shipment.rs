@@ -167,8 +167,8 @@ impl Preparer<'_> {
             }
             return;
         }
-        let [repeats_expected, repeats_received] =
-            compute_digests(receipt).map(|digest| earlier.digests & digest != 0);
+        let [repeats_expected, repeats_received] = compute_digests(receipt)
+            .map(|digest| earlier.digests & (digest | ReceiptRow::COMPLETE) != 0);
         let is_new = covering_row.is_some_and(|row| {
             let mut lines = receipt.transit_postings().zip(receipt.lines.iter());
             let is_whole =

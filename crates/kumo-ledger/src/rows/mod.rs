@@ -47,7 +47,7 @@ pub enum Table {
     OutdatedWriter = b'O',
     /// With no name: the [`PolicyCounts`].
     PolicyCounts = b'P',
-    /// By [a hash](ReceiptRow::encode_key) of a shipment's name and destination: a [`ReceiptRow`].
+    /// By a shipment's code, or [a hash](ReceiptRow::encode_key) of its name and destination: a [`ReceiptRow`].
     Receipts = b'R',
     /// By site: a [`SiteRow`].
     Site = b'S',

@@ -4,10 +4,12 @@ use kumo_ledger_frozen::formats::{Identity, Route, RowBuffer, emit_varint};
 use kumo_log::DecodeError;
 use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::stock::{decode_integers, encode_integers};
 use super::{Counter, StockKey, Table};
+use crate::shipment_code::ShipmentCode;
 
 /// The balance of one transit account. A negative one is an **early receipt**.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -180,26 +182,33 @@ impl<'a> TransitRow<'a> {
     }
 }
 
-/// The recent receipts, applied or rejected, of the shipments with one name and destination.
+/// The recent receipts, applied or rejected, of one shipment code, or of the shipments with one other name and destination.
 #[derive(Clone, Copy, Default)]
 pub struct ReceiptRow {
     /// The period of the last one.
     pub period: i64,
     /// Their number.
     pub receipts: Counter,
-    /// A set of 7-bit checksums: those of the goods that each one expected and received, unless it is reversed. Only the
-    /// writer's node reads this and `is_rejected`.
+    /// A set of 7-bit checksums: those of the goods that each one expected and received, unless it is reversed,
+    /// or else [`Self::COMPLETE`]. Only the writer's node reads this and `is_rejected`.
     pub digests: u128,
     /// Whether the last one was rejected.
     pub is_rejected: bool,
 }
 
 impl ReceiptRow {
-    /// Returns the key for the shipment `name` and its destination `to`.
+    /// Replaces the digests of a first receipt that left nothing of a unique name in transit. Any further one repeats it.
+    pub(crate) const COMPLETE: u128 = 1 << 1;
+
+    /// Returns the key for the shipment `name` and its destination `to`. The codes of one process have consecutive
+    /// keys, which take a few bits each in a snapshot.
     #[inline]
-    pub fn encode_key(name: &[u8], to: &[u8]) -> [u8; 6] {
-        let mut key = [Table::Receipts as u8; 6];
-        key[1..].copy_from_slice(&xxh3_64_with_seed(name, xxh3_64(to)).to_be_bytes()[..5]);
+    pub fn encode_key(name: &[u8], to: &[u8]) -> SmallVec<[u8; 8]> {
+        let mut key = smallvec![Table::Receipts as u8];
+        match ShipmentCode::parse(name) {
+            Some(code) => key.extend_from_slice(&code.to_key_number().to_be_bytes()[1..]),
+            None => key.extend_from_slice(&xxh3_64_with_seed(name, xxh3_64(to)).to_be_bytes()[..5]),
+        }
         key
     }
 

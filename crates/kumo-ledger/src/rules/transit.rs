@@ -9,7 +9,8 @@ use crate::operation::{
     EARLIER_RULES_PERIOD, HandoffEnd, Movement, MovementKind, Operation, Shipment,
 };
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, INSUFFICIENT_STOCK, NOT_FOUND, OVERFLOW};
-use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow};
+use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow, is_unique_name};
+use crate::shipment_code::ShipmentCode;
 use crate::{MAX_TRANSIT_ROW_BYTES, tag};
 
 /// The causes that put the rows at both ends of a shipment in doubt.
@@ -28,7 +29,12 @@ pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u128; 2] {
                 & 0x7f;
         }
     }
-    digests.map(|digest| 1 << digest.max(1))
+    digests.map(|digest| 1 << digest.max(ReceiptRow::COMPLETE.ilog2() as u8 + 1))
+}
+
+/// Whether `name` is a shipment code, or ends with a UUID.
+fn names_one_trip(name: &[u8]) -> bool {
+    is_unique_name(name) || ShipmentCode::parse(name).is_some()
 }
 
 impl Executor<'_> {
@@ -41,15 +47,16 @@ impl Executor<'_> {
     ) -> RecountCauses {
         let transit_slot = (movement.shipment())
             .and_then(|shipment| self.take_large_slot(Table::Transit, shipment.name));
-        let mut needs_transit = false;
+        let (mut needs_transit, mut receipts) = (false, None);
         let mut route_causes = ROUTE_CAUSES;
         if let MovementKind::Receipt(shipment) = movement.kind {
             // Without a posting or a conflict, nothing else would contradict a return of the same goods.
             route_causes |= RecountCauses::REJECTED_ENTRY;
             let slot =
                 self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
-            let [expected_digest, received_digest] = compute_digests(movement);
-            let receipt_count = self.count_receipt(slot, expected_digest | received_digest);
+            let row = self.read_receipts(slot);
+            let receipt_count = row.count_since(self.writer_period.period.max(self.period - 1));
+            receipts = Some((slot, row.digests == 0 && names_one_trip(shipment.name)));
             for (posting, line) in movement.transit_postings().zip(movement.lines.iter()) {
                 if line.quantity > line.expected {
                     for key in posting.stock_keys() {
@@ -99,6 +106,16 @@ impl Executor<'_> {
             }
             self.post_losses(movement, 1);
         }
+        if let Some((slot, is_first_of_trip)) = receipts {
+            let is_complete = is_first_of_trip
+                && !self.is_rejected()
+                && transit_slot.is_some_and(|slot| self.transaction.get(slot).is_none());
+            let digests = match is_complete {
+                true => [ReceiptRow::COMPLETE; 2],
+                false => compute_digests(movement),
+            };
+            self.count_receipt(slot, digests[0] | digests[1]);
+        }
         causes
     }
 
@@ -126,8 +143,8 @@ impl Executor<'_> {
         }
     }
 
-    /// Adds a receipt to the counter in `slot`, and returns the number of earlier ones since the writer period began.
-    fn count_receipt(&mut self, slot: Slot, digests: u128) -> u64 {
+    /// Adds a receipt to the counter in `slot`.
+    fn count_receipt(&mut self, slot: Slot, digests: u128) {
         let old_row = self.read_receipts(slot);
         let mut row = ReceiptRow {
             period: self.period,
@@ -135,10 +152,8 @@ impl Executor<'_> {
             digests: digests | old_row.digests,
             is_rejected: self.is_rejected(),
         };
-        let receipt_count = row.count_since(self.writer_period.period);
         row.receipts.current += 1;
         self.transaction.put(slot, row.encode(&mut [0; _]));
-        receipt_count
     }
 
     /// Lets the precheck accept the goods of the reversed `receipt` again.
@@ -149,7 +164,10 @@ impl Executor<'_> {
         let (mut row, [expected_digest, received_digest]) =
             (self.read_receipts(slot), compute_digests(receipt));
         if row.digests != 0 {
-            row.digests &= !(expected_digest | received_digest);
+            row.digests &= match row.digests & (expected_digest | received_digest) {
+                0 => !ReceiptRow::COMPLETE,
+                digests => !digests,
+            };
             self.transaction.put(slot, row.encode(&mut [0; _]));
         }
     }

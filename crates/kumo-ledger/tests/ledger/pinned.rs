@@ -66,3 +66,17 @@ fn converted_rows_are_unchanged() {
         ]
     );
 }
+
+#[test]
+fn receipt_row_of_a_delivered_code_is_unchanged() {
+    let (mut view, code) = (
+        View::new().with_stock(1),
+        kumo_ledger::ShipmentCodeGenerator::new(0x0123_4567_89ab).generate_code(1),
+    );
+    view.write("ana", build_handoff("offer", &code, 1));
+    view.write("bo", build_handoff_end("accept", &code));
+    assert_eq!(
+        view.replay.rows()[&b"R\x00\x21\x23\x45\x67\x89\xab"[..]],
+        [0, 1, 1]
+    );
+}

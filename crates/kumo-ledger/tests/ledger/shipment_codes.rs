@@ -122,3 +122,31 @@ fn waybill_label_is_listed_after_a_dispatch_or_its_correction() {
         );
     }
 }
+
+#[test]
+fn delivered_code_is_refused_at_another_destination() {
+    let (mut view, code) = (View::new().with_stock(10), generate_code(0));
+    view.write("ana", build_handoff("offer", &code, 4));
+    view.write("bo", build_handoff_end("accept", &code));
+    let repetition = merge_objects(build_handoff("accept", &code, 4), json!({"to": "east"}));
+    view.assert_refused("bo", repetition, "not_found");
+}
+
+#[test]
+fn complete_delivery_with_a_uuid_is_refused_again_until_it_is_reversed() {
+    let (mut view, name) = (
+        View::new().with_stock(10),
+        "0f8fad5b-d9cb-469f-a165-70867728950e",
+    );
+    let early_receipt = view.write_offline("cy", build_handoff("accept", name, 4));
+    view.write("ana", build_handoff("offer", name, 4));
+    let receipt = view.write("bo", build_handoff_end("accept", name));
+    assert_eq!(view.clone().merge(&early_receipt), "not_found");
+    view.assert_refused("bo", build_handoff("accept", name, 3), "not_found");
+    let (repetition, _) = view.force("bo", build_handoff("accept", name, 4));
+    view.write("bo", build_decision("entry.reverse", &repetition));
+    view.assert_refused("bo", build_handoff("accept", name, 4), "not_found");
+    view.write("bo", build_decision("entry.reverse", &receipt));
+    view.write("bo", build_handoff("accept", name, 3));
+    assert_eq!(view.get_state("south").0, 3);
+}

@@ -78,7 +78,7 @@ impl World {
         }
         let name = match is_reused && self.has_current_rules(node) {
             true => REUSED_NAME.to_owned(),
-            false => format!("trip-{}", self.trucks.len()),
+            false => self.generate_trip_name(),
         };
         let mut operation = match lines[..] {
             [] => return,
@@ -104,6 +104,16 @@ impl World {
                 lines,
                 delivery: None,
             });
+        }
+    }
+
+    /// Each history uses serial numbers, UUIDs or shipment codes, since their receipt rows differ.
+    fn generate_trip_name(&self) -> String {
+        let index = self.trucks.len() as u64;
+        match self.seed % 3 {
+            0 => format!("trip-{index}"),
+            1 => format!("{index:032x}"),
+            _ => kumo_ledger::ShipmentCodeGenerator::new(index).generate_code(0),
         }
     }
 
