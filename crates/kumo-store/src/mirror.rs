@@ -1,4 +1,4 @@
-//! The mirror: a second copy of this node's unconfirmed runs, and of the records that describe them.
+//! The mirror: a second copy of this node's unconfirmed runs, and of the records that no peer can supply.
 //!
 //! Its frames follow the slots of the synced end in one file, so one fsync covers both. They are written only after
 //! the WAL's fsync, so the mirror never has a write whose dependencies were not durable. See `journal/mirror.md`.
@@ -17,6 +17,8 @@ use crate::wal::{RecordChange, WalPosition};
 const MIRROR_FRAME: u8 = 7;
 /// The offset of the first frame. The slots have a sector to themselves.
 pub(crate) const MIRROR_START: u64 = SECTOR_LENGTH;
+/// The most records that one frame copies to or from the mirror.
+pub(crate) const MAX_FRAME_RECORDS: usize = 8192;
 
 /// The content of one frame.
 #[derive(Debug)]
@@ -60,7 +62,8 @@ impl MirrorContent {
     pub fn into_writes(self) -> Vec<MirrorWrite> {
         let batches =
             split_runs(&self.runs).map(|runs| (Vec::new(), Batch::encode(runs).into_parts().0));
-        std::iter::once((self.records, Bytes::new()))
+        (self.records.chunks(MAX_FRAME_RECORDS))
+            .map(|records| (records.to_vec(), Bytes::new()))
             .chain(batches)
             .map(|(changes, batch)| MirrorWrite {
                 wal_end: self.wal_end,

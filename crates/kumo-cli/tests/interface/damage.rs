@@ -162,3 +162,29 @@ fn a_running_node_resumes_writes_after_it_meets_a_damaged_block_of_its_wal() {
     device.wait_until_ready();
     device.write(build_put("later"));
 }
+
+#[test]
+fn a_hub_that_loses_its_wal_keeps_the_keys_of_its_confirmed_writes() {
+    let mut hub = TestNode::start_founder();
+    let receive_rice = |hub: &TestNode, quantity| {
+        let request = hub.build_request(reqwest::Method::POST, "/v1/operations?wait=confirmed");
+        let body = build_receive("north", "rice", quantity).to_string();
+        send_request(request.header("Idempotency-Key", "first").body(body))
+    };
+    let id = receive_rice(&hub, 1).expect_ok()["id"].clone();
+    // These writes make the hub replace its mirror, which drops the confirmed entries.
+    for index in 0..40_u16 {
+        let hash_offset = |offset: u16| {
+            kumo_log::Hash::compute("value", &[&index.to_le_bytes(), &offset.to_le_bytes()])
+                .to_string()
+        };
+        let value = String::from_iter((0..1000).map(hash_offset));
+        hub.write_confirmed(&[json!({"type": "kv.put", "key": "k", "value": value})]);
+    }
+    assert!(hub.terminate());
+    fs::remove_dir_all(hub.data_directory().join("data/wal")).unwrap();
+    hub.start(&[]);
+    hub.run_json(&["confirmer", "trust-disk", "--accept-data-loss"]);
+    receive_rice(&hub, 2).assert_error(422, "idempotency_mismatch", "");
+    assert_eq!(receive_rice(&hub, 1).expect_ok()["id"], id);
+}

@@ -34,16 +34,25 @@ pub(crate) struct DiskReport {
     pub pending_loss: Option<LossKind>,
 }
 
-/// Mirrors this node's unconfirmed runs, the records that name its logs, and those that their retries need.
+/// Mirrors this node's unconfirmed runs, the records that name its logs, and those that retries need.
 pub(crate) fn start_mirror(config: &ReplicaConfig, storage: &mut Storage) {
     storage.start_mirror(MirrorFilter {
         writer: config.keypair.public_key(),
-        is_mirrored_record: |chain, key, value| {
-            use RecordKind::{Idempotency, LastChange, LastLog, PreviousLog};
-            let has_kind = |kind: RecordKind| key.first() == Some(&(kind as u8));
-            [LastLog, PreviousLog, LastChange].into_iter().any(has_kind)
-                || (has_kind(Idempotency)
-                    && super::idempotency::records::is_unconfirmed_write(chain, value))
+        is_mirrored_record: |key| {
+            use RecordKind::{
+                Idempotency, KnownLog, KnownRequestCount, LastChange, LastLog, PreviousLog,
+                UntaggedEntry,
+            };
+            let kinds = [
+                UntaggedEntry,
+                LastLog,
+                PreviousLog,
+                LastChange,
+                Idempotency,
+                KnownRequestCount,
+                KnownLog,
+            ];
+            kinds.iter().any(|kind| key.first() == Some(&(*kind as u8)))
         },
     });
 }
@@ -80,8 +89,12 @@ pub(crate) fn inspect_disk(
         false => LossKind::Damage,
     });
     let pending_loss = new_loss.max(LossKind::read_record(storage));
-    let changes =
+    let mut changes =
         (pending_loss.filter(|_| has_lost_data)).map_or(Vec::new(), LossKind::build_records);
+    let report = storage.recovery_report();
+    if !report.is_mirror_intact && (is_replaced || !report.wal_damage.is_empty()) {
+        changes.extend(super::idempotency::records::build_reload_records(storage));
+    }
     let votes = (marker.votes()).filter(|_| !(is_damaged || is_shorter || is_replaced));
     let nonce_hash = kumo_log::Hash::compute("kumo storage nonce", &[&config.seed]);
     let storage_nonce = u64::from_le_bytes(std::array::from_fn(|index| nonce_hash.0[index]));

@@ -167,3 +167,47 @@ fn a_wiped_device_that_cannot_reload_its_keys_refuses_a_retry_after_a_bounded_wa
     assert_eq!(sum_stock(cluster, 0, "north"), WRITE_COUNT);
     Ok(())
 }
+
+/// Confirms more keyed writes than a view remembers, and damages each WAL frame that has the first key.
+fn start_with_damaged_key() -> Result<(Cluster, EntryId), Violation> {
+    let mut config = ClusterConfig::new(3, 1);
+    config.storage.wal_segment_bytes = 64 << 10;
+    let mut cluster = start_cluster_with(config)?;
+    let first_id = receive_units(&mut cluster, build_client_key(0), 1)?;
+    for number in 1..2 * REQUEST_WINDOW_LENGTH {
+        receive_units(&mut cluster, build_client_key(number), 1)?;
+    }
+    cluster.converge()?;
+    assert!(cluster.damage_bytes(DEVICE, "wal/", &build_client_key(0).key.0));
+    Ok((cluster, first_id))
+}
+
+#[test]
+fn damage_to_the_wal_loses_no_key_of_a_confirmed_write() -> TestResult {
+    let (cluster, first_id) = &mut start_with_damaged_key()?;
+    cluster.isolate_nodes(&[DEVICE]);
+    restart_node(cluster, DEVICE, false)?;
+    let other_body = Idempotency {
+        body: Hash::default(),
+        ..build_client_key(0)
+    };
+    assert_eq!(
+        cluster
+            .run_command(DEVICE, build_write(other_body, 2))?
+            .err(),
+        Some(RequestError::IdempotencyMismatch)
+    );
+    assert_eq!(receive_units(cluster, build_client_key(0), 1)?, *first_id);
+    finish_scenario(cluster)
+}
+
+#[test]
+fn a_retry_counts_once_after_damage_to_the_wal_and_the_mirror() -> TestResult {
+    let (cluster, first_id) = &mut start_with_damaged_key()?;
+    delete_mirror(cluster, DEVICE);
+    cluster.converge()?;
+    assert_eq!(receive_units(cluster, build_client_key(0), 1)?, *first_id);
+    finish_scenario(cluster)?;
+    assert_eq!(sum_stock(cluster, 0, "north"), 2 * REQUEST_WINDOW_LENGTH);
+    Ok(())
+}

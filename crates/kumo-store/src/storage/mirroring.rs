@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use kumo_chain::ChainState;
 use kumo_log::batch::Batch;
 use kumo_log::{LogId, PublicKey};
 use kumo_order::Graph;
@@ -11,7 +10,8 @@ use kumo_order::Graph;
 use super::Storage;
 use crate::error::StoreError;
 use crate::mirror::{
-    self, MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate, MirrorWrite,
+    self, MAX_FRAME_RECORDS, MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate,
+    MirrorWrite,
 };
 use crate::wal::RecordChange;
 
@@ -25,8 +25,8 @@ const MAX_RETRY_INTERVAL: u32 = 256;
 pub struct MirrorFilter {
     /// The unconfirmed runs of this key are mirrored.
     pub writer: PublicKey,
-    /// Whether the record with this key and value is mirrored. Such a record must be set together with a run.
-    pub is_mirrored_record: fn(&ChainState, &[u8], &[u8]) -> bool,
+    /// Whether the record with this key is mirrored. A change that has no run is mirrored only by the next replacement.
+    pub is_mirrored_record: fn(&[u8]) -> bool,
 }
 
 /// The core thread's knowledge of the mirror. Only sync jobs write frames.
@@ -37,6 +37,7 @@ pub(super) struct MirrorState {
     scan: MirrorScan,
     /// Whether the file lacks nothing but `pending_writes` and those of the running job.
     is_complete: bool,
+    is_replacement_due: bool,
     pending_writes: Vec<MirrorWrite>,
     /// The parts of the file's reservation that `pending_writes` need, and that no write needs yet.
     pending_bytes: u64,
@@ -45,6 +46,8 @@ pub(super) struct MirrorState {
     logs: BTreeSet<LogId>,
     entry_count: u64,
     byte_count: u64,
+    /// The bytes of the records at the start or the last replacement. The next one copies them again.
+    record_bytes: u64,
     /// A smaller file is not replaced to drop confirmed entries.
     min_replaced_bytes: u64,
     /// After a failed replacement, the syncs between attempts and those left until the next.
@@ -77,8 +80,7 @@ impl MirrorState {
         self.is_complete = outcome.end.is_some();
         self.byte_count = (outcome.end).map_or(self.byte_count, |end| end - MIRROR_START);
         if outcome.is_replacement_refused {
-            // The counts already describe the replacement, and would not ask for another.
-            self.entry_count = u64::MAX;
+            self.is_replacement_due = true;
             self.retry_interval = (2 * self.retry_interval).clamp(1, MAX_RETRY_INTERVAL);
             self.syncs_until_retry = self.retry_interval;
         } else if self.syncs_until_retry == 0 {
@@ -99,7 +101,8 @@ impl MirrorState {
 
     fn needs_replacement(&self, graph: &Graph) -> bool {
         !self.is_complete
-            || (self.byte_count > self.min_replaced_bytes
+            || self.is_replacement_due
+            || (self.byte_count > self.min_replaced_bytes + 2 * self.record_bytes
                 && self.entry_count > 2 * self.count_unconfirmed_entries(graph))
     }
 }
@@ -110,6 +113,7 @@ impl Storage {
         let scan = std::mem::take(&mut self.mirror.scan);
         self.mirror.is_complete &= self.is_covered_by(&scan, filter);
         self.mirror.filter = Some(filter);
+        self.mirror.record_bytes = self.count_record_bytes(filter);
         // A crash between the two fsyncs leaves a write in the WAL only.
         self.request_mirror_repair();
     }
@@ -120,6 +124,11 @@ impl Storage {
             self.mirror.syncs_until_retry = 0;
             self.sequence += 1;
         }
+    }
+
+    /// Has the next sync copy the mirrored records that have changed without a run.
+    pub fn request_mirror_replacement(&mut self) {
+        self.mirror.is_replacement_due = true;
     }
 
     /// Whether every synced own run has a second copy. Only a disk that refuses writes keeps this false.
@@ -147,16 +156,21 @@ impl Storage {
             (scan.records.get(key)).is_some_and(|(_, mirrored)| mirrored.as_ref() == Some(value))
         };
         missing_ranges.values().all(|range| range.is_empty())
-            && (self.iter_mirrored_records(graph.chain(), filter)).all(has_record)
+            && self.iter_mirrored_records(filter).all(has_record)
     }
 
-    fn iter_mirrored_records<'a>(
-        &'a self,
-        chain: &'a ChainState,
+    fn iter_mirrored_records(
+        &self,
         filter: MirrorFilter,
-    ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
-        (self.iter_records(&[]))
-            .filter(move |(key, value)| (filter.is_mirrored_record)(chain, key, value))
+    ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        (self.iter_records(&[])).filter(move |(key, _)| (filter.is_mirrored_record)(key))
+    }
+
+    fn count_record_bytes(&self, filter: MirrorFilter) -> u64 {
+        let records = self.iter_mirrored_records(filter);
+        records
+            .map(|(key, value)| (key.len() + value.len()) as u64)
+            .sum()
     }
 
     /// Selects the own runs of `batch`, and allocates their space in the mirror. A full disk thus refuses them before
@@ -193,15 +207,15 @@ impl Storage {
 
     /// The part of `batch` and `changes` that must be mirrored, if `batch` has an own run.
     fn select_own_runs(&self, batch: &Batch, changes: &[RecordChange]) -> Option<OwnRuns> {
-        let (filter, chain) = (self.mirror.filter?, self.chain()?);
+        let filter = self.mirror.filter.filter(|_| self.tail.is_some())?;
         let runs = (batch.runs().iter()).filter(|run| run.header.writer == filter.writer);
         let batch = match runs.clone().count() {
             0 => return None,
             count if count == batch.runs().len() => batch.clone(),
             _ => Batch::encode(runs.cloned().collect()),
         };
-        let is_mirrored = |RecordChange { key, value }: &&RecordChange| {
-            (value.as_ref()).is_none_or(|value| (filter.is_mirrored_record)(chain, key, value))
+        let is_mirrored = |change: &&RecordChange| {
+            change.value.is_none() || (filter.is_mirrored_record)(&change.key)
         };
         let changes = Vec::from_iter(changes.iter().filter(is_mirrored).cloned());
         Some(OwnRuns {
@@ -248,9 +262,15 @@ impl Storage {
         let runs = (tail.load_runs(&self.wal, |writer| writer == filter.writer, usize::MAX))
             .inspect_err(|error| tracing::warn!("cannot read the runs to mirror: {error}"))
             .ok()?;
-        let records = (self.iter_mirrored_records(tail.graph.chain(), filter))
-            .map(|(key, value)| RecordChange::put(key, value.clone()))
+        let records = self
+            .iter_mirrored_records(filter)
+            .map(|(key, value)| RecordChange {
+                key: key.clone(),
+                value: Some(value.clone()),
+            })
             .collect();
+        self.mirror.record_bytes = self.count_record_bytes(filter);
+        self.mirror.is_replacement_due = false;
         self.mirror.logs = runs.iter().map(|run| run.slice.log).collect();
         self.mirror.entry_count = self.mirror.count_unconfirmed_entries(&tail.graph);
         Some(MirrorContent {
@@ -273,8 +293,8 @@ impl Storage {
                 value: value.clone(),
             })
             .collect();
-        if !changes.is_empty() {
-            self.change_records(changes)?;
+        for changes in changes.chunks(MAX_FRAME_RECORDS) {
+            self.change_records(changes.to_vec())?;
         }
         for runs in (scan.runs).chunk_by(|first, second| first.frame_offset == second.frame_offset)
         {

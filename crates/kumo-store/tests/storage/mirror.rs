@@ -11,14 +11,11 @@ use crate::fixture::*;
 
 const MIRROR_PATH: &str = "integrity/synced-end";
 
-/// Mirrors the fixture's runs, and the record of each unconfirmed one.
+/// Mirrors the fixture's runs, and the record of each.
 fn start_mirror(mut storage: Storage) -> Storage {
     storage.start_mirror(MirrorFilter {
         writer: FIXTURE.runs[0].header.writer,
-        is_mirrored_record: |chain, key, _| match key {
-            [b'k', index] => u64::from(*index) >= chain.get_log_length(&FIXTURE.log),
-            key => key == b"last",
-        },
+        is_mirrored_record: |key| matches!(key, [b'k', _] | b"last"),
     });
     storage
 }

@@ -97,6 +97,10 @@ impl IdempotencyRecords {
         changes.push(build_count_record(
             count_known_requests(storage) + reloaded_count,
         ));
+        // The next write mirrors the count, which must not cover a record that only the WAL has.
+        if reloaded_count > 0 || !scanned_ends.is_empty() {
+            storage.request_mirror_replacement();
+        }
         (changes.chunks(MAX_CHANGES_PER_WRITE))
             .try_for_each(|changes| storage.change_records(changes.to_vec()))
     }
@@ -181,12 +185,11 @@ struct IdempotencyRecord {
     timestamp_ms: i64,
 }
 
-/// Whether the record with `value` stands for a write that `chain` has not wholly confirmed.
-pub(crate) fn is_unconfirmed_write(chain: &kumo_chain::ChainState, value: &[u8]) -> bool {
-    codec::decode::<IdempotencyRecord>("record", value).is_ok_and(|record| {
-        record.first.index.saturating_add(record.entry_count)
-            > chain.get_log_length(&record.first.log)
-    })
+/// The changes after which the node reloads every key, since damage may have taken any record and left its count.
+pub(crate) fn build_reload_records(storage: &Storage) -> impl Iterator<Item = RecordChange> {
+    let logs = RecordKind::KnownLog.read_all::<u64>(storage).into_iter();
+    logs.map(|(key, _)| RecordChange::put(&key, codec::encode(&0_u64)))
+        .chain([build_count_record(0)])
 }
 
 /// The reply to the write that has used `idempotency`, if there is a record of it.
