@@ -26,6 +26,15 @@ The reader then kept its access, silently if the request had been answered with 
   removed key, so a concurrent change of the reader prevails. The answer is the 409 `promotion_abandoned`, with `possibly_saved`.
 - **Rejected.** Promoting only existing members breaks `member add KEY --role confirmer`, which every release documents. The two
   commands that would replace it leave the same reader, and nothing would remove it.
-- **Cost.** Repeating the request needs `readmit=true`.
-- **Limit.** A node that has lost the `admin` role or its disk cannot remove its reader, any more than the other members that it added.
+- **That fix was incomplete.** A node that had lost the `admin` role or its disk could not remove its reader. Nor did it if the hubs rejected its last entry.
 - **Test.** `an_abandoned_promotion_removes_its_reader_and_is_not_reported_as_refused`.
+
+### The chain records the sponsor
+
+The reader's entry now marks it as the candidate of its admin. The change that takes that admin's role removes the candidate. The admin's node
+removes each of its candidates that no request names, so it needs no stored state for that, and the state `is_abandoned` is deleted.
+
+- **Rejected.** A lease that the leader expires would end a promotion whenever the admin's laptop is closed during a long download.
+- **No node can do more.** A destroyed admin's node equals one that is offline and will complete the promotion. Removing that admin decides it.
+- **Cost.** A running clone of the admin's node lacks the request, and removes the candidate. Adding the hub as a reader first avoids that.
+- **Tests.** `a_candidate_loses_its_access_once_its_sponsor_has_lost_the_request` and `a_candidate_loses_its_access_with_the_admin_role_of_its_sponsor`.

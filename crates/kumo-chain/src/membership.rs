@@ -52,6 +52,14 @@ pub enum Change {
     SetGenerationLogCount(u64),
     /// See [`Checkpoint::restored_logs`](crate::Checkpoint::restored_logs). No admin may make this change.
     RestoreLogs(Vec<crate::LogState>),
+    /// States that a reader was added only to catch up for its promotion, or was removed because that failed. The next
+    /// change that names it ends this.
+    MarkCandidate {
+        /// The reader.
+        key: PublicKey,
+        /// The admin that requested the promotion. The reader is removed with that admin's role.
+        sponsor: PublicKey,
+    },
 }
 
 impl Change {
@@ -101,6 +109,9 @@ pub enum ChangeError {
     /// No current member has the name.
     #[error("no member is named {0:?}")]
     NotFound(String),
+    /// A candidate must be a reader or a removed member, and its sponsor an admin.
+    #[error("key {0} is no reader, or its sponsor is no admin")]
+    InvalidCandidate(PublicKey),
     /// The database would have no member with this role.
     #[error("the last {0} cannot be removed")]
     LastOfRole(Role),
@@ -154,6 +165,8 @@ struct Settings {
     terms: TermHistory,
     waivers: OrdMap<LogId, RangeWaiver>,
     retirement: Retirement,
+    /// The sponsor of each [candidate](Change::MarkCandidate).
+    sponsors: OrdMap<PublicKey, PublicKey>,
 }
 
 /// The encoding of [`Settings`], which under protocol version 1 is that of earlier releases.
@@ -166,6 +179,7 @@ type SettingsRecord = VersionedField<
         TermHistory,
         OrdMap<LogId, RangeWaiver>,
         Retirement,
+        OrdMap<PublicKey, PublicKey>,
     ),
 >;
 
@@ -180,6 +194,7 @@ impl From<Settings> for SettingsRecord {
                 settings.terms,
                 settings.waivers,
                 settings.retirement,
+                settings.sponsors,
             )),
         }
     }
@@ -199,6 +214,7 @@ impl From<SettingsRecord> for Settings {
                 terms,
                 waivers,
                 retirement,
+                sponsors,
             )) => Self {
                 rules_versions,
                 parameters,
@@ -206,6 +222,7 @@ impl From<SettingsRecord> for Settings {
                 terms,
                 waivers,
                 retirement,
+                sponsors,
             },
         }
     }
@@ -401,6 +418,19 @@ impl Membership {
         self.settings.waivers.values()
     }
 
+    /// Whether the last change of `key` has [marked it as a candidate](Change::MarkCandidate).
+    pub fn is_candidate(&self, key: &PublicKey) -> bool {
+        self.settings.sponsors.contains_key(key)
+    }
+
+    /// The candidates of `sponsor` that are still members.
+    pub fn iter_candidates(&self, sponsor: PublicKey) -> impl Iterator<Item = &Member> {
+        (self.settings.sponsors.iter())
+            .filter(move |(_, other)| **other == sponsor)
+            .filter_map(|(key, _)| self.get_member(key))
+            .filter(|member| !member.roles.is_empty())
+    }
+
     pub(crate) fn retirement(&self) -> &Retirement {
         &self.settings.retirement
     }
@@ -507,16 +537,37 @@ impl Membership {
                 self.settings.retirement.generation_log_count = Some(*count);
                 return Ok(());
             }
+            Change::MarkCandidate { key, sponsor } => {
+                let is_reader = (self.get_member(key))
+                    .is_some_and(|member| member.roles.iter().all(|role| role == Role::Reader));
+                if !is_reader || !self.get_roles(sponsor).contains(Role::Admin) {
+                    return Err(ChangeError::InvalidCandidate(*key));
+                }
+                self.settings.sponsors.insert(*key, *sponsor);
+                return Ok(());
+            }
             Change::StartTerm(_) | Change::StartEpoch(_) | Change::RestoreLogs(_) => return Ok(()),
             Change::SetProtocolVersion(_) | Change::SetPeriodLength(_) => {
                 return self.change_parameters(change, checkpoint_count);
             }
         };
+        self.settings.sponsors.remove(&member.key);
+        if !member.roles.contains(Role::Admin) {
+            for mut candidate in Vec::from_iter(self.iter_candidates(member.key).cloned()) {
+                self.current_names.remove(&candidate.name);
+                candidate.roles = Roles::default();
+                self.record_roles(candidate, checkpoint_count);
+            }
+        }
+        self.record_roles(member, checkpoint_count);
+        Ok(())
+    }
+
+    fn record_roles(&mut self, member: Member, checkpoint_count: u64) {
         let previous = self.records.remove(&member.key);
         let mut history = previous.map(|record| record.history).unwrap_or_default();
         history.push((checkpoint_count, member.roles));
         self.records.insert(member.key, Record { member, history });
-        Ok(())
     }
 
     fn change_parameters(

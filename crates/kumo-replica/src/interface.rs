@@ -420,7 +420,7 @@ pub enum RequestError {
     },
     /// The change has added its new confirmers as readers, and cannot complete.
     #[error(
-        "{name:?} was added as a reader, but is not promoted: {cause}; this node removes that reader again while it is an admin"
+        "{name:?} was added as a reader, but is not promoted: {cause}; that reader is removed again"
     )]
     PromotionAbandoned {
         /// A new reader.

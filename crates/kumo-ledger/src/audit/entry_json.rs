@@ -156,6 +156,9 @@ fn describe_change(change: &Change) -> Value {
             json!({"type": "member.put", "name": member.name, "public_key": member.key, "roles": roles})
         }
         Change::Remove(name) => json!({"type": "member.remove", "name": name}),
+        Change::MarkCandidate { key, .. } => {
+            json!({"type": "member.mark_candidate", "public_key": key})
+        }
         Change::SetRulesVersion(version) => json!({"type": "rules.set", "version": version}),
         Change::WaiveEntries(waiver) => {
             let ranges =

@@ -1,59 +1,49 @@
-//! Removes the readers that a failed promotion has added, so that they keep no access.
+//! Removes the readers that a failed or lost promotion has added, so that they keep no access.
 
 use kumo_chain::{Change, MembershipEntry};
 use kumo_log::Payload;
 
-use super::{PendingChange, list_named_members, own_changes::OwnChanges};
-use crate::{RequestError, context::Context, local_log::writer::LocalWriter};
+use super::MembershipChanges;
+use crate::{context::Context, local_log::writer::LocalWriter};
 
-impl PendingChange {
-    pub(super) fn is_abandoned(&self) -> bool {
-        self.enrolment
-            .as_ref()
-            .is_some_and(|enrolment| enrolment.is_abandoned)
-    }
-
-    /// Appends the removal of each reader that no other request has named. Returns whether none is left to remove.
-    pub(super) fn remove_readers(
-        &self,
+impl MembershipChanges {
+    /// Appends the removal of each of this node's candidates that no request and no unconfirmed entry names.
+    pub(super) fn remove_abandoned_candidates(
+        &mut self,
         Context { storage, env, .. }: &mut Context,
         writer: &mut LocalWriter,
-        own_changes: &mut OwnChanges,
-    ) -> bool {
-        if own_changes
-            .find_unconfirmed_entry(storage, &self.changes)
-            .is_some()
-        {
-            return false;
+    ) -> Result<(), crate::RequestError> {
+        let sponsor = env.key();
+        let candidates = storage.chain().membership().iter_candidates(sponsor);
+        for candidate in Vec::from_iter(candidates.cloned()) {
+            let mut requested = self.requests.values().flat_map(|request| &request.changes);
+            let is_requested =
+                requested.any(|change| change.member_name() == Some(&candidate.name));
+            let key = candidate.key;
+            // Without `removed_keys`, a concurrent change of the reader prevails over its removal.
+            let entry = MembershipEntry {
+                changes: vec![
+                    Change::Remove(candidate.name),
+                    Change::MarkCandidate { key, sponsor },
+                ],
+                removed_keys: Default::default(),
+            };
+            let own_changes = &mut self.own_changes;
+            own_changes.restore_entries(storage, sponsor)?;
+            if !is_requested
+                && own_changes
+                    .find_unconfirmed_entry(storage, &entry.changes)
+                    .is_none()
+            {
+                let id = writer.write_control_entry(
+                    storage,
+                    env,
+                    &[],
+                    Payload::Membership(&entry.encode()),
+                )?;
+                own_changes.record_entry(storage, id, &entry.changes);
+            }
         }
-        let members = list_named_members(storage.chain().membership(), &self.changes);
-        let is_unchanged_reader = |index: usize| {
-            (self.enrolment.iter()).any(|enrolment| {
-                enrolment
-                    .members
-                    .each_ref()
-                    .map(|list| list[index] == members[index])
-                    == [false, true]
-            })
-        };
-        let readers = (0..members.len())
-            .filter(|index| is_unchanged_reader(*index))
-            .filter_map(|index| members[index].as_ref());
-        // Without `removed_keys`, a concurrent change of a reader prevails over its removal.
-        let entry = MembershipEntry {
-            changes: readers
-                .map(|(member, _)| Change::Remove(member.name.clone()))
-                .collect(),
-            removed_keys: Default::default(),
-        };
-        if entry.changes.is_empty() {
-            return true;
-        }
-        let result =
-            writer.write_control_entry(storage, env, &[], Payload::Membership(&entry.encode()));
-        if let Ok(id) = result {
-            own_changes.record_entry(storage, id, &entry.changes);
-        }
-        result == Err(RequestError::NotAdmin)
+        Ok(())
     }
 }

@@ -34,7 +34,11 @@ impl ChangeOptions {
                 continue;
             };
             let name = member.name.clone();
-            if existing.roles.is_empty() && !self.allows_readmission {
+            // No admin has decided on the removal of a candidate.
+            if existing.roles.is_empty()
+                && !self.allows_readmission
+                && !membership.is_candidate(&member.key)
+            {
                 return Err(RequestError::RemovedKey { name });
             }
             let is_demoted =

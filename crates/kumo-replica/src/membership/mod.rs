@@ -2,7 +2,8 @@
 //!
 //! A refused request has changed no member. A new confirmer that is no member must be one to catch up, so
 //! it is added as a reader once it is known to be connected. From then on the request is not refused: it
-//! is answered as pending and continues, also after a restart, or is abandoned and removes that reader again.
+//! is answered as pending and continues, also after a restart, or is abandoned. The chain records which admin each
+//! such candidate is a reader for, so its removal needs no state of the request.
 
 mod abandoned_promotions;
 pub(crate) mod change_guards;
@@ -144,8 +145,6 @@ struct Enrolment {
     name: String,
     /// The members that the request names, before and after the entry.
     members: [NamedMembers; 2],
-    /// Whether the request has failed, and only has to remove its readers.
-    is_abandoned: bool,
 }
 
 /// For each change of a request, its member and the number of changes that have named it.
@@ -271,11 +270,8 @@ impl MembershipChanges {
         // The retry of a pending request replaces it, and is pending too.
         let requests = &mut self.requests;
         let mut earlier = requests.values().filter(|other| other.changes == changes);
-        let enrolment =
-            earlier.find_map(|other| other.enrolment.clone().filter(|_| !other.is_abandoned()));
-        requests.retain(|_, other| {
-            !other.is_answered || other.is_abandoned() || other.changes != changes
-        });
+        let enrolment = earlier.find_map(|other| other.enrolment.clone());
+        requests.retain(|_, other| !other.is_answered || other.changes != changes);
         let removed_keys = storage.chain().membership().collect_removed_keys(&changes);
         let request = PendingChange {
             earlier_key_count,
@@ -288,7 +284,13 @@ impl MembershipChanges {
         Ok(())
     }
 
-    pub fn advance(&mut self, context: &mut Context, view: &ViewHandle, writer: &mut LocalWriter) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        view: &ViewHandle,
+        writer: &mut LocalWriter,
+        readiness: &Readiness,
+    ) {
         if let Err(error) = self.restore_promotions(&context.storage, &context.env) {
             tracing::debug!("cannot restore the pending promotions: {error}");
         }
@@ -296,12 +298,6 @@ impl MembershipChanges {
             let Some(mut request) = self.requests.remove(&id) else {
                 continue;
             };
-            if request.is_abandoned() {
-                if !request.remove_readers(context, writer, &mut self.own_changes) {
-                    self.requests.insert(id, request);
-                }
-                continue;
-            }
             let probed_count = request.probes.len();
             let result = check_rules_version(view, &request.changes).and_then(|()| {
                 advance_request(
@@ -351,6 +347,12 @@ impl MembershipChanges {
             }
         }
         self.store_promotions(&mut context.storage);
+        if self.is_restored
+            && readiness.is_writable()
+            && let Err(error) = self.remove_abandoned_candidates(context, writer)
+        {
+            tracing::debug!("cannot remove the reader of an abandoned promotion: {error}");
+        }
         self.answer_appended_changes(&context.storage, view, &mut context.env);
     }
 
@@ -430,13 +432,9 @@ impl MembershipChanges {
                     enrolment: entry,
                 }
             }
-            None => match &mut request.enrolment {
-                Some(enrolment) => {
-                    enrolment.is_abandoned = true;
-                    let name = enrolment.name.clone();
+            None => match request.enrolment {
+                Some(Enrolment { name, .. }) => {
                     tracing::warn!("the promotion of {name:?} is abandoned: {error}");
-                    self.requests.insert(id, request);
-                    env.wake_now();
                     RequestError::PromotionAbandoned {
                         name,
                         cause: error.into(),
@@ -777,18 +775,21 @@ fn enrol_candidates(
     requested_changes: &[Change],
 ) -> Result<Enrolment, RequestError> {
     let roles = Roles::from([Role::Reader]);
-    let build_change = |member: &Member| {
-        Change::Put(Member {
-            roles,
-            ..member.clone()
-        })
+    let build_changes = |member: &Member| {
+        let (key, sponsor) = (member.key, env.key());
+        [
+            Change::Put(Member {
+                roles,
+                ..member.clone()
+            }),
+            Change::MarkCandidate { key, sponsor },
+        ]
     };
-    let changes: Vec<_> = candidates.iter().map(build_change).collect();
+    let changes: Vec<_> = candidates.iter().flat_map(build_changes).collect();
     let next = membership.apply(&changes, storage.checkpoint_count() + 1)?;
     Ok(Enrolment {
         entry: write_membership_entry(storage, writer, env, &changes)?,
         name: candidates[0].name.clone(),
-        is_abandoned: false,
         members: [membership, next].map(|members| list_named_members(&members, requested_changes)),
     })
 }

@@ -111,8 +111,7 @@ impl Replica {
                 },
             ),
             Step::ChangeMembership => {
-                self.membership
-                    .advance(context, &self.view, &mut self.writer)
+                (self.membership).advance(context, &self.view, &mut self.writer, &self.readiness)
             }
             Step::UpdateViewTarget => self
                 .writer

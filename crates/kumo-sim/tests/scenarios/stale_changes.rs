@@ -476,3 +476,53 @@ fn a_majority_raises_the_protocol_version_of_an_idle_database_once() -> TestResu
     }
     finish_scenario(&mut cluster)
 }
+
+/// The laptop has added the spare hub as a reader, and waits for it to catch up.
+fn start_with_pending_promotion() -> Result<Cluster, Violation> {
+    let mut cluster = start_with_laptop()?;
+    cluster.change_membership(LAPTOP, build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES)]))?;
+    cluster.run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))?;
+    cluster.pause_node(SPARE);
+    run_seconds(&mut cluster, 30)?;
+    assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
+    Ok(cluster)
+}
+
+#[test]
+fn a_candidate_loses_its_access_once_its_sponsor_has_lost_the_request() -> TestResult {
+    let cluster = &mut start_with_pending_promotion()?;
+    cluster.wipe_disk(LAPTOP);
+    cluster.start_node(LAPTOP)?;
+    run_seconds(cluster, 30)?;
+    assert_eq!(get_roles(cluster, SPARE), Roles::default());
+    cluster.resume_node(SPARE)?;
+    run_seconds(cluster, 10)?;
+    // No admin has decided on that removal, so the repetition needs no option.
+    let changes = build_changes(cluster, &[(SPARE, CONFIRMER_ROLES)]);
+    let request = kumo_replica::Request::ChangeMembership(changes, Default::default());
+    cluster.run_command(LAPTOP, request)?.unwrap();
+    finish_scenario(cluster)?;
+    assert!(get_roles(cluster, SPARE).contains(Role::Confirmer));
+    Ok(())
+}
+
+#[test]
+fn a_candidate_loses_its_access_with_the_admin_role_of_its_sponsor() -> TestResult {
+    for roles in [&[Role::Writer][..], &[]] {
+        let cluster = &mut start_with_pending_promotion()?;
+        confirm_roles(cluster, HUB, &[(LAPTOP, roles)])?;
+        assert_eq!(get_roles(cluster, SPARE), Roles::default());
+        finish_scenario(cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_candidate_that_another_request_has_named_outlasts_its_sponsor() -> TestResult {
+    let cluster = &mut start_with_pending_promotion()?;
+    confirm_roles(cluster, HUB, &[(SPARE, &[Role::Reader])])?;
+    confirm_roles(cluster, HUB, &[(LAPTOP, &[])])?;
+    finish_scenario(cluster)?;
+    assert_eq!(get_roles(cluster, SPARE), [Role::Reader].into());
+    Ok(())
+}
