@@ -30,3 +30,19 @@ A hub's CPU time for one request, with a million stock rows, at a load average o
 | 1 | 1.3 to 2.0 |
 | 28 | 3.5 to 9.1 |
 | 5,000 | 87 to 152 |
+
+## The order
+
+`order_hash` is a sum too, and programs rely on its being equal for equal orders, whatever part of them is confirmed.
+
+| Option | Result |
+| --- | --- |
+| A hash chain over the entries | Not built. It takes one BLAKE3 compression per applied entry, again in each reorder, and a chain value per undo record. |
+| Ranges, hashed on request as for the rows | Impossible. A device that has fast-forwarded has none of those entries. |
+| The hubs compute it, and each checkpoint states it | Not built. It adds 32 bytes to each checkpoint on a thin link, and a hash per entry to each vote. The history of earlier releases has none. |
+| Mix the last checkpoint's hash into it | Free, but a view's hash would change when its entries are confirmed in the same order. |
+| **Report that hash beside it** | Chosen |
+
+A hash that ignores the checkpoints' boundaries must be continued entry by entry from a stored value, so some node pays per entry. One that may
+depend on them exists already: a checkpoint's hash covers its parent, its cuts and each log's hash chain. `checkpoint_hash` therefore proves an equal
+confirmed order, and `heads_hash` an equal tail. No decision to confirm, accept or skip an entry rests on `order_hash`.

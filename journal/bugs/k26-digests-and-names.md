@@ -1,4 +1,4 @@
-# K26: digests can be made to collide, and only the writer cleans names (open)
+# K26: digests can be made to collide, and only the writer cleans names
 
 - **Found in** the project's records.
 - **Symptom:** a writer can choose two values with one hash, so equal digests do not prove equal views against a stolen
@@ -12,7 +12,7 @@
 - **Binding `view_hash` to the signed heads** costs nothing, but views with equal rows would differ, and it would depend on which logs a node keeps.
 - **Digests: fixed.** The API's `view_hash` is a [BLAKE3 hash of all rows](../view-hash.md), computed on request. The option
   `strong=true` is deleted. Applying costs no more, and the benchmarks now poll lengths through another route. Views under rules 1 to 4 keep their released
-  hash until the automatic raise, so that an operator can compare them across an upgrade. `order_hash` is still a sum; `heads_hash` covers the entries.
+  hash until the automatic raise, so that an operator can compare them across an upgrade. `order_hash` is still a sum; `checkpoint_hash` and `heads_hash` [prove an equal order](../view-hash.md#the-order).
   The test is `values_with_an_equal_row_sum_have_different_view_hashes`.
 - **Names: fixed on the writer's node,** which cleans every local write through `Application::normalize_operation`. The test is
   `a_node_cleans_a_name_that_its_caller_did_not_clean`. The rules still compare bytes. Cleaning there would tie outcomes to one version

@@ -140,8 +140,11 @@ pub async fn list_checkpoints(
 /// Hashes for comparing nodes.
 #[derive(Serialize, ToSchema)]
 struct Digest {
-    /// Equal in views with the same order.
+    /// A checksum that is equal in views with the same order, however much of it is confirmed.
     order_hash: String,
+    /// The hash of the last checkpoint. It is equal exactly in views with the same confirmed prefix.
+    #[schema(value_type = String)]
+    checkpoint_hash: Hash,
     /// Equal exactly in views with the same rows.
     view_hash: String,
     /// Equal on nodes that hold the same entries and checkpoints.
@@ -160,6 +163,7 @@ pub async fn get_digest(State(state): State<ApiState>, parameters: Parameters) -
             let digest = reader.digest();
             Ok(Digest {
                 order_hash: digest.order_hash.to_string(),
+                checkpoint_hash: reader.chain().last_hash(),
                 view_hash: kumo_ledger::format_view_hash(reader, digest, || {
                     reader.compute_rows_hash()
                 })?,
