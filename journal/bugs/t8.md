@@ -11,3 +11,6 @@
 - **Wrong first attempt.** That scenario first wrote 200 requests of 4 entries per round, and failed. Each request adds a row, so
   the backlog stayed below the threshold of twice the view's size, and the device pruned only at its timer, as designed.
 - **Cost.** Two more tests on real processes, of 50 to 130 s on a loaded machine.
+- **An intermittent failure.** Each of its periods has exactly the length at which a device builds a snapshot. That length was measured from the end of the stored
+  snapshot, which can be any number of entries past a multiple of the interval. The device then waited for its timer. It is now measured from the multiple.
+  The test is `a_device_prunes_after_eight_intervals_although_its_snapshot_ended_past_a_multiple`.

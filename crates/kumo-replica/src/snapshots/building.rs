@@ -143,10 +143,13 @@ impl Builder {
         let Some(candidate) = candidates.find(manifest.checkpoint_count) else {
             return false;
         };
+        // A snapshot ends anywhere past a multiple of the interval, and that excess must not skip a copy.
+        let committed_length = catalog.get_committed_length();
+        let committed_length = committed_length - committed_length % self.config.interval.max(1);
         // A lagging view keeps an older `manifest` as its target, while its history grows with the newest one.
         let unpruned_length = (catalog.newest().map_or(manifest, |newest| &newest.manifest))
             .confirmed_length
-            .saturating_sub(catalog.get_committed_length());
+            .saturating_sub(committed_length);
         let view_interval = candidates.get_view_interval(catalog.row_count());
         let idle_at =
             candidate.captured_at + self.config.device_delay.mul_f64(candidate.delay_factor);

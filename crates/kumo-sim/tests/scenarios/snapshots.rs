@@ -483,3 +483,17 @@ fn confirmers_whose_views_differ_report_it_without_a_snapshot() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_device_prunes_after_eight_intervals_although_its_snapshot_ended_past_a_multiple() -> TestResult
+{
+    const DEVICE: NodeId = 3;
+    let mut cluster = start_cluster_with(create_config(1))?;
+    for length in [8 * INTERVAL + 5, 16 * INTERVAL] {
+        let entry_count = length - cluster.chain().confirmed_length();
+        save_operations(&mut cluster, 0, &vec![PUT; entry_count as usize])?;
+        run_seconds(&mut cluster, 10)?;
+        assert_eq!(get_status(&cluster, DEVICE).snapshot_length, length);
+    }
+    finish_scenario(&mut cluster)
+}
