@@ -11,3 +11,9 @@
   It no longer decodes every key on the core thread after each MiB.
 - **Tests.** `damage_to_the_wal_loses_no_key_of_a_confirmed_write`, `a_retry_counts_once_after_damage_to_the_wal_and_the_mirror`, and on a real
   process `a_hub_that_loses_its_wal_keeps_the_keys_of_its_confirmed_writes`.
+
+## A retry that overtook the reload
+
+A sweep with a custom application then failed about 1 seed in 60. The reload looked for unknown keys in the durable view, but a write is evaluated on the
+newest one. During the sync in between, a retry was saved again, and a new write was refused as `retry_undecidable`. Both now use one view. The test is
+`a_retry_waits_for_the_reload_of_keys_that_only_an_unsynced_view_has`.

@@ -355,6 +355,12 @@ impl ViewHandle {
         ))
     }
 
+    /// The view that the next write is evaluated on. It may not be durable yet, so no client may see it.
+    pub fn read_published(&self, kind: ViewKind) -> Option<ViewReader> {
+        let published = self.shared.get_published()?;
+        Some(ViewReader::new(self.shared.clone(), published, kind))
+    }
+
     /// Starts entries of the log `header` at `index`. Returns `None` if there is no published view, if it
     /// lacks one of that log's earlier entries, or if applying has stopped at newer rules.
     pub fn begin_write(&self, header: LogHeader, index: u64) -> Option<WriteGuard<'_>> {

@@ -211,3 +211,28 @@ fn a_retry_counts_once_after_damage_to_the_wal_and_the_mirror() -> TestResult {
     assert_eq!(sum_stock(cluster, 0, "north"), 2 * REQUEST_WINDOW_LENGTH);
     Ok(())
 }
+
+#[test]
+fn a_retry_waits_for_the_reload_of_keys_that_only_an_unsynced_view_has() -> TestResult {
+    let cluster = &mut start_cluster(3, 1)?;
+    let backup = cluster.back_up_disk(DEVICE);
+    let first_id = receive_units(cluster, build_client_key(0), 1)?;
+    for number in 1..2 * REQUEST_WINDOW_LENGTH {
+        receive_units(cluster, build_client_key(number), 1)?;
+    }
+    cluster.converge()?;
+    cluster.restore_disk(DEVICE, &backup);
+    cluster.isolate_nodes(&[DEVICE]);
+    restart_node(cluster, DEVICE, true)?;
+    cluster.set_sync_delay(DEVICE, Duration::from_secs(4));
+    cluster.heal_network();
+    run_seconds(cluster, 3)?;
+    let request = build_write(build_client_key(0), 1);
+    let reply = cluster.run_command_within(DEVICE, request, TIMEOUT)?;
+    assert!(
+        matches!(reply, Ok(Reply::Written { first, .. }) if first == first_id),
+        "{reply:?}"
+    );
+    cluster.set_sync_delay(DEVICE, Duration::ZERO);
+    finish_scenario(cluster)
+}

@@ -120,7 +120,7 @@ impl KeyReload {
     /// Returns the writes that wait no longer.
     pub fn advance(&mut self, context: &mut Context) -> Vec<(RequestId, Request)> {
         let now = context.env.now();
-        if self.check_at <= now {
+        if self.check_at <= now || !self.delayed_writes.is_empty() {
             self.check_at = now + CHECK_INTERVAL;
             self.start_scan(context);
         }
@@ -154,7 +154,7 @@ impl KeyReload {
     fn start_scan(&mut self, context: &mut Context) {
         let Some(view) = self
             .view
-            .read(ViewKind::Latest)
+            .read_published(ViewKind::Latest)
             .filter(|_| self.scan.is_none())
         else {
             return;
@@ -207,7 +207,7 @@ impl KeyReload {
         responder: Option<Responder<TagRequest>>,
     ) {
         let (view, history) = (
-            self.view.read(ViewKind::Confirmed),
+            self.view.read_published(ViewKind::Confirmed),
             context.storage.history().clone(),
         );
         context.env.start_job(move || {
@@ -235,7 +235,7 @@ impl KeyReload {
             (None, None, Some(scan)) if output.request.end_index < u64::MAX => {
                 scan.request_at = Some(context.env.now())
             }
-            (None, None, _) => self.scan = None,
+            (None, None, _) => self.abandon_scan(),
         }
     }
 
@@ -263,7 +263,18 @@ impl KeyReload {
                 self.start_page_job(context, context.env.key(), scan.request, None);
                 self.scan = Some(scan);
             }
-            Err(error) => tracing::warn!("cannot store reloaded idempotency keys: {error}"),
+            Err(error) => {
+                tracing::warn!("cannot store reloaded idempotency keys: {error}");
+                self.abandon_scan();
+            }
+        }
+    }
+
+    /// Ends the wait of every write too, or each would start the failing scan again at once.
+    fn abandon_scan(&mut self) {
+        self.scan = None;
+        for (deadline, ..) in &mut self.delayed_writes {
+            *deadline = Duration::ZERO;
         }
     }
 }
