@@ -101,6 +101,7 @@ fn write_payload(output: &mut Vec<u8>, payload: Payload<'_>) {
             let changes: Vec<Value> = decode_changes(body)
                 .unwrap_or_default()
                 .iter()
+                .filter(|change| !matches!(change, Change::MarkCandidate { .. }))
                 .map(describe_change)
                 .collect();
             operation = json!({"type": "membership", "changes": changes});
@@ -156,9 +157,6 @@ fn describe_change(change: &Change) -> Value {
             json!({"type": "member.put", "name": member.name, "public_key": member.key, "roles": roles})
         }
         Change::Remove(name) => json!({"type": "member.remove", "name": name}),
-        Change::MarkCandidate { key, .. } => {
-            json!({"type": "member.mark_candidate", "public_key": key})
-        }
         Change::SetRulesVersion(version) => json!({"type": "rules.set", "version": version}),
         Change::WaiveEntries(waiver) => {
             let ranges =

@@ -47,8 +47,14 @@ impl Admin {
 
     /// Returns the number of appended entries.
     fn advance_request(&mut self) -> u64 {
-        let Fixture { context, view, .. } = &mut self.node;
-        self.membership.advance(context, view, &mut self.writer);
+        let Fixture {
+            context,
+            view,
+            readiness,
+            ..
+        } = &mut self.node;
+        self.membership
+            .advance(context, view, &mut self.writer, readiness);
         context.storage.graph().counts().held
     }
 
