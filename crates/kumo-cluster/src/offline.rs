@@ -1,12 +1,21 @@
 //! A writer without a process. It runs a node's own steps for each write, on a plain replay.
 
 use kumo_ledger::Ledger;
-use kumo_log::{EntryId, Hash, LogId, Payload, Request};
+use kumo_log::{
+    EntriesBuilder, EntryFields, EntryId, Hash, LogId, LogWriter, Payload, Request, Run,
+};
 use kumo_view::reference::Replay;
 use kumo_view::{Application, Context, OrderedOperation, Writer, WriterView};
 
 use crate::client::KeyKind;
 use crate::workload::{is_relative_reversal, resolve_reversal};
+
+/// Appends one entry to `log`, with a signature of its own.
+pub fn sign_entry(log: &mut LogWriter, fields: &EntryFields<'_>) -> Run {
+    let mut builder = EntriesBuilder::default();
+    builder.push(fields);
+    log.append(&builder.finish()).swap_remove(0)
+}
 
 /// The state of one log.
 pub struct OfflineWriter {

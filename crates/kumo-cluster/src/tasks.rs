@@ -3,10 +3,38 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
 const MAX_THREAD_COUNT: usize = 8;
+
+/// A runtime with its own threads, which a task of another runtime may drop.
+pub(crate) struct BackgroundRuntime(Option<Runtime>);
+
+impl BackgroundRuntime {
+    pub fn start(thread_name: &str) -> std::io::Result<Self> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.div_ceil(2).min(MAX_THREAD_COUNT))
+            .thread_name(thread_name)
+            .enable_all()
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    pub fn get_handle(&self) -> &Handle {
+        self.0.as_ref().expect("only a drop takes it").handle()
+    }
+}
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
 
 /// Runs `command` on a new runtime. SIGINT or SIGTERM drops it, which stops its cluster, and fails.
 pub fn run_command<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {

@@ -120,17 +120,25 @@ impl AddressBook {
             return;
         }
         let version = current.map_or(0, |record| record.version.saturating_add(1));
+        self.store_signed_record(&self.keypair.clone(), version, site, address);
+    }
+
+    pub fn store_signed_record(
+        &mut self,
+        keypair: &Keypair,
+        version: u32,
+        site: SiteId,
+        address: Address,
+    ) {
         let signature = Signature::default();
         let mut record = Record {
-            key,
+            key: keypair.public_key(),
             version,
             site,
             address,
             signature,
         };
-        record.signature =
-            self.keypair
-                .sign(Domain::Address, &self.database, &record.encode_content());
+        record.signature = keypair.sign(Domain::Address, &self.database, &record.encode_content());
         self.store(record, None, true);
     }
 

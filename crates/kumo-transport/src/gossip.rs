@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kumo_log::{DecodeError, PublicKey, codec};
+use kumo_log::{DecodeError, Keypair, PublicKey, codec};
 use kumo_sync::topology::{Address, AddressSource, LinkId, MemberSet, SiteId, Topology};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -106,6 +106,18 @@ impl Gossip {
 
     pub fn set_own_address(&mut self, now: Duration, address: Address, topology: &mut Topology) {
         self.book.set_own_location(self.site, address);
+        self.apply_changes(now, topology);
+    }
+
+    pub fn publish_address(
+        &mut self,
+        now: Duration,
+        keypair: &Keypair,
+        address: Address,
+        topology: &mut Topology,
+    ) {
+        self.book
+            .store_signed_record(keypair, 0, self.site, address);
         self.apply_changes(now, topology);
     }
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kumo_log::Keypair;
 use kumo_sync::topology::{Address, Lane, LinkId, MemberSet};
 use parking_lot::Mutex;
 use tokio::{
@@ -182,6 +183,11 @@ impl Transport {
     /// While `is_blocked` is set, peers prefer other routes, as if the disk were full. The links stay open.
     pub fn set_disk_blocked(&self, is_blocked: bool) {
         self.submit(Input::SetDiskBlocked(is_blocked));
+    }
+
+    /// Gossips the first address record of another member of this site, which a benchmark simulates.
+    pub fn publish_address(&self, keypair: Keypair, address: Address) {
+        self.submit(Input::PublishAddress(Box::new(keypair), address));
     }
 
     /// Writes the address file now. Returns whether the address of every confirmer is known.

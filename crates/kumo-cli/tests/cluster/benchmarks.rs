@@ -42,6 +42,17 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
 }
 
 #[test]
+fn light_camps_receive_the_merge_and_have_their_writes_confirmed() {
+    let report = Sandbox::new().run_json(&format!("{SMALL_MERGE} --backlog 500 --light-camps 30"));
+    assert_eq!(report["verified"], true);
+    assert_eq!(report["light_camps"]["camp_count"], 30);
+    assert!(
+        report["light_camps"]["write_count"].as_u64() > Some(0),
+        "{report}"
+    );
+}
+
+#[test]
 fn merge_is_verified_over_packets_or_names_what_the_system_lacks() {
     let sandbox = Sandbox::new();
     let command_line = format!(

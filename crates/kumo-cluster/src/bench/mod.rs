@@ -3,6 +3,7 @@
 mod bootstrap;
 mod cards;
 mod follow;
+mod light_camps;
 mod merge;
 mod outage;
 pub mod probe;

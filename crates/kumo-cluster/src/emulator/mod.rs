@@ -25,7 +25,6 @@ use std::time::Duration;
 use anyhow::Context;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,10 +32,10 @@ pub use profile::{LinkArgs, LinkOverride, LinkProfile, LinkShape, ProfileName};
 use route::{Bottleneck, Route};
 
 use crate::names::SiteKind;
+use crate::tasks::BackgroundRuntime;
 
-const MAX_THREAD_COUNT: usize = 8;
 const RESERVED_FILES_PER_NODE: usize = 6;
-/// The limit on UDP flows, each of which has a socket, is this or the number of nodes.
+/// The limit on UDP flows, each of which has a socket, is this or twice the number of nodes.
 const MIN_FLOW_LIMIT: usize = 512;
 /// A flow is forgotten when its sender has been silent for this long.
 const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -79,23 +78,18 @@ pub struct PacketCounts {
 /// A running emulator with its own threads. Nodes are identified by their index in `endpoints`.
 pub struct Emulator {
     network: Arc<Network>,
-    runtime: Option<Runtime>,
+    _runtime: BackgroundRuntime,
 }
 
 impl Emulator {
     /// Listens on every proxy address, with no partition and with shaping off.
     pub fn start(endpoints: Vec<Endpoint>, profile: LinkProfile) -> anyhow::Result<Emulator> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.div_ceil(2).min(MAX_THREAD_COUNT))
-            .thread_name("link-emulator")
-            .enable_all()
-            .build()?;
-        let handle = runtime.handle().clone();
+        let runtime = BackgroundRuntime::start("link-emulator")?;
+        let handle = runtime.get_handle().clone();
         let network = Arc::new(Network::new(endpoints, profile));
         let emulator = Emulator {
             network: network.clone(),
-            runtime: Some(runtime),
+            _runtime: runtime,
         };
         let _context = handle.enter();
         if profile.uses_tunnel {
@@ -190,14 +184,6 @@ impl Emulator {
     }
 }
 
-impl Drop for Emulator {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
-    }
-}
-
 struct Conditions {
     side_indexes: Vec<usize>,
     shaping_start: Option<Instant>,
@@ -270,7 +256,7 @@ impl Network {
                 .collect(),
             connection_permits: Arc::new(Semaphore::new(connection_limit)),
             stalled_dial_permits: Arc::new(Semaphore::new(connection_limit / 2)),
-            flow_permits: Arc::new(Semaphore::new(nodes.len().max(MIN_FLOW_LIMIT))),
+            flow_permits: Arc::new(Semaphore::new(MIN_FLOW_LIMIT.max(2 * nodes.len()))),
             private_link_count: AtomicUsize::new(0),
             profile,
             uplinks,

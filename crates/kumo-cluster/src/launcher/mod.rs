@@ -12,6 +12,7 @@
 
 mod clock;
 mod files;
+mod light_sites;
 mod logs;
 mod node;
 mod placement;
@@ -65,6 +66,8 @@ pub struct ClusterConfig {
     pub placement: Placement,
     /// The `kumo` program.
     pub executable: PathBuf,
+    /// The number of further sites that have an uplink in the emulator, and no node.
+    pub light_site_count: usize,
 }
 
 impl ClusterConfig {
@@ -75,6 +78,7 @@ impl ClusterConfig {
             directory: None,
             links: LinkProfile::default(),
             placement: Placement::Local,
+            light_site_count: 0,
             executable: std::env::current_exe().context("cannot find the path of this program")?,
         })
     }
@@ -104,6 +108,7 @@ impl Cluster {
             links,
             placement,
             executable,
+            light_site_count,
         } = config;
         process::raise_file_limit().context("cannot raise the limit on open files")?;
         let directory = ClusterDirectory::open(directory.as_deref())?;
@@ -143,8 +148,10 @@ impl Cluster {
                 proxy_address: node.addresses.dial,
                 is_local: node.is_local(),
             });
+        let light_endpoints = (0..light_site_count)
+            .map(|index| light_sites::build_endpoint(&subnet, nodes.len(), index));
         let cluster = Cluster {
-            emulator: Emulator::start(endpoints.collect(), links)?,
+            emulator: Emulator::start(endpoints.chain(light_endpoints).collect(), links)?,
             processes: Processes::new(nodes.len())?,
             genesis: plan.derive_genesis(),
             enrolled_device_count: stored

@@ -125,7 +125,7 @@ impl ClusterPlan {
             .to_string()
     }
 
-    pub(super) fn derive_genesis(&self) -> Genesis {
+    pub(crate) fn derive_genesis(&self) -> Genesis {
         let create_member = |node| Member {
             name: self.format_name(node),
             key: self.derive_keypair(node).public_key(),

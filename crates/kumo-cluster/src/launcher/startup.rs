@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
-use kumo_log::{DatabaseId, PublicKey};
+use kumo_log::{DatabaseId, Keypair, PublicKey};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -196,6 +196,20 @@ impl Cluster {
     /// Gives each name and key the writer role, and waits until that is confirmed.
     pub async fn enrol_writers(&self, writers: &[(String, PublicKey)]) -> anyhow::Result<()> {
         self.put_members(writers, &["writer"]).await
+    }
+
+    /// Enrols `count` new keys that no node has, and returns them with their names.
+    pub async fn enrol_simulated_writers(
+        &self,
+        count: usize,
+    ) -> anyhow::Result<Vec<(String, Keypair)>> {
+        let create_writer = |index| (format!("simulated-{index}"), kumo_node::generate_keypair());
+        let writers = Vec::from_iter((0..count).map(create_writer));
+        let members = writers
+            .iter()
+            .map(|(name, keypair)| (name.clone(), keypair.public_key()));
+        self.enrol_writers(&Vec::from_iter(members)).await?;
+        Ok(writers)
     }
 
     /// Makes the running `hub` a member and then a confirmer, and waits until that is confirmed.

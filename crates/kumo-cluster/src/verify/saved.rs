@@ -133,6 +133,13 @@ impl SavedOperations {
         }
     }
 
+    /// Like [`Self::copy_record`], for the logs for which `is_selected` holds.
+    pub fn copy_logs(&self, is_selected: impl Fn(&LogId) -> bool) -> SavedOperations {
+        let copy = self.copy_record();
+        copy.logs.lock().retain(|log, _| is_selected(log));
+        copy
+    }
+
     pub(super) fn copy_fingerprints(&self) -> FingerprintsByLog {
         self.logs.lock().clone()
     }

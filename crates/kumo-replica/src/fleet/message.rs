@@ -2,7 +2,7 @@
 
 use kumo_log::{Head, PublicKey};
 use kumo_sync::{
-    replication::{Access, Peers, Topic, TopicMessage},
+    replication::{Access, Message, Peers, Topic, TopicMessage},
     topology::LinkId,
 };
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,18 @@ impl MemberProfile {
             rules_version: Some(rules_version),
             needs_upgrade: false,
         }
+    }
+
+    /// The message with which a relay reports `keys` as connected members with this profile.
+    pub fn report_connected(&self, keys: impl Iterator<Item = PublicKey>) -> Message {
+        let reports = keys.map(|key| MemberReport {
+            key,
+            contact: Contact::Connected,
+            profile: Some(self.clone()),
+            backlog: None,
+            merge: None,
+        });
+        FleetMessage::Members(reports.collect()).to_message()
     }
 
     /// Orders what is known about the member's release. An upgrade cannot be undone, so a greater rank is newer.

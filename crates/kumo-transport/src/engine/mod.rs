@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kumo_log::PublicKey;
+use kumo_log::{Keypair, PublicKey};
 use kumo_sync::topology::{
     Address, AddressSource, CloneDetector, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, SiteId,
     Topology,
@@ -55,6 +55,7 @@ pub(crate) enum Input {
     CloseLink(LinkId),
     SetMembers(MemberSet),
     SetLinkStalled(LinkId, bool),
+    PublishAddress(Box<Keypair>, Address),
     SetSuspended(bool),
     SetDiskBlocked(bool),
     SaveAddresses(oneshot::Sender<bool>),
@@ -276,6 +277,10 @@ impl Engine {
             }
             Input::SetLinkStalled(link, is_stalled) => {
                 self.topology.set_link_stalled(link, is_stalled)
+            }
+            Input::PublishAddress(keypair, address) => {
+                self.gossip
+                    .publish_address(self.get_time(), &keypair, address, &mut self.topology)
             }
             Input::SetSuspended(is_suspended) => {
                 self.is_suspended = is_suspended;

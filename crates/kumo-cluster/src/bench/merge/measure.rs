@@ -9,6 +9,7 @@ use super::Benchmark;
 use super::fault::FaultReport;
 use super::observer::{Observer, Progress, wait_for_arrival, wait_for_peer};
 use super::setup::Setup;
+use crate::bench::light_camps::{LightCamps, LightConfig, LightReport};
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
 use crate::bench::threads::{
     ThreadUsages, read_cpu_seconds, read_thread_usages, read_written_bytes,
@@ -59,11 +60,13 @@ pub(super) struct Measurement {
     pub(super) progress: Progress,
     pub(super) probes: ProbeResults,
     pub(super) fault: Option<FaultReport>,
+    pub(super) light_camps: Option<LightReport>,
 }
 
 impl Benchmark {
     pub(super) async fn measure_merge(&self, setup: &Setup) -> anyhow::Result<Measurement> {
         let cluster = &self.cluster;
+        let mut light_camps = self.connect_light_camps(setup).await?;
         let mut observer = Observer::start(cluster, setup).await?;
         let progress = observer.subscribe();
         shape_links(cluster, &setup.sync_groups, &self.fleet, &self.profile).await?;
@@ -84,6 +87,7 @@ impl Benchmark {
             });
         let warmup_start = Instant::now();
         let probes = self.start_probes().await?;
+        light_camps.iter_mut().for_each(LightCamps::start_writes);
         sleep(Duration::from_secs(self.args.warmup_seconds.into())).await;
         reset_peak_memory(cluster);
         let before = self.read_counters().await?;
@@ -94,6 +98,9 @@ impl Benchmark {
         ));
         let mut link_samples = vec![self.sample_links()];
         let initial_cpu_seconds = read_own_cpu_seconds();
+        let light_bytes = light_camps
+            .as_ref()
+            .map_or(0, LightCamps::count_received_bytes);
         let heal_time = Instant::now();
         cluster.get_emulator().set_partition(&[]);
         let merge = async {
@@ -115,6 +122,12 @@ impl Benchmark {
             heal_time.elapsed().as_secs_f64()
         ));
 
+        let settled_time = warmup_start + Duration::from_secs(self.args.settle_seconds.into());
+        let (length, mut light_report) = (progress.borrow().target_length.unwrap_or(0), None);
+        if let Some(mut camps) = light_camps {
+            camps.finish_writes(length).await?;
+            light_report = Some(camps.build_report(settled_time..heal_time, light_bytes, length));
+        }
         // Its polls would keep the hubs busy.
         drop(observer);
         let probes = probes.finish().await?;
@@ -124,7 +137,7 @@ impl Benchmark {
         let progress = progress.borrow().clone();
         Ok(Measurement {
             warmup_start,
-            settled_time: warmup_start + Duration::from_secs(self.args.settle_seconds.into()),
+            settled_time,
             heal_time,
             completion_times,
             arrival_times,
@@ -137,7 +150,24 @@ impl Benchmark {
             progress,
             probes,
             fault,
+            light_camps: light_report,
         })
+    }
+
+    async fn connect_light_camps(&self, setup: &Setup) -> anyhow::Result<Option<LightCamps>> {
+        if setup.light_members.is_empty() {
+            return Ok(None);
+        }
+        let config = LightConfig {
+            members: &setup.light_members,
+            workload: &self.live_workload,
+            confirmed: self
+                .saved
+                .copy_logs(|log| !setup.backlog_lengths.contains_key(log)),
+            saved: &self.saved,
+            clock_offset: Duration::from_secs_f64(self.clocks.get_fleet_seconds()),
+        };
+        LightCamps::connect(&self.cluster, config).await.map(Some)
     }
 
     async fn start_probes(&self) -> anyhow::Result<Probes> {

@@ -50,6 +50,9 @@ pub struct MergeArgs {
     /// Number of camps [default: one per 8 devices].
     #[arg(long)]
     camps: Option<usize>,
+    /// Number of further camps of 8 members, which this process simulates over real links.
+    #[arg(long, default_value_t = 0, conflicts_with = "hub_hosts", value_parser = clap::value_parser!(u16).range(..=10_000))]
+    light_camps: u16,
     #[command(flatten)]
     size: WorkloadArgs,
     #[command(flatten)]
@@ -227,6 +230,7 @@ impl Benchmark {
             directory: args.directory.clone(),
             links: profile,
             placement,
+            light_site_count: args.light_camps.into(),
             ..ClusterConfig::new(plan)?
         };
         let cluster = Cluster::create_new(args.program.configure(config))?;

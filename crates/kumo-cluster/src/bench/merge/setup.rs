@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use kumo_log::LogId;
+use kumo_log::{Keypair, LogId};
 
 use super::Benchmark;
-use crate::bench::wait_until_quiet;
+use crate::bench::{light_camps, wait_until_quiet};
 use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
@@ -44,6 +44,8 @@ pub(super) struct Setup {
     pub(super) backlog_lengths: HashMap<LogId, u64>,
     /// The nodes of each sync group of the truck.
     pub(super) sync_groups: Vec<Vec<usize>>,
+    /// The names and keys of the light camps' members.
+    pub(super) light_members: Vec<(String, Keypair)>,
 }
 
 impl Benchmark {
@@ -57,6 +59,8 @@ impl Benchmark {
         cluster.start_hubs().await?;
         let admin = cluster.get_client(0);
         admin.wait_for_status(|status| status.quorum).await?;
+        let light_count = usize::from(self.args.light_camps) * light_camps::DEVICES_PER_CAMP;
+        let light_members = cluster.enrol_simulated_writers(light_count).await?;
         print_step("writing the initial stock");
         self.saved
             .write_confirmed(admin, self.workload.open_setup()?)
@@ -103,6 +107,7 @@ impl Benchmark {
             departure_checkpoint_count,
             backlog_lengths,
             sync_groups,
+            light_members,
         })
     }
 

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use kumo_log::batch::Batch;
-use kumo_log::{EntriesBuilder, EntryFields, EntryId, Head, LogWriter, Payload};
+use kumo_log::{EntryFields, EntryId, Head, LogWriter, Payload};
 use reqwest::Method;
 use tokio::task::JoinSet;
 use tokio::time::interval;
 
 use super::{FIRST_BULK_STREAM, Outage, read_last_id};
 use crate::client::NodeClient;
+use crate::offline::sign_entry;
 use crate::verify::SavedOperations;
 
 pub(super) struct SimulatedWriters {
@@ -32,14 +33,14 @@ impl SimulatedWriters {
     /// Makes `count` new keys members, and waits until every node knows them.
     pub async fn enrol(outage: &Outage, count: usize) -> anyhow::Result<Self> {
         let (cluster, admin) = (&outage.cluster, outage.cluster.get_client(0));
-        let (mut writers, mut members) = (Vec::new(), Vec::new());
-        for index in 0..count {
-            let (name, keypair) = (format!("simulated-{index}"), kumo_node::generate_keypair());
-            members.push((name.clone(), keypair.public_key()));
-            let writer = LogWriter::new(keypair, cluster.compute_database_id(), [0; 16]);
-            writers.push((name, writer));
-        }
-        cluster.enrol_writers(&members).await?;
+        let open_log = |(name, keypair)| {
+            (
+                name,
+                LogWriter::new(keypair, cluster.compute_database_id(), [0; 16]),
+            )
+        };
+        let members = cluster.enrol_simulated_writers(count).await?;
+        let writers = members.into_iter().map(open_log).collect();
         let length = admin.get_digest().await?.length;
         (cluster.wait_for_confirmed_length(cluster.list_nodes(), length)).await?;
         let checkpoint_count = cluster.get_client(cluster.list_devices().start);
@@ -100,20 +101,21 @@ impl Write {
     ) -> anyhow::Result<LogWriter> {
         let EntryId { log, index } = read_last_id(relay).await?.parse()?;
         let length = index + 1;
-        let mut builder = EntriesBuilder::default();
-        builder.push(&EntryFields {
-            timestamp_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64,
-            checkpoint_count: self.checkpoint_count,
-            heads: &[Head { log, length }],
-            payload: Payload::Operation {
-                bytes: &kumo_ledger::parse_operation(self.operation.as_bytes())?,
-                writer_applied: true,
-                request: None,
+        let run = sign_entry(
+            &mut self.writer,
+            &EntryFields {
+                timestamp_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64,
+                checkpoint_count: self.checkpoint_count,
+                heads: &[Head { log, length }],
+                payload: Payload::Operation {
+                    bytes: &kumo_ledger::parse_operation(self.operation.as_bytes())?,
+                    writer_applied: true,
+                    request: None,
+                },
             },
-        });
-        let runs = self.writer.append(&builder.finish());
-        let id = runs[0].slice.get_id(0).to_string();
-        let bundle = kumo_node::encode_bundle(database, &Batch::encode(runs)).await;
+        );
+        let id = run.slice.get_id(0).to_string();
+        let bundle = kumo_node::encode_bundle(database, &Batch::encode(vec![run])).await;
         let request = relay.build_request(Method::POST, "/v1/bundle");
         relay.fetch_body(request.body(bundle)).await?;
         saved.record(&self.name, &id, &self.operation)?;

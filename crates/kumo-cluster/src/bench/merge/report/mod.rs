@@ -12,6 +12,7 @@ use super::measure::{Measurement, NodeCounters};
 use super::setup::Setup;
 use super::tablet::TabletReport;
 use super::timeline::{Stage, build_timeline};
+use crate::bench::light_camps::LightReport;
 use crate::bench::probe::ProbeKind;
 use crate::bench::statistics::Samples;
 use crate::bench::threads::{ThreadUsages, compute_mean_increases};
@@ -54,6 +55,7 @@ pub(super) struct MergeReport {
     #[serde(flatten)]
     content: Option<Content>,
     fault: Option<FaultReport>,
+    light_camps: Option<LightReport>,
     timeline: Vec<Stage>,
 }
 
@@ -212,7 +214,13 @@ impl Benchmark {
         let merge_seconds = hub_seconds
             .get_max()
             .max(fleet_seconds.get_max())
-            .max(truck_seconds.get_max());
+            .max(truck_seconds.get_max())
+            .max(
+                measurement
+                    .light_camps
+                    .as_ref()
+                    .map_or(0.0, |camps| camps.seconds_max),
+            );
         let end = measurement.heal_time + std::time::Duration::from_secs_f64(merge_seconds);
         let fault = measurement.fault.clone().map(|fault| FaultReport {
             restarted_node_seconds: measurement
@@ -261,6 +269,7 @@ impl Benchmark {
                 .ok()
                 .map(|verification| summarize_content(setup, &verification)),
             fault,
+            light_camps: measurement.light_camps.clone(),
             timeline: build_timeline(
                 measurement,
                 setup.backlog_count,

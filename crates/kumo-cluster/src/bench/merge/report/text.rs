@@ -34,6 +34,11 @@ impl fmt::Display for MergeReport {
                     .into_iter()
                     .flat_map(Content::format_rows),
             )
+            .chain(
+                self.light_camps
+                    .as_ref()
+                    .map(|camps| ("Light camps", camps.to_string())),
+            )
             .chain(self.tablet.as_ref().map(format_tablet_row))
             .chain(self.fault.as_ref().map(format_fault_row));
         rows.filter(|(_, text)| !text.is_empty())
