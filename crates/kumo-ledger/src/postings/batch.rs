@@ -18,6 +18,8 @@ use crate::{Ledger, RULES_VERSION, tag};
 const STEP_ENTRY_COUNT: u64 = 8192;
 /// A batch ends after the entry that takes its operations past this size.
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// Declared keys are looked up in groups of this size, so that their cache misses overlap.
+const MAX_PENDING_KEY_COUNT: usize = 128;
 
 /// An entry that may change a selected row, or has clock evidence.
 pub(super) struct BatchEntry {
@@ -40,6 +42,7 @@ pub(super) struct Batch {
     last_entry: Option<OrderedEntry<'static>>,
     /// The rules version of the first entry that did not fit.
     next_rules_version: Option<u32>,
+    /// The keys whose rows are yet to be appended to `slots`.
     declared_keys: KeyList,
     key: Vec<u8>,
 }
@@ -68,6 +71,7 @@ impl PostingIndex<'_> {
                 .next_rules_version
                 .unwrap_or(self.history.rules_version())
                 >= RULES_VERSION;
+        batch.assign_slots(&mut rows);
         rows.prefetch_rows();
         let mut replay = Replay::new(self, &batch, rows);
         replay.replay_batch()?;
@@ -112,13 +116,13 @@ impl Batch {
             return;
         }
         let slots = is_relevant.then(|| {
-            let start = self.slots.len() as u32;
-            self.declared_keys.clear();
+            let start = self.slots.len() + self.declared_keys.len();
             Ledger.declare_keys(bytes, &mut self.declared_keys);
-            self.slots
-                .extend(self.declared_keys.iter().map(|key| rows.insert_key(key)));
-            start..self.slots.len() as u32
+            start as u32..(self.slots.len() + self.declared_keys.len()) as u32
         });
+        if self.declared_keys.len() >= MAX_PENDING_KEY_COUNT {
+            self.assign_slots(rows);
+        }
         self.entries.push(BatchEntry {
             entry,
             evidence,
@@ -127,6 +131,11 @@ impl Batch {
         });
         self.operations.push(bytes);
         self.byte_count += bytes.len();
+    }
+
+    fn assign_slots(&mut self, rows: &mut ReplayRows<'_>) {
+        rows.insert_keys(&self.declared_keys, &mut self.slots);
+        self.declared_keys.clear();
     }
 
     /// Returns whether the entry `bytes` may affect the postings at `keys`, and inserts the undeclared rows that it

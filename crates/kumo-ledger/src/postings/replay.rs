@@ -11,10 +11,11 @@ use kumo_log::{EntryId, PublicKey, codec};
 use kumo_view::{
     Application, Conflict, Context, OrderedEntry, Reason, Transaction, ViewError, Writer,
 };
+use prefetch_index::prefetch_index;
 
 use super::batch::{Batch, encode_log_key};
 use super::merge::PostingWriter;
-use super::replay_rows::ReplayRows;
+use super::replay_rows::{PREFETCH_DISTANCE, ReplayRows};
 use super::run::{Run, RunWriter, convert_io_error};
 use super::{Header, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key};
 use crate::operation::{Action, Operation, visit_operations};
@@ -69,7 +70,12 @@ impl<'a> Replay<'a> {
 
     pub fn replay_batch(&mut self) -> Result<(), ViewError> {
         let (batch, mut writers) = (self.batch, HashMap::<PublicKey, Writer>::default());
+        let get_slots = |slots: &Range<u32>| &batch.slots[slots.start as usize..slots.end as usize];
+        let mut later_items = batch.entries.iter().skip(PREFETCH_DISTANCE);
         for (item, operation) in batch.entries.iter().zip(batch.operations.iter()) {
+            if let Some(slots) = later_items.next().and_then(|item| item.slots.as_ref()) {
+                self.rows.prefetch_memory(get_slots(slots));
+            }
             let entry = OrderedEntry {
                 operation,
                 ..item.entry
@@ -79,9 +85,7 @@ impl<'a> Replay<'a> {
             }
             self.start_entry(&entry, item.log_row, item.evidence.as_deref().copied())?;
             if let Some(slots) = &item.slots {
-                self.rows
-                    .slots
-                    .extend(&batch.slots[slots.start as usize..slots.end as usize]);
+                self.rows.slots.extend(get_slots(slots));
                 let writer = writers.entry(entry.writer).or_insert_with(|| {
                     self.index
                         .history
@@ -262,27 +266,33 @@ impl<'a> Replay<'a> {
     }
 
     pub fn push_posting(&mut self, stock_key: &[u8], posting: &Posting<'_>) {
-        let (row, start) = (self.rows.insert_key(stock_key), self.bodies.len());
+        let (row, start) = (self.rows.find_index(stock_key), self.bodies.len());
         postcard::to_extend(posting, &mut self.bodies).expect("a vector accepts every write");
         self.postings
             .push((row, self.header, start..self.bodies.len()));
     }
 
     pub fn write_records(mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
-        let ranks = self.rows.rank_items();
+        let (item_keys, ranks) = self.rows.rank_items();
+        let item_keys = Vec::from_iter(item_keys.iter());
+        // Each element has a rank and the index of a posting.
         let mut order = Vec::from_iter(
-            self.postings
-                .iter()
-                .map(|&(row, ..)| ranks[row as usize])
-                .zip(0_u32..),
+            (self.postings.iter().zip(0..))
+                .map(|(&(row, ..), index)| u64::from(ranks[row as usize]) << u32::BITS | index),
         );
         order.sort_unstable();
+        let get_index = |offset: usize| order[offset.min(order.len() - 1)] as u32 as usize;
         let (mut posting_writer, mut key) =
             (PostingWriter::default(), vec![Section::Postings as u8]);
-        for (_, index) in order {
-            let (row, header, range) = &self.postings[index as usize];
+        for (offset, element) in order.iter().enumerate() {
+            prefetch_index(&self.postings, get_index(offset + 2 * PREFETCH_DISTANCE));
+            prefetch_index(
+                &self.bodies,
+                self.postings[get_index(offset + PREFETCH_DISTANCE)].2.start,
+            );
+            let (_, header, range) = &self.postings[get_index(offset)];
             key.truncate(1);
-            key.extend_from_slice(get_item_key(self.rows.get_key(*row)));
+            key.extend_from_slice(item_keys[(element >> u32::BITS) as usize]);
             posting_writer.push_posting(writer, &key, *header, &self.bodies[range.clone()])?;
         }
         posting_writer.finish_item(writer)?;

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use hashbrown::HashTable;
 use kumo_log::{DecodeError, EntryId, codec};
-use kumo_view::{Rows, Slot, Transaction, ViewError};
+use kumo_view::{KeyList, Rows, Slot, Transaction, ViewError};
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -22,6 +23,10 @@ pub(super) const LOG_TABLE: u8 = 2;
 const MAX_HISTORY_LENGTH: usize = 16;
 /// The index of the row that stands for every key on which no posting depends. It never has a value.
 const IGNORED_ROW: usize = 0;
+/// Comparing more keys takes longer than one lookup.
+const MAX_COMPARED_SLOT_COUNT: usize = 8;
+/// A loop prefetches for the item at this distance, so that its cache misses overlap.
+pub(super) const PREFETCH_DISTANCE: usize = 12;
 
 /// The times that later postings of a stock row may get, in Unix seconds.
 #[derive(Default, Serialize, Deserialize)]
@@ -41,11 +46,25 @@ impl RowHistory {
 
 /// Its bytes are inline, because cache misses dominate the time of a replay.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct Row {
     key: SmallVec<[u8; 48]>,
     value: Option<SmallVec<[u8; 32]>>,
     is_loaded: bool,
     is_changed: bool,
+}
+
+impl Row {
+    /// Starts to load both of its cache lines.
+    #[inline]
+    fn prefetch_memory(&self) {
+        prefetch_index(std::slice::from_ref(&self.key), 0);
+        prefetch_index(std::slice::from_ref(&self.is_changed), 0);
+    }
+}
+
+fn widen_hash(&(hash, _): &(u32, u32)) -> u64 {
+    u64::from(hash) << u32::BITS | u64::from(hash)
 }
 
 pub(super) struct ReplayRows<'a> {
@@ -90,7 +109,6 @@ impl<'a> ReplayRows<'a> {
             return IGNORED_ROW as u32;
         }
         let (hash, rows) = (self.hasher.hash_one(key) as u32, &mut self.rows);
-        let widen_hash = |&(hash, _): &(u32, u32)| u64::from(hash) << u32::BITS | u64::from(hash);
         let is_match =
             |&(other, index): &(u32, u32)| other == hash && *rows[index as usize].key == *key;
         let entry = self
@@ -106,20 +124,62 @@ impl<'a> ReplayRows<'a> {
         entry.get().1
     }
 
+    /// Appends the result of [`Self::insert_key`] for each of `keys` to `indexes`.
+    pub fn insert_keys(&mut self, keys: &KeyList, indexes: &mut Vec<u32>) {
+        let hashes = Vec::from_iter(keys.iter().map(|key| self.hasher.hash_one(key) as u32));
+        for hash in hashes {
+            if let Some(&(_, index)) = self
+                .indexes
+                .find(widen_hash(&(hash, 0)), |item| item.0 == hash)
+            {
+                self.rows[index as usize].prefetch_memory();
+            }
+        }
+        indexes.extend(keys.iter().map(|key| self.insert_key(key)));
+    }
+
+    /// Like [`Self::insert_key`], but faster for the row of one of the first slots.
+    pub fn find_index(&mut self, key: &[u8]) -> u32 {
+        let index = self
+            .slots
+            .iter()
+            .take(MAX_COMPARED_SLOT_COUNT)
+            .find(|&&index| self.get_key(index) == key);
+        index.copied().unwrap_or_else(|| self.insert_key(key))
+    }
+
+    /// Starts to load the rows with `indexes` into the processor's cache.
+    pub fn prefetch_memory(&self, indexes: &[u32]) {
+        for &index in indexes {
+            self.rows[index as usize].prefetch_memory();
+        }
+    }
+
+    /// Returns the index of the row at `offset` in the order of keys, and prefetches a later one.
+    fn get_sorted_index(&self, offset: usize) -> usize {
+        if let Some(&(_, index)) = self.sorted_indexes.get(offset + PREFETCH_DISTANCE) {
+            self.prefetch_memory(&[index]);
+        }
+        self.sorted_indexes[offset].1 as usize
+    }
+
     pub fn get_key(&self, index: u32) -> &[u8] {
         &self.rows[index as usize].key
     }
 
-    /// Returns a number for each row, which orders stock rows by their item keys.
-    pub fn rank_items(&mut self) -> Vec<u32> {
+    /// Returns the item keys in ascending order, and for each row the index of its own.
+    pub fn rank_items(&mut self) -> (KeyList, Vec<u32>) {
         self.sort_indexes();
-        let (mut ranks, mut rank, mut last_key) = (vec![0; self.rows.len()], 0, &[][..]);
-        for &(_, index) in &self.sorted_indexes {
-            let item_key = super::get_item_key(self.get_key(index));
-            rank += u32::from(std::mem::replace(&mut last_key, item_key) != item_key);
-            ranks[index as usize] = rank;
+        let (mut keys, mut ranks, mut last_key) =
+            (KeyList::default(), vec![0; self.rows.len()], None);
+        for index in (0..self.rows.len()).map(|offset| self.get_sorted_index(offset)) {
+            let item_key = super::get_item_key(&self.rows[index].key);
+            if last_key.replace(item_key) != Some(item_key) {
+                keys.push(item_key);
+            }
+            ranks[index] = keys.len() as u32 - 1;
         }
-        ranks
+        (keys, ranks)
     }
 
     pub fn selects_all_rows(&self) -> bool {
@@ -158,17 +218,15 @@ impl<'a> ReplayRows<'a> {
     pub fn prefetch_rows(&mut self) {
         self.sort_indexes();
         for offset in 0..self.sorted_indexes.len() {
-            self.load_row(self.sorted_indexes[offset].1 as usize);
+            self.load_row(self.get_sorted_index(offset));
         }
     }
 
     pub fn write_changes(&mut self, writer: &mut RunWriter<'_>) -> Result<(), ViewError> {
         self.sort_indexes();
         let (mut key, mut value) = (vec![Section::Rows as u8], Vec::new());
-        for row in self
-            .sorted_indexes
-            .iter()
-            .map(|&(_, index)| &self.rows[index as usize])
+        for row in (0..self.rows.len())
+            .map(|offset| &self.rows[self.get_sorted_index(offset)])
             .filter(|row| row.is_changed)
         {
             key.truncate(1);

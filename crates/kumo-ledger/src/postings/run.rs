@@ -85,11 +85,7 @@ impl<'a> RunWriter<'a> {
         if self.last_key.first() != key.first() || self.block.len() >= super::get_block_bytes(key) {
             self.write_block().map_err(convert_io_error)?;
         }
-        let shared_length = key
-            .iter()
-            .zip(&self.last_key)
-            .take_while(|(new, old)| new == old)
-            .count();
+        let shared_length = count_shared_bytes(key, &self.last_key);
         for length in [shared_length, key.len() - shared_length, value.len()] {
             write_varint(&mut self.block, length as u64);
         }
@@ -282,10 +278,27 @@ impl Cursor<'_> {
         if !is_later_in_block {
             self.start_block(footer.find_block(target))?;
         }
-        while self.key().is_some_and(|key| key < target) {
+        while let Some(key) = self.key()
+            && let matched_length = count_shared_bytes(key, target)
+            && key.get(matched_length) < target.get(matched_length)
+        {
+            self.skip_records(matched_length)?;
             self.read_next_record()?;
         }
         target.clone_into(&mut self.last_target);
+        Ok(())
+    }
+
+    /// Skips the next records that share more than `prefix_length` bytes with the current key. Only that prefix of
+    /// `key` stays valid, which is all that the following record needs.
+    #[inline]
+    fn skip_records(&mut self, prefix_length: usize) -> Result<(), ViewError> {
+        let mut input = &self.block[self.value_range.end..];
+        while !input.is_empty() && read_varint(&mut input)? > prefix_length as u64 {
+            let length = read_varint(&mut input)?.saturating_add(read_varint(&mut input)?);
+            read_bytes(&mut input, length)?;
+            self.value_range.end = self.block.len() - input.len();
+        }
         Ok(())
     }
 
@@ -326,6 +339,12 @@ impl Cursor<'_> {
         self.block_index = Some(index);
         self.read_next_record()
     }
+}
+
+#[inline]
+fn count_shared_bytes(first: &[u8], second: &[u8]) -> usize {
+    let pairs = first.iter().zip(second);
+    pairs.take_while(|(first, second)| first == second).count()
 }
 
 pub(super) type RecordVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<bool, ViewError> + 'a;
