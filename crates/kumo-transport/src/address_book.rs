@@ -1,9 +1,10 @@
 //! The signed address of each member, and the file in which they are remembered.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::{self, Write},
+    ops::Bound,
     path::Path,
 };
 
@@ -58,6 +59,8 @@ pub(crate) struct StoredRecord {
     /// The link that supplied the record.
     pub source: Option<LinkId>,
     pub is_member: bool,
+    /// Its term in a digest.
+    pub hash: u64,
     /// Whether the key was a confirmer's at the last change of members.
     was_confirmer: bool,
 }
@@ -68,6 +71,12 @@ pub(crate) struct AddressBook {
     database: DatabaseId,
     keypair: Keypair,
     records: BTreeMap<PublicKey, StoredRecord>,
+    /// The key of each record, by its sequence number.
+    keys_by_sequence: BTreeMap<u64, PublicKey>,
+    /// The site and the key of each record.
+    site_keys: BTreeSet<(SiteId, PublicKey)>,
+    /// The sum of the hashes of the members' records.
+    member_digest: u64,
     /// Counts the changes to `records`.
     sequence: u64,
     own_location: Option<(SiteId, Address)>,
@@ -80,6 +89,9 @@ impl AddressBook {
             database,
             keypair,
             records: BTreeMap::new(),
+            keys_by_sequence: BTreeMap::new(),
+            site_keys: BTreeSet::new(),
+            member_digest: 0,
             sequence: 0,
             own_location: None,
             correction_count: 0,
@@ -98,17 +110,63 @@ impl AddressBook {
         self.records.values()
     }
 
+    pub fn record_count(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn member_digest(&self) -> u64 {
+        self.member_digest
+    }
+
+    /// The record of `key`, if that is a member's.
+    pub fn get_member_record(&self, key: &PublicKey) -> Option<&StoredRecord> {
+        self.records.get(key).filter(|stored| stored.is_member)
+    }
+
+    /// The members' records that have changed after `sequence`, in the order of their changes.
+    pub fn iter_changes(&self, sequence: u64) -> impl Iterator<Item = &StoredRecord> {
+        (self.keys_by_sequence.range(sequence + 1..))
+            .filter_map(|(_, key)| self.get_member_record(key))
+    }
+
+    pub fn iter_site_keys(&self, site: SiteId) -> impl Iterator<Item = &PublicKey> {
+        let range = (site, PublicKey([0; 32]))..=(site, PublicKey([u8::MAX; 32]));
+        self.site_keys.range(range).map(|(_, key)| key)
+    }
+
+    /// The keys below `end`, or all of them.
+    pub fn iter_first_keys(&self, end: Option<&PublicKey>) -> impl Iterator<Item = &PublicKey> {
+        let range = (
+            Bound::Unbounded,
+            end.map_or(Bound::Unbounded, Bound::Excluded),
+        );
+        self.records
+            .range::<PublicKey, _>(range)
+            .map(|(key, _)| key)
+    }
+
     fn store(&mut self, record: Record, source: Option<LinkId>, is_member: bool) {
         self.sequence += 1;
         let sequence = self.sequence;
+        let (key, site, hash) = (record.key, record.site, xxh3_64(&record.encode_content()));
         let stored = StoredRecord {
             record,
+            hash,
             sequence,
             source,
             is_member,
             was_confirmer: false,
         };
-        self.records.insert(stored.record.key, stored);
+        if let Some(previous) = self.records.insert(key, stored) {
+            self.keys_by_sequence.remove(&previous.sequence);
+            self.site_keys.remove(&(previous.record.site, key));
+            self.member_digest = self
+                .member_digest
+                .wrapping_sub(previous.hash * u64::from(previous.is_member));
+        }
+        self.keys_by_sequence.insert(sequence, key);
+        self.site_keys.insert((site, key));
+        self.member_digest = self.member_digest.wrapping_add(hash * u64::from(is_member));
     }
 
     /// Signs a new record for this node, unless the current one has `site` and `address`.
@@ -166,13 +224,19 @@ impl AddressBook {
     /// Marks the records of new members and confirmers as changed, so that they are used and sent.
     pub fn update_members(&mut self, members: &MemberSet) {
         let own_key = self.keypair.public_key();
+        self.member_digest = 0;
         for (key, stored) in &mut self.records {
             let is_member = *key == own_key || members.members.contains(key);
             let is_confirmer = members.confirmers.contains(key);
             if (is_member && !stored.is_member) || (is_confirmer && !stored.was_confirmer) {
                 self.sequence += 1;
+                self.keys_by_sequence.remove(&stored.sequence);
+                self.keys_by_sequence.insert(self.sequence, *key);
                 stored.sequence = self.sequence;
             }
+            self.member_digest = self
+                .member_digest
+                .wrapping_add(stored.hash * u64::from(is_member));
             (stored.is_member, stored.was_confirmer) = (is_member, is_confirmer);
         }
     }

@@ -4,14 +4,19 @@
 //! fixed sample of members. Both ends compute the same scope, so equal digests end the exchange.
 //! The other records follow at a low rate, unless a second digest shows that the peer has them.
 
-use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kumo_log::{DecodeError, Keypair, PublicKey, codec};
 use kumo_sync::topology::{Address, AddressSource, LinkId, MemberSet, SiteId, Topology};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     TransportConfig,
@@ -25,6 +30,8 @@ const MAX_RECORDS_PER_MESSAGE: usize = 32;
 const SEND_DELAY: Duration = Duration::from_millis(250);
 /// How long changes are collected before the file is written.
 const SAVE_DELAY: Duration = Duration::from_millis(250);
+/// Changes of other sites' devices wait [`SAVE_DELAY`] for each this many records, which bounds the rate of disk writes.
+const RECORDS_PER_SAVE_DELAY: usize = 16;
 /// The time from the start of a write of the file to the check of its result.
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The delay of the first message with records outside a link's scope, and the time between later ones.
@@ -68,6 +75,8 @@ pub(crate) struct Gossip {
     save_at: Option<Duration>,
     /// When the result of the last write of the file is checked.
     save_check_at: Option<Duration>,
+    /// The book's sequence number at that write.
+    attempted_sequence: u64,
     /// The earliest `background_at` of the peers.
     background_at: Option<Duration>,
 }
@@ -96,6 +105,7 @@ impl Gossip {
             send_at: None,
             save_at: None,
             save_check_at: None,
+            attempted_sequence: 0,
             background_at: None,
         };
         gossip.apply_changes(Duration::ZERO, topology);
@@ -189,11 +199,7 @@ impl Gossip {
     }
 
     pub fn has_confirmer_records(&self, members: &MemberSet) -> bool {
-        let records = self.book.records();
-        records
-            .filter(|stored| stored.is_member && members.confirmers.contains(&stored.record.key))
-            .count()
-            == members.confirmers.len()
+        (members.confirmers.iter()).all(|key| self.book.get_member_record(key).is_some())
     }
 
     /// Writes the file on another thread, and then calls `on_finished`. A failed write is retried.
@@ -204,6 +210,7 @@ impl Gossip {
         self.save_at = None;
         self.save_check_at = Some(now + SAVE_RETRY_DELAY);
         let (bytes, sequence) = (self.book.encode_file(), self.book.sequence());
+        self.attempted_sequence = sequence;
         let saved_sequence = self.saved_sequence.clone();
         tokio::task::spawn_blocking(move || {
             let mut saved_sequence = saved_sequence.lock();
@@ -224,7 +231,7 @@ impl Gossip {
         if self.save_check_at.take_if(|time| *time <= now).is_some() {
             match self.saved_sequence.try_lock().map(|sequence| *sequence) {
                 None => self.save_check_at = Some(now + SAVE_RETRY_DELAY),
-                Some(sequence) if sequence < self.book.sequence() => self.save_at = Some(now),
+                Some(sequence) if sequence < self.attempted_sequence => self.save_at = Some(now),
                 Some(_) => {}
             }
         }
@@ -266,20 +273,22 @@ impl Gossip {
         }
         // This node's stored record may have an address that is now another node's.
         let own_key = self.book.get_own_key();
-        for stored in self.book.records() {
-            if stored.is_member
-                && stored.record.key != own_key
-                && stored.sequence > self.applied_sequence
-            {
-                let Record { key, site, .. } = stored.record;
+        let mut save_delay =
+            SAVE_DELAY * self.book.record_count().div_ceil(RECORDS_PER_SAVE_DELAY) as u32;
+        for stored in self.book.iter_changes(self.applied_sequence) {
+            let Record { key, site, .. } = stored.record;
+            if key != own_key {
                 topology.add_address(&stored.record.address, AddressSource::Member { key, site });
+            }
+            if site == self.site || topology.members().confirmers.contains(&key) {
+                save_delay = SAVE_DELAY;
             }
         }
         self.applied_sequence = self.book.sequence();
-        let is_large = self.book.records().nth(SAMPLE_SIZE).is_some();
+        let is_large = self.book.record_count() > SAMPLE_SIZE;
         self.send_at
             .get_or_insert(if is_large { now + SEND_DELAY } else { now });
-        self.save_at.get_or_insert(now + SAVE_DELAY);
+        self.save_at = self.save_at.into_iter().chain([now + save_delay]).min();
     }
 }
 
@@ -291,6 +300,32 @@ struct Scope<'a> {
 }
 
 impl Scope<'_> {
+    /// The records in the scope that have changed after `sequence`.
+    fn list_changes<'a>(
+        &self,
+        book: &'a AddressBook,
+        peer_site: Option<SiteId>,
+        sequence: u64,
+    ) -> Vec<&'a StoredRecord> {
+        let Some(site) = peer_site.filter(|_| book.sequence() - sequence > SAMPLE_SIZE as u64)
+        else {
+            let changes = book.iter_changes(sequence);
+            return changes
+                .filter(|stored| self.includes(stored, peer_site))
+                .collect();
+        };
+        let keys = (book.iter_first_keys(self.sample_end))
+            .chain(&self.members.confirmers)
+            .chain(book.iter_site_keys(site))
+            .chain(book.iter_site_keys(self.own_site));
+        let records = BTreeSet::from_iter(keys)
+            .into_iter()
+            .filter_map(|key| book.get_member_record(key));
+        records
+            .filter(|stored| stored.sequence > sequence)
+            .collect()
+    }
+
     fn includes(&self, stored: &StoredRecord, peer_site: Option<SiteId>) -> bool {
         let Record { key, site, .. } = &stored.record;
         stored.is_member
@@ -323,32 +358,34 @@ impl Peer {
         scope: &Scope<'_>,
         is_first: bool,
     ) -> Option<Message> {
-        let records = book
-            .records()
-            .filter(|stored| stored.is_member && !scope.includes(stored, self.site));
-        let mut records = Vec::from_iter(records);
+        let site = self.site;
+        let compute_other_digest = || {
+            book.member_digest()
+                .wrapping_sub(compute_digest(&scope.list_changes(book, site, 0)))
+        };
         if is_first {
-            return (!records.is_empty()).then(|| Message::Digest(compute_digest(records)));
+            let digest = compute_other_digest();
+            return (digest != 0).then(|| Message::Digest(digest.to_le_bytes()));
         }
-        if self
-            .background_digest
-            .take()
-            .is_some_and(|digest| digest == compute_digest(records.iter().copied()))
+        if (self.background_digest.take())
+            .is_some_and(|digest| digest == compute_other_digest().to_le_bytes())
         {
             self.background_sequence = book.sequence();
         }
-        records.retain(|stored| {
-            stored.sequence > self.background_sequence && stored.source != Some(link)
-        });
-        if records.is_empty() || self.synced_sequence.is_none() {
+        let mut records = (book.iter_changes(self.background_sequence))
+            .filter(|stored| stored.source != Some(link) && !scope.includes(stored, site))
+            .peekable();
+        self.background_sequence = records
+            .peek()
+            .map_or(book.sequence(), |stored| stored.sequence - 1);
+        if records.peek().is_none() || self.synced_sequence.is_none() {
             self.background_at = None;
             return None;
         }
         if now < *self.background_at.get_or_insert(now + BACKGROUND_DELAYS.0) {
             return None;
         }
-        records.sort_unstable_by_key(|stored| stored.sequence);
-        records.truncate(MAX_RECORDS_PER_MESSAGE);
+        let records = Vec::from_iter(records.take(MAX_RECORDS_PER_MESSAGE));
         self.background_sequence = records.last()?.sequence;
         self.background_at = Some(now + BACKGROUND_DELAYS.1);
         Some(Message::Records(
@@ -363,13 +400,10 @@ impl Peer {
         scope: &Scope<'_>,
     ) -> Vec<Message> {
         let site = self.site;
-        let list_records = |sequence| {
-            book.records()
-                .filter(move |stored| stored.sequence > sequence && scope.includes(stored, site))
-        };
+        let list_records = |sequence| scope.list_changes(book, site, sequence);
         let mut messages = Vec::new();
         let (digest, digest_sequence) = *self.sent_digest.get_or_insert_with(|| {
-            let digest = compute_digest(list_records(0));
+            let digest = compute_digest(&list_records(0)).to_le_bytes();
             messages.push(Message::Digest(digest));
             (digest, book.sequence())
         });
@@ -384,7 +418,9 @@ impl Peer {
         if let Some(sequence) = &mut self.synced_sequence
             && *sequence < book.sequence()
         {
-            let missing = list_records(*sequence).filter(|stored| stored.source != Some(link));
+            let missing = list_records(*sequence)
+                .into_iter()
+                .filter(|stored| stored.source != Some(link));
             let records: Vec<_> = missing.map(|stored| stored.record.clone()).collect();
             let chunks = records.chunks(MAX_RECORDS_PER_MESSAGE);
             messages.extend(chunks.map(|chunk| Message::Records(chunk.to_vec())));
@@ -394,9 +430,96 @@ impl Peer {
     }
 }
 
-fn compute_digest<'a>(records: impl IntoIterator<Item = &'a StoredRecord>) -> [u8; 8] {
-    let hashes = records
-        .into_iter()
-        .map(|stored| xxh3_64(&stored.record.encode_content()));
-    hashes.fold(0, u64::wrapping_add).to_le_bytes()
+fn compute_digest(records: &[&StoredRecord]) -> u64 {
+    records
+        .iter()
+        .fold(0, |digest, stored| digest.wrapping_add(stored.hash))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEVICE_COUNT: u8 = 160;
+
+    fn create_keypair(seed: u8) -> Keypair {
+        Keypair::from_seed([seed; 32])
+    }
+
+    /// Returns a node with seed 0 that has every member's record. Each has changed its site once.
+    fn create_gossip() -> (Gossip, Topology) {
+        let config = TransportConfig::new(
+            Default::default(),
+            create_keypair(0),
+            ([127, 0, 0, 1], 0).into(),
+        );
+        let members = MemberSet {
+            members: (0..=DEVICE_COUNT)
+                .map(|seed| create_keypair(seed).public_key())
+                .collect(),
+            confirmers: [create_keypair(1).public_key()].into(),
+            ..MemberSet::default()
+        };
+        let mut topology =
+            Topology::new(config.keypair.public_key(), SiteId::from_name(""), members);
+        let mut gossip = Gossip::open(&config, &mut topology);
+        for (version, site_count) in [(0, 3), (1, 20)] {
+            for seed in 1..=DEVICE_COUNT {
+                let site = SiteId::from_name(&(seed % site_count).to_string());
+                (gossip.book).store_signed_record(
+                    &create_keypair(seed),
+                    version,
+                    site,
+                    Address::new("a:1"),
+                );
+            }
+        }
+        gossip.apply_changes(Duration::ZERO, &mut topology);
+        (gossip, topology)
+    }
+
+    #[test]
+    fn indexed_scope_and_digest_equal_those_of_a_scan() {
+        let (Gossip { book, .. }, topology) = create_gossip();
+        let members = topology.members();
+        let scope = Scope {
+            members,
+            own_site: SiteId::from_name("1"),
+            sample_end: members.members.iter().nth(SAMPLE_SIZE),
+        };
+        assert_eq!(
+            book.member_digest(),
+            compute_digest(&Vec::from_iter(book.records()))
+        );
+        for site in [None, Some(SiteId::from_name("2"))] {
+            for sequence in 0..=book.sequence() {
+                let expected = (book.records())
+                    .filter(|stored| stored.sequence > sequence && scope.includes(stored, site));
+                assert_eq!(
+                    compute_digest(&scope.list_changes(&book, site, sequence)),
+                    compute_digest(&Vec::from_iter(expected))
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn large_address_file_is_rewritten_at_once_only_for_a_hub_or_the_own_site() {
+        let (mut gossip, mut topology) = create_gossip();
+        for (seed, site, expected_delay) in [
+            (1, "x", SAVE_DELAY),
+            (2, "", SAVE_DELAY),
+            (3, "x", 10 * SAVE_DELAY),
+        ] {
+            gossip.save_at = None;
+            (gossip.book).store_signed_record(
+                &create_keypair(seed),
+                2,
+                SiteId::from_name(site),
+                Address::new("b:1"),
+            );
+            gossip.apply_changes(Duration::ZERO, &mut topology);
+            assert_eq!(gossip.save_at, Some(expected_delay));
+        }
+    }
 }

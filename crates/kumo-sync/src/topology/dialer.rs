@@ -302,9 +302,12 @@ impl Dialer {
         targets: &Targets,
     ) -> Result<Address, Option<Duration>> {
         let max_failure_delay = purpose.get_limits(plan.is_relay).max_failure_delay;
-        let candidates = targets.by_address.iter().filter(|(address, target)| {
-            plan.includes(purpose, address, target) && !self.dials.contains_key(address)
-        });
+        let is_complete = matches!(purpose, Purpose::Probe | Purpose::Shortcut);
+        let candidates = targets
+            .iter_targets(is_complete)
+            .filter(|(address, target)| {
+                plan.includes(purpose, address, target) && !self.dials.contains_key(address)
+            });
         let best = candidates
             .map(|(address, target)| {
                 let mut time = target.get_retry_time(max_failure_delay).max(now);

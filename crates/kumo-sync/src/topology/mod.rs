@@ -122,7 +122,7 @@ impl Topology {
             last_uplink: None,
             links: LinkTable::default(),
             non_members: BTreeSet::new(),
-            targets: Targets::new(key),
+            targets: Targets::new(key, site),
             hubs: None,
             dialer: Dialer::default(),
             probe_budget: ProbeBudget::default(),

@@ -149,7 +149,7 @@ impl Topology {
                 delay = DIAL_DELAY_PER_SECOND * age.as_secs() as u32 + stagger;
             }
         }
-        let targets = self.targets.by_address.values();
+        let targets = self.targets.iter_targets(false).map(|(_, target)| target);
         let mut neighbors = targets.filter(|target| target.is_neighbor(self.node.site));
         let is_configured = |target: &&Target| target.proximity == Proximity::Possible;
         let min_proximity = match neighbors.clone().filter(is_configured).count() {

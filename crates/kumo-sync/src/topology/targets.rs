@@ -112,6 +112,14 @@ impl Target {
             }
     }
 
+    /// Whether it may be dialed other than as a probe or a shortcut. Most of a large fleet is not.
+    fn is_direct(&self, own_site: SiteId) -> bool {
+        self.is_hub
+            || self.is_configured
+            || self.proximity != Proximity::Unknown
+            || self.site == Some(own_site)
+    }
+
     fn classify(&mut self, members: &MemberSet) {
         self.is_hub = match self.key {
             Some(key) if members.members.contains(&key) => members.confirmers.contains(&key),
@@ -125,6 +133,9 @@ impl Target {
 pub(super) struct Targets {
     own_key: PublicKey,
     pub by_address: BTreeMap<Address, Target>,
+    own_site: SiteId,
+    /// The addresses that have ever been [direct](Target::is_direct).
+    direct_addresses: BTreeSet<Address>,
     learned: BTreeMap<PublicKey, Address>,
     discovered: Vec<Address>,
     /// Whether new addresses are ignored.
@@ -132,13 +143,39 @@ pub(super) struct Targets {
 }
 
 impl Targets {
-    pub fn new(own_key: PublicKey) -> Self {
+    pub fn new(own_key: PublicKey, own_site: SiteId) -> Self {
         Self {
             is_restricted: false,
             own_key,
+            own_site,
+            direct_addresses: BTreeSet::new(),
             by_address: BTreeMap::new(),
             learned: BTreeMap::new(),
             discovered: Vec::new(),
+        }
+    }
+
+    /// The targets by ascending address. Unless `is_complete`, it may omit those that are not direct.
+    pub fn iter_targets(
+        &self,
+        is_complete: bool,
+    ) -> impl Iterator<Item = (&Address, &Target)> + Clone {
+        // A scan is faster than lookups of most addresses.
+        let is_scan = is_complete || self.direct_addresses.len() > self.by_address.len() / 16;
+        let direct_targets = self
+            .direct_addresses
+            .iter()
+            .map(|address| (address, &self.by_address[address]));
+        (self.by_address.iter().take_while(move |_| is_scan))
+            .chain(direct_targets.take_while(move |_| !is_scan))
+    }
+
+    fn classify_address(&mut self, address: &Address, members: &MemberSet) {
+        if let Some(target) = self.by_address.get_mut(address) {
+            target.classify(members);
+            if target.is_direct(self.own_site) {
+                self.direct_addresses.insert(address.clone());
+            }
         }
     }
 
@@ -195,7 +232,7 @@ impl Targets {
             }
             AddressSource::Discovered { .. } => {}
         }
-        target.classify(members);
+        self.classify_address(address, members);
         if let Some(replaced) = replaced.filter(|replaced| replaced != address) {
             self.remove_if_unreferenced(&replaced);
             // Another node may have the previous address now.
@@ -214,6 +251,7 @@ impl Targets {
         });
         if !is_referenced {
             self.by_address.remove(address);
+            self.direct_addresses.remove(address);
         }
     }
 
@@ -229,8 +267,8 @@ impl Targets {
             target.key = Some(key);
             target.site = site.or(target.site);
             target.is_unmeasured = false;
-            target.classify(members);
         }
+        self.classify_address(address, members);
     }
 
     pub fn record_result(&mut self, now: Duration, address: &Address, result: DialResult) {
@@ -259,8 +297,8 @@ impl Targets {
     }
 
     pub fn reclassify(&mut self, members: &MemberSet) {
-        for target in self.by_address.values_mut() {
-            target.classify(members);
+        for address in Vec::from_iter(self.by_address.keys().cloned()) {
+            self.classify_address(&address, members);
         }
     }
 
@@ -270,7 +308,7 @@ impl Targets {
     /// if the settings list the sites, and by hash otherwise. The fallbacks are always spread by hash.
     pub fn list_hubs(&self, site: SiteId) -> Vec<Address> {
         let (mut local, mut remote, mut sites) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for (address, target) in &self.by_address {
+        for (address, target) in self.iter_targets(false) {
             match (target.is_hub, target.site == Some(site)) {
                 (true, true) => local.push(address.clone()),
                 (true, false) => remote.push(address.clone()),
