@@ -180,7 +180,11 @@ impl RetiredLogs {
             Some(chain) => build_snapshot_request(&context.storage, chain),
             None => self.build_request(context, exchange),
         };
-        self.blocked_log_count = request.logs.values().flatten().count();
+        let blocked_count = request.logs.values().flatten().count();
+        // Lookups of missing dependencies may have raised the timeout, although each was answered.
+        if std::mem::replace(&mut self.blocked_log_count, blocked_count) == 0 && blocked_count > 0 {
+            self.request = RequestTracker::default();
+        }
         let is_needed = !request.logs.is_empty() || request.includes_own_logs;
         let burst_duration = compute_rewrite_interval(context.storage.chain()) * REWRITE_BURST;
         if next_chain.is_none()
@@ -421,7 +425,7 @@ fn store_logs(
     }
     storage
         .unknown_logs
-        .retain(|log, _| !request.logs.contains_key(log));
+        .retain(|log, _| !matches!(request.logs.get(log), Some(Some(_))));
     if request.includes_own_logs {
         RecordKind::SnapshotLogs.set_present(storage, false)?;
         RecordKind::MissingOwnLogs.set_present(storage, false)?;

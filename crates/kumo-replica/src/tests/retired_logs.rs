@@ -66,9 +66,8 @@ fn a_checkpoint_counts_as_pruned_while_the_chain_has_only_a_prefix_of_its_log() 
     assert_eq!(read_entry(&mut node).unwrap()[0].id.index, 1);
 }
 
-#[test]
-fn a_flood_of_unknown_logs_causes_few_rewrites_and_takes_bounded_memory() {
-    let (mut node, mut retired_logs) = (Fixture::new(DEVICE), RetiredLogs::default());
+fn create_device_with_forgotten_logs() -> Fixture {
+    let mut node = Fixture::new(DEVICE);
     for nonce in 0..3 {
         let mut log = open_log(node.context.storage.graph(), HUB, nonce);
         confirm_entry(&mut node, &mut log);
@@ -78,6 +77,13 @@ fn a_flood_of_unknown_logs_causes_few_rewrites_and_takes_bounded_memory() {
         .forget_logs(1, node.context.env.key())
         .unwrap();
     node.add_peer(HUB, Access::Member);
+    node
+}
+
+#[test]
+fn a_flood_of_unknown_logs_causes_few_rewrites_and_takes_bounded_memory() {
+    let (mut node, mut retired_logs) =
+        (create_device_with_forgotten_logs(), RetiredLogs::default());
     let (mut logs, mut request_count) =
         ((0..).map(|index: u128| (LogId(index.to_le_bytes()), 0)), 0);
     for _ in 0..100 {
@@ -102,4 +108,30 @@ fn a_flood_of_unknown_logs_causes_few_rewrites_and_takes_bounded_memory() {
         (16..32).contains(&request_count),
         "{request_count} requests"
     );
+}
+
+#[test]
+fn a_log_whose_run_is_refused_during_a_lookup_without_its_birth_count_is_requested_again() {
+    let (mut node, mut retired_logs) =
+        (create_device_with_forgotten_logs(), RetiredLogs::default());
+    let (log, chain) = (LogId([1; 16]), node.context.storage.chain());
+    let request = LogRequest {
+        position: kumo_order::recovery::ChainPosition {
+            checkpoint_count: chain.checkpoint_count(),
+            last_hash: chain.last_hash(),
+        },
+        logs: [(log, None)].into(),
+        includes_own_logs: false,
+    };
+    node.context.storage.unknown_logs.insert(log, 0);
+    retired_logs.handle_response((request, vec![(log, None)]), &mut node.context, None);
+    retired_logs.advance(
+        &mut node.context,
+        (&Default::default(), &Default::default()),
+        None,
+    );
+    assert!(matches!(
+        node.take_events()[..],
+        [Event::Rpc(RpcCommand::SendRequest(_))]
+    ));
 }

@@ -258,7 +258,11 @@ impl Cluster {
                 let state = &self.nodes[node];
                 let is_excused = match error {
                     // The node has a record of each write that it has saved.
-                    RequestError::RetryUndecidable { .. } => *previous == WriteState::Unknown,
+                    RequestError::RetryUndecidable { .. } => {
+                        *previous == WriteState::Unknown
+                            || state.is_disk_failing
+                            || self.may_lack_untagged_entries(node)
+                    }
                     RequestError::Storage(_) => {
                         is_stopped
                             || state.is_disk_failing
@@ -321,6 +325,19 @@ impl Cluster {
             "change {write:?} is saved after reaching only {nodes:?}"
         );
         Ok(())
+    }
+
+    /// Whether `node` has lost its keys, and the history in which an earlier release may have saved one's write.
+    fn may_lack_untagged_entries(&self, node: NodeId) -> bool {
+        let first_parameters = self.chain().membership().get_parameters_at(0);
+        first_parameters.protocol_version == kumo_chain::FIRST_PROTOCOL_VERSION
+            && self.get_storage(node).is_some_and(|storage| {
+                let key = self.nodes[node].key;
+                let has_other_disk =
+                    (self.nodes.iter()).any(|other| other.key == key && other.is_copy);
+                (has_other_disk || !storage.list_losses().is_empty())
+                    && storage.history().find_missing_range(0).is_some()
+            })
     }
 
     /// Whether a new write of `node` may need a waiver. Only the WAL can have had the only copy of a dependency.
