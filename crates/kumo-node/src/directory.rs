@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use crate::marker;
-use crate::{DEFAULT_API_ADDRESS, Identity, Settings, SetupError, generate_random_bytes};
+use crate::{DEFAULT_API_ADDRESS, Identity, Secrets, Settings, SetupError, generate_random_bytes};
 
 const IDENTITY_FILE: &str = "identity.json";
 const TOKEN_FILE: &str = "api-token";
@@ -23,6 +23,7 @@ const API_ADDRESS_FILE: &str = "api-address";
 pub struct DataDirectory {
     path: PathBuf,
     runtime_directory: PathBuf,
+    secrets: Option<Secrets>,
     pub(crate) run_mode: RunMode,
 }
 
@@ -43,6 +44,7 @@ impl DataDirectory {
         Self {
             path: path.into(),
             runtime_directory: marker::get_default_runtime_directory(),
+            secrets: None,
             run_mode: RunMode::Member,
         }
     }
@@ -54,6 +56,23 @@ impl DataDirectory {
             runtime_directory: runtime_directory.into(),
             ..self
         }
+    }
+
+    /// Uses `secrets` instead of `api-token` and the secret key in `identity.json`, and writes neither to a file.
+    pub fn with_secrets(self, secrets: Secrets) -> Self {
+        Self {
+            secrets: Some(secrets),
+            ..self
+        }
+    }
+
+    /// An identity for `database`, with the key of [`Self::with_secrets`] or else a new one.
+    pub(crate) fn generate_identity(&self, database: kumo_log::DatabaseId) -> Identity {
+        let mut identity = Identity::generate(database);
+        if let Some(secrets) = &self.secrets {
+            identity.keypair = secrets.keypair.clone();
+        }
+        identity
     }
 
     pub(crate) fn with_run_mode(self, run_mode: RunMode) -> Self {
@@ -90,6 +109,14 @@ impl DataDirectory {
     /// marker that says that the key has never voted. `settings` override those of an existing `kumo.toml`.
     pub fn initialize(&self, identity: &Identity, settings: &Settings) -> Result<(), SetupError> {
         settings.validate()?;
+        if (self.secrets.as_ref())
+            .is_some_and(|secrets| secrets.keypair.public_key() != identity.public_key())
+        {
+            return Err(SetupError::invalid_file(
+                &self.path,
+                "the identity's key differs from that of the secrets",
+            ));
+        }
         create_private_directory(&self.path)?;
         let lock = self.acquire_lock();
         let has_data = fs::read_dir(self.data_path()).is_ok_and(|mut entries| {
@@ -115,21 +142,30 @@ impl DataDirectory {
         if !self.path.join(SETTINGS_FILE).exists() || *settings != Settings::default() {
             self.update_settings(settings.clone())?;
         }
-        self.write_api_token(&hex::encode(generate_random_bytes::<32>()))?;
+        if self.secrets.is_none() {
+            self.write_api_token(&hex::encode(generate_random_bytes::<32>()))?;
+        }
         sync_directory(&self.path.join(".."))?;
         marker::record_unused_key(&self.prepare_data_path()?, &self.runtime_directory)?;
         // The identity comes last, so that an interrupted call can be repeated.
-        write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())
+        write_private_file(
+            &self.path.join(IDENTITY_FILE),
+            &identity.to_json(self.secrets.is_none()),
+        )
     }
 
     /// Reads `identity.json`.
     pub fn read_identity(&self) -> Result<Identity, SetupError> {
         let (path, text) = self.read_file(IDENTITY_FILE)?;
-        Identity::parse_json(&text).map_err(|cause| SetupError::invalid_file(&path, cause))
+        Identity::parse_json(&text, self.secrets.as_ref())
+            .map_err(|cause| SetupError::invalid_file(&path, cause))
     }
 
     /// Reads `api-token`.
     pub fn read_api_token(&self) -> Result<String, SetupError> {
+        if let Some(secrets) = &self.secrets {
+            return Ok(secrets.api_token.clone());
+        }
         let (path, text) = self.read_file(TOKEN_FILE)?;
         match text.trim() {
             "" => Err(SetupError::invalid_file(&path, "the token is empty")),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kumo_view::{Application, ViewKind, ViewReader};
 
-use crate::{DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settings};
+use crate::{DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settings, Status};
 
 /// How long the download may be without any link.
 const NO_LINK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,6 +22,15 @@ pub async fn download_first_view(
     directory: &DataDirectory,
     application: impl Application,
 ) -> Result<(), InvitationError> {
+    download_first_view_with(directory, application, |_| {}).await
+}
+
+/// As [`download_first_view`], and calls `report_progress` about once a second.
+pub async fn download_first_view_with(
+    directory: &DataDirectory,
+    application: impl Application,
+    report_progress: impl Fn(&Status),
+) -> Result<(), InvitationError> {
     // The node only dials, because its listen address may not be configured yet.
     let settings = Settings {
         listen: Some((Ipv4Addr::LOCALHOST, 0).into()),
@@ -33,7 +42,7 @@ pub async fn download_first_view(
     };
     let application_name = application.name();
     let node = Node::start(directory, application, options)?;
-    let result = wait_for_membership(&node, application_name).await;
+    let result = wait_for_membership(&node, application_name, report_progress).await;
     if result.is_ok() {
         save_hub_addresses(&node).await;
         if let Ok(length) = node
@@ -54,12 +63,14 @@ pub async fn download_first_view(
 async fn wait_for_membership(
     node: &Node,
     application_name: &'static str,
+    report_progress: impl Fn(&Status),
 ) -> Result<(), InvitationError> {
     let key = node.public_key();
     let is_member = |reader: &ViewReader| reader.chain().membership().get_member(&key).is_some();
     let mut linked_at = Instant::now();
     while linked_at.elapsed() < NO_LINK_TIMEOUT {
         let status = node.get_status().await?;
+        report_progress(&status);
         if let Some(cause) = status.download_failure {
             return Err(InvitationError::Download(cause));
         }

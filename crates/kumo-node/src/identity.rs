@@ -21,12 +21,37 @@ pub struct Identity {
     pub genesis: Option<Genesis>,
 }
 
+/// A node's secret key and API token, for a program that stores them outside the node's directory.
+#[derive(Clone)]
+pub struct Secrets {
+    pub(crate) keypair: Keypair,
+    pub(crate) api_token: String,
+}
+
+impl Secrets {
+    /// `seed` must be random, and used for one directory only. Returns `None` unless `api_token` is printable ASCII.
+    pub fn new(seed: [u8; 32], api_token: &str) -> Option<Self> {
+        let api_token = api_token.trim().to_owned();
+        (!api_token.is_empty() && crate::is_valid_token(&api_token)).then(|| Self {
+            keypair: Keypair::from_seed(seed),
+            api_token,
+        })
+    }
+}
+
+impl std::fmt::Debug for Secrets {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Secrets").finish_non_exhaustive()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct IdentityFile {
     version: u64,
     database_id: DatabaseId,
     public_key: PublicKey,
-    secret_key: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    secret_key: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     genesis: Option<String>,
 }
@@ -97,12 +122,12 @@ impl Identity {
         self.keypair.public_key()
     }
 
-    pub(crate) fn to_json(&self) -> String {
+    pub(crate) fn to_json(&self, includes_secret_key: bool) -> String {
         let file = IdentityFile {
             version: FORMAT_VERSION,
             database_id: self.database,
             public_key: self.public_key(),
-            secret_key: hex::encode(self.keypair.seed()),
+            secret_key: includes_secret_key.then(|| hex::encode(self.keypair.seed())),
             genesis: self
                 .genesis
                 .as_ref()
@@ -111,12 +136,19 @@ impl Identity {
         serde_json::to_string_pretty(&file).expect("the fields are strings and integers") + "\n"
     }
 
-    pub(crate) fn parse_json(text: &str) -> Result<Self, String> {
+    pub(crate) fn parse_json(text: &str, secrets: Option<&Secrets>) -> Result<Self, String> {
         let file: IdentityFile = serde_json::from_str(text).map_err(|error| error.to_string())?;
         check_format_version(file.version)?;
-        let seed = hex::FromHex::from_hex(&file.secret_key)
-            .map_err(|_| "secret_key is not 64 hex digits")?;
-        let keypair = Keypair::from_seed(seed);
+        let keypair = match (secrets, &file.secret_key) {
+            (Some(secrets), _) => secrets.keypair.clone(),
+            (None, Some(text)) => Keypair::from_seed(
+                hex::FromHex::from_hex(text).map_err(|_| "secret_key is not 64 hex digits")?,
+            ),
+            (None, None) => return Err(
+                "secret_key is missing; if an app created this directory, only that app can run it"
+                    .to_owned(),
+            ),
+        };
         if keypair.public_key() != file.public_key {
             return Err("secret_key does not match public_key".to_owned());
         }

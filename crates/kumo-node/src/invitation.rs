@@ -147,7 +147,10 @@ impl Invitation {
         let mut addresses = self.addresses.clone();
         addresses.extend(settings.parse_peers()?.into_iter().map(|peer| peer.address));
         if !directory.is_initialized() {
-            directory.initialize(&Identity::generate(self.database), &Settings::default())?;
+            directory.initialize(
+                &directory.generate_identity(self.database),
+                &Settings::default(),
+            )?;
         }
         let identity = directory.read_identity()?;
         if identity.database != self.database {
@@ -275,6 +278,9 @@ impl Node {
 
     /// Returns the response to an enrolment request from `key`. Calls must not overlap.
     pub(crate) async fn answer_enrolment(&self, key: PublicKey, request: &[u8]) -> Vec<u8> {
+        if let Some(query) = request.strip_prefix(crate::erasure::QUERY_PREFIX) {
+            return self.answer_copy_query(key, query).await;
+        }
         let result = self.redeem_invitation(key, request).await;
         match &result {
             Ok(()) => tracing::info!(%key, "an invitation was used"),

@@ -44,6 +44,7 @@ mod automatic_writes;
 mod bundle;
 mod data_format;
 mod directory;
+mod erasure;
 mod error;
 mod first_view;
 mod hub_queries;
@@ -67,10 +68,11 @@ pub use {bundle::check_bundle_framing, invitation::check_invitation, recovery::d
 
 pub use bundle::{BundleError, encode_bundle};
 pub use directory::{DataDirectory, is_valid_token};
+pub use erasure::{Erasure, Inventory};
 pub use error::{NodeError, SetupError};
-pub use first_view::download_first_view;
+pub use first_view::{download_first_view, download_first_view_with};
 pub use hub_queries::MAX_ANSWER_BYTES;
-pub use identity::{Identity, create_genesis, generate_keypair, generate_random_bytes};
+pub use identity::{Identity, Secrets, create_genesis, generate_keypair, generate_random_bytes};
 pub use inspection::LinkCounters;
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{
@@ -78,7 +80,7 @@ pub use kumo_replica::{
     MemberProfile, MergeProgress, PeerStatus, RequestError, SiteMerge, SnapshotProgress, Status,
     Transfer, TransferUnit, Waiver,
 };
-pub use kumo_transport::is_hub_site;
+pub use kumo_transport::{MAX_SITE_BYTES, is_hub_site};
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions};
 pub use receipts::{
     ReceiptError, check_attachment, is_confirmed, read_own_receipt, read_own_receipts, read_receipt,

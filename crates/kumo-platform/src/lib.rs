@@ -1,8 +1,11 @@
-//! The calls that differ between Linux, macOS and Windows. `docs/platforms.md` compares them.
+//! The calls that differ between Linux, Android, macOS and Windows. `docs/platforms.md` compares them.
 //!
 //! The standard library already covers two: [`File::sync_data`] is `fdatasync`, `F_FULLFSYNC` or
 //! `FlushFileBuffers`, and [`std::fs::rename`] replaces its target on each system.
 
+#[cfg(all(feature = "android", target_env = "musl"))]
+mod android;
+mod sandbox;
 #[cfg_attr(unix, path = "unix/mod.rs")]
 #[cfg_attr(windows, path = "windows/mod.rs")]
 mod system;
@@ -16,9 +19,10 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
+pub use sandbox::{enter_sandbox, get_user_runtime_directory, resolve_address};
 pub use system::boot::{
-    get_user_runtime_directory, matches_marker_record, read_boot_clock, read_boot_id,
-    read_marker_link, record_marker_content, write_marker_link,
+    matches_marker_record, read_boot_clock, read_boot_id, read_marker_link, record_marker_content,
+    write_marker_link,
 };
 pub use system::file::{
     drop_cached_pages, is_media_error, open_directory, read_exact_at, read_file_identity,

@@ -42,6 +42,7 @@ pub use interface::{
 pub use kumo_sync::snapshot::ReplayLimits;
 pub use local_log::writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};
 pub use membership::change_guards::ChangeOptions;
+pub use membership::signed_revocation::find_confirmed_hash;
 pub use replica::Replica;
 pub use replica::hub_route::HubRoute;
 pub use replica::status::{ConfirmerState, PeerStatus, Status};

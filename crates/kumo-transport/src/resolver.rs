@@ -3,13 +3,7 @@
 //! A lookup cannot be cancelled, and takes many seconds while DNS is silent. In the pool, a few of them
 //! would hold up the application's own work.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    net::{SocketAddr, ToSocketAddrs},
-    sync::Arc,
-    thread,
-};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, thread};
 
 use kumo_sync::topology::Address;
 use parking_lot::Mutex;
@@ -38,7 +32,7 @@ fn subscribe_to_lookup(address: &Address) -> io::Result<broadcast::Receiver<Look
     thread::Builder::new()
         .name("kumo-dns".to_owned())
         .spawn(move || {
-            let result = name.as_str().to_socket_addrs().map(Vec::from_iter);
+            let result = kumo_platform::resolve_address(name.as_str());
             if let Some(sender) = LOOKUPS.lock().remove(&name) {
                 // Every dial may have been cancelled meanwhile.
                 sender.send(result.map_err(Arc::new)).ok();

@@ -1,6 +1,7 @@
 //! The subcommands of `kumo`.
 
 mod account;
+mod app;
 mod bundle;
 mod cells;
 #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
@@ -44,6 +45,9 @@ pub enum Command {
     Join(invite::JoinArguments),
     /// Run a node until SIGINT or SIGTERM.
     Serve(serve::ServeArguments),
+    /// Run a device for the Android app, which passes its secrets on standard input.
+    #[command(hide = true)]
+    App(app::AppArguments),
     /// Show the node's state, and why confirmation is waiting.
     Status(Connected<status::StatusArguments>),
     /// List each member's site, version, last contact and known unconfirmed entries. Run it on a hub.
@@ -199,6 +203,7 @@ impl Command {
             Self::Invite(command) => command.call(is_json, invite::print_invitation),
             Self::Join(arguments) => block_on(invite::join_database(arguments, is_json)),
             Self::Serve(arguments) => serve::serve_node(arguments, is_json),
+            Self::App(arguments) => app::run_app(arguments),
             Self::Status(command) => block_on(status::print_status(
                 &command.connection,
                 command.arguments,

@@ -24,6 +24,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const STARTUP_TIMEOUT: Duration = Duration::from_millis(250);
 /// The time after which a hub tries again to replace an abandoned chain.
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// Lets the transport close its sockets, and limits the rate of restarts.
+pub(super) const RESTART_DELAY: Duration = Duration::from_secs(2);
 /// A hub serves many links, so it uses up to this many network threads. A device uses one.
 const MAX_HUB_NETWORK_THREADS: usize = 4;
 
@@ -102,6 +104,20 @@ pub struct ServeArguments {
 
 /// Runs the node until SIGINT or SIGTERM. With `is_json`, it prints its addresses once it listens.
 pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
+    run_server(arguments, is_json, async |directory, mut options| {
+        run_node(&directory, &mut options, is_json, async |_, _| {
+            std::future::pending().await
+        })
+        .await
+    })
+}
+
+/// Sets up the log and the network threads, and runs `serve` on them.
+pub(super) fn run_server(
+    arguments: ServeArguments,
+    is_json: bool,
+    serve: impl AsyncFnOnce(DataDirectory, NodeOptions) -> Result<()>,
+) -> Result<()> {
     // A thread writes the log, and drops lines beyond its queue, so a blocked standard error cannot stop the node.
     let (log_writer, _flush_guard) = tracing_appender::non_blocking::NonBlockingBuilder::default()
         .buffered_lines_limit(4096)
@@ -150,7 +166,7 @@ pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
         arguments.network_threads,
         site.is_some_and(|site| kumo_node::is_hub_site(&site)),
     )?;
-    let result = runtime.block_on(run_node(&directory, options, is_json));
+    let result = runtime.block_on(serve(directory, options));
     // A read that is still running has nothing to save.
     runtime.shutdown_background();
     result
@@ -190,23 +206,24 @@ enum StopCause {
 }
 
 /// Runs the node, and starts it again on the same addresses after damage, or after replacing an abandoned chain.
-async fn run_node(
+/// `supervise` gets each started node and the URL of its API. Its return is a request to stop.
+pub(super) async fn run_node(
     directory: &DataDirectory,
-    mut options: NodeOptions,
+    options: &mut NodeOptions,
     mut is_json: bool,
+    supervise: impl AsyncFn(&Node, &str),
 ) -> Result<()> {
-    /// Lets the transport close its sockets, and limits the rate of restarts.
-    const RESTART_DELAY: Duration = Duration::from_secs(2);
     let mut shutdown_request = std::pin::pin!(kumo_platform::listen_for_shutdown()?);
     let mut follow_delay = Duration::ZERO;
     loop {
         let is_json = std::mem::take(&mut is_json);
         match run_until_stopped(
             directory,
-            &mut options,
+            options,
             is_json,
             follow_delay,
             &mut shutdown_request,
+            &supervise,
         )
         .await?
         {
@@ -244,6 +261,7 @@ async fn run_until_stopped(
     is_json: bool,
     follow_delay: Duration,
     shutdown_request: impl Future,
+    supervise: impl AsyncFn(&Node, &str),
 ) -> Result<StopCause> {
     let node = Node::start(directory, Ledger, options.clone())?;
     let (address, server) = serve_api(&node, directory)?;
@@ -264,6 +282,7 @@ async fn run_until_stopped(
     };
     let cause = tokio::select! {
         _ = shutdown_request => StopCause::Shutdown,
+        _ = supervise(&node, &api_url) => StopCause::Shutdown,
         _ = node.wait_until_stopped() => StopCause::Shutdown,
         _ = node.wait_until_restart_needed() => StopCause::Damage,
         peer = chosen_peer => StopCause::AbandonedChain(peer),

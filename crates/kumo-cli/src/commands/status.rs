@@ -175,7 +175,7 @@ async fn wait_until_caught_up(
     }
 }
 
-fn describe_status(status: &Status, lengths: Lengths) -> String {
+pub fn describe_status(status: &Status, lengths: Lengths) -> String {
     let roles: Vec<_> = status.roles.iter().map(|role| role.name()).collect();
     let node = match &status.name {
         Some(name) if !roles.is_empty() => format!("{name} ({})", roles.join(", ")),

@@ -2,6 +2,7 @@
 
 mod access;
 mod accounts;
+mod app;
 mod audit;
 mod catalogue;
 mod commands;

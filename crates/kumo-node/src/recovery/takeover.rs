@@ -100,7 +100,7 @@ impl DataDirectory {
 
     /// Opens the storage of a node whose directory the caller has locked. A sync would hide damage from the
     /// node's next start, so damaged storage is refused.
-    pub(super) fn open_storage(&self) -> Result<Storage, SetupError> {
+    pub(crate) fn open_storage(&self) -> Result<Storage, SetupError> {
         let path = self.prepare_data_path()?;
         let file_system = DiskFileSystem::open(&path).map_err(SetupError::for_file(&path))?;
         let storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;

@@ -162,7 +162,7 @@ pub(super) fn build_statement(
 }
 
 /// The longest prefix of `head` that `chain` confirms, with its chain hash, if that is a log of `writer`.
-pub(super) fn find_confirmed_hash(
+pub fn find_confirmed_hash(
     history: &HistoryReader,
     chain: &ChainState,
     writer: PublicKey,

@@ -37,6 +37,8 @@ pub struct Status {
     pub name: Option<String>,
     /// Its roles.
     pub roles: Roles,
+    /// Whether a linked member reports that this node was removed. That proves nothing.
+    pub is_removal_reported: bool,
     /// Whether it can reach a confirmer majority that makes progress.
     pub has_quorum: bool,
     /// The name of that majority's leader.
@@ -163,6 +165,7 @@ impl StatusSources<'_> {
         status.roles = storage.get_roles(&self.context.env.key());
         status.is_candidate = self.snapshots.catalog().is_candidate(&self.context.env)
             && storage.history().find_missing_range(0).is_some();
+        status.is_removal_reported = self.describe_removal(storage).is_some();
         status.has_quorum = self.has_quorum;
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
         status.confirmer_state = confirmer.map(|machine| {

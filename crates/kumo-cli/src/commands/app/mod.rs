@@ -1,0 +1,138 @@
+//! `kumo app`: a device as the child process of the Android app.
+
+mod channel;
+mod merges;
+
+use std::cell::Cell;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use kumo_ledger::Ledger;
+use kumo_node::{DataDirectory, Erasure, Invitation, Node, NodeOptions, Status};
+use kumo_view::ViewKind;
+
+use self::channel::{Channel, read_line, read_secrets, send_event};
+use self::merges::report_merges;
+use super::serve::{RESTART_DELAY, ServeArguments, run_node, run_server};
+use super::status::describe_status;
+
+#[derive(Debug, clap::Args)]
+pub struct AppArguments {
+    /// Read an invitation after the secrets, join with it, and exit.
+    #[arg(long)]
+    join: bool,
+    /// Directory for the boot markers, outside the data directory.
+    #[arg(long)]
+    runtime_dir: PathBuf,
+    #[command(flatten)]
+    serve: ServeArguments,
+}
+
+pub fn run_app(arguments: AppArguments) -> Result<()> {
+    let result = run_server(arguments.serve, false, async |directory, options| {
+        let secrets = read_secrets()?;
+        let invitation = arguments.join.then(read_line).transpose()?;
+        let channel = Channel::start()?;
+        let resolver = channel.clone();
+        kumo_platform::enter_sandbox(&arguments.runtime_dir, move |host| {
+            resolver.resolve_host(host)
+        })?;
+        let directory = directory
+            .with_secrets(secrets)
+            .with_runtime_directory(kumo_platform::get_user_runtime_directory());
+        match invitation {
+            None => serve_until_erased(&directory, options, &channel).await,
+            Some(token) => tokio::select! {
+                result = join_database(&directory, options, &token) => result,
+                _ = channel.input_end.cancelled() => bail!("standard input ended before the join did"),
+            },
+        }
+    });
+    result.inspect_err(|error| send_event("failed", &format!("{error:#}")))
+}
+
+async fn join_database(directory: &DataDirectory, options: NodeOptions, token: &str) -> Result<()> {
+    let invitation: Invitation = token.parse()?;
+    invitation
+        .join_database(directory, options.settings)
+        .await?;
+    let report_progress = |status: &Status| {
+        let (count, total, unit) = match status.snapshot_download {
+            Some(progress) => (
+                progress.stored_chunk_count,
+                progress.chunk_count,
+                "snapshot chunks",
+            ),
+            None => (
+                status.checkpoint_count,
+                status.known_checkpoint_count,
+                "checkpoints",
+            ),
+        };
+        let name = invitation.name();
+        send_event(
+            "merging",
+            &format!("Enrolled as {name:?}. Downloaded {count} of {total} {unit}; stay connected."),
+        );
+    };
+    Ok(kumo_node::download_first_view_with(directory, Ledger, report_progress).await?)
+}
+
+async fn serve_until_erased(
+    directory: &DataDirectory,
+    mut options: NodeOptions,
+    channel: &Channel,
+) -> Result<()> {
+    let mut erasure = directory.finish_erasure()?.then_some(Erasure::Completed);
+    loop {
+        let (may_erase, inventory) = match &erasure {
+            None => (true, None),
+            Some(Erasure::Pending(inventory)) => {
+                send_event(
+                    "kept",
+                    "This device was removed. It keeps its data until the hubs have confirmed every write in it.",
+                );
+                (true, Some(inventory))
+            }
+            Some(Erasure::Refused(cause)) => {
+                send_event(
+                    "kept",
+                    &format!("This device was removed, and keeps its data: {cause}"),
+                );
+                (false, None)
+            }
+            Some(Erasure::Completed) => {
+                send_event("erased", "");
+                return Ok(());
+            }
+        };
+        if erasure.is_some() {
+            tokio::time::sleep(RESTART_DELAY).await;
+        }
+        let is_copied = Cell::new(false);
+        let supervise = async |node: &Node, api_url: &str| {
+            send_event("ready", api_url);
+            tokio::select! {
+                _ = channel.input_end.cancelled() => {}
+                _ = async { tokio::join!(report_merges(node), answer_status_requests(node, channel)) } => {}
+                _ = node.wait_until_copied(directory, inventory), if may_erase => is_copied.set(true),
+            }
+        };
+        run_node(directory, &mut options, false, supervise).await?;
+        if !is_copied.get() {
+            return Ok(());
+        }
+        erasure = Some(directory.erase_if_copied().await?);
+    }
+}
+
+/// Never returns.
+async fn answer_status_requests(node: &Node, channel: &Channel) {
+    loop {
+        channel.status_request.notified().await;
+        match kumo_http::status::collect_status(node, ViewKind::Latest).await {
+            Ok((status, lengths)) => send_event("status", &describe_status(&status, lengths)),
+            Err(_) => send_event("status", "The node is stopping."),
+        }
+    }
+}
