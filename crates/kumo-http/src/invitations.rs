@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use kumo_chain::Role;
-use kumo_node::InvitationError;
+use kumo_node::{InvitationError, MAX_SITE_BYTES};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -27,6 +27,8 @@ pub struct InvitationRequest {
     roles: Vec<Role>,
     /// The sites whose stock the member may change. The node saves a `member.set_sites` for its name at once.
     sites: Option<Vec<String>>,
+    /// The site of the new device's LAN, which `link` proposes to the Android app. At most 128 bytes.
+    device_site: Option<String>,
     /// How long the token is valid, up to 30 days.
     lifetime_seconds: u64,
 }
@@ -36,6 +38,11 @@ pub struct InvitationRequest {
 pub struct InvitationItem {
     /// The secret for `kumo join`.
     pub token: String,
+    /// The token as a link that opens the Android app.
+    #[serde(default)]
+    pub link: String,
+    /// An SVG document with the QR code of `link`, unless that is too long for one.
+    pub qr_code_svg: Option<String>,
     /// The new member's name.
     pub name: String,
     /// When the token expires, by this node's clock, in milliseconds since 1970.
@@ -57,6 +64,13 @@ pub async fn post_invitation(
     let request: InvitationRequest =
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let name = resolve_member_name(&state.node, &request.name);
+    let device_site = request.device_site.unwrap_or_default();
+    if device_site.len() > MAX_SITE_BYTES {
+        return Err(ApiError::bad_request(format!(
+            "device_site has {} bytes; expected at most {MAX_SITE_BYTES}",
+            device_site.len()
+        )));
+    }
     let roles = request.roles.into_iter().collect();
     let lifetime = Duration::from_secs(request.lifetime_seconds);
     let result = state.node.create_invitation(&name, roles, lifetime);
@@ -70,16 +84,22 @@ pub async fn post_invitation(
             .await?;
     }
     match result {
-        Ok(invitation) => Ok(Json(InvitationItem {
-            token: invitation.to_string(),
-            name,
-            expires_at_ms: invitation.expires_at_ms(),
-            addresses: invitation
-                .addresses()
-                .iter()
-                .map(ToString::to_string)
-                .collect(),
-        })),
+        Ok(invitation) => {
+            let site = String::from_iter(form_urlencoded::byte_serialize(device_site.as_bytes()));
+            let link = format!("kumo://join?site={site}&token={invitation}");
+            Ok(Json(InvitationItem {
+                qr_code_svg: kumo_documents::waybill::render_qr_svg(&link).ok(),
+                link,
+                token: invitation.to_string(),
+                name,
+                expires_at_ms: invitation.expires_at_ms(),
+                addresses: invitation
+                    .addresses()
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect(),
+            }))
+        }
         Err(InvitationError::Node(error)) => Err(error.into()),
         Err(error) => Err(ApiError::bad_request(error)),
     }

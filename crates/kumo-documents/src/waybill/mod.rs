@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use self::code::{ScannedWaybill, decode_waybill, encode_waybill, has_code};
 pub use self::dispatch::{DispatchDraft, draft_dispatch};
-pub use self::page::STYLE;
+pub use self::page::{STYLE, render_qr_svg};
 pub use self::photo::{MAX_PIXEL_COUNT, read_qr_codes};
 use crate::names::normalize_name;
 

@@ -50,8 +50,13 @@ pub fn render_page(rows: &dyn Rows, shipment: &ShipmentItem, codes: &[String]) -
     Ok(page.into_string())
 }
 
+/// Returns an SVG document with the QR code of `text`.
+pub fn render_qr_svg(text: &str) -> Result<String> {
+    Ok(QrCode::new(text)?.render::<svg::Color<'_>>().build())
+}
+
 fn render_qr_code(text: &str) -> Result<Html> {
-    let document = QrCode::new(text)?.render::<svg::Color<'_>>().build();
+    let document = render_qr_svg(text)?;
     // HTML has no XML declaration.
     Ok(Html::from_already_escaped(
         document[document.find("<svg").unwrap_or(0)..].to_owned(),

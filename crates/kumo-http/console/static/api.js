@@ -1,5 +1,7 @@
 // Typed access to the node's HTTP API.
 
+import { saveFile, tokenStorage } from "./app.js";
+
 /**
  * @typedef {{type: string, [field: string]: any}} Operation
  * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean}} Receipt
@@ -114,11 +116,11 @@ export class ApiError extends Error {
 
 /** @param {string} token */
 export function saveToken(token) {
-  localStorage.setItem(TOKEN_KEY, token.trim());
+  tokenStorage.setItem(TOKEN_KEY, token.trim());
 }
 
 export function hasToken() {
-  return localStorage.getItem(TOKEN_KEY) !== null;
+  return tokenStorage.getItem(TOKEN_KEY) !== null;
 }
 
 /** Returns a name that no other device will choose. `randomUUID` is missing on plain HTTP. */
@@ -134,12 +136,12 @@ export function generateShipmentCode() {
 
 /** The clerk who is signed in. `token` is missing once the session has ended. @returns {{name: string, token?: string} | null} */
 export function getClerk() {
-  return JSON.parse(localStorage.getItem(CLERK_KEY) ?? "null");
+  return JSON.parse(tokenStorage.getItem(CLERK_KEY) ?? "null");
 }
 
 /** @param {ReturnType<typeof getClerk>} clerk */
 export function saveClerk(clerk) {
-  localStorage.setItem(CLERK_KEY, JSON.stringify(clerk));
+  tokenStorage.setItem(CLERK_KEY, JSON.stringify(clerk));
 }
 
 /**
@@ -150,7 +152,7 @@ export function saveClerk(clerk) {
 async function fetchResponse(path, options) {
   const clerk = getClerk();
   // `fetch` throws on a header value outside Latin-1. With the replacement, such a token gets a 401.
-  const token = clerk?.token ?? localStorage.getItem(TOKEN_KEY)?.replace(/[^ -~]/g, "?");
+  const token = clerk?.token ?? tokenStorage.getItem(TOKEN_KEY)?.replace(/[^ -~]/g, "?");
   const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${token}`, ...options.headers } });
   if (response.status === 401 && clerk?.token) {
     if (getClerk()?.token === token) saveClerk({ name: clerk.name });
@@ -194,9 +196,7 @@ export function deleteResource(path) {
 /** A link cannot carry the token, so the response passes through a blob. @param {string} path @param {Query} query @param {string} fileName */
 export async function downloadFile(path, query, fileName) {
   const response = await fetchResponse(formatUrl(path, query), { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
-  const href = URL.createObjectURL(await response.blob());
-  Object.assign(document.createElement("a"), { href, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(href), READ_TIMEOUT_MS);
+  saveFile(await response.blob(), fileName);
 }
 
 /** Reads every page of a list. @param {string} path @param {Query} query @param {AbortSignal} [signal] */

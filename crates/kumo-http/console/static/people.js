@@ -3,9 +3,11 @@
 /** @import {Field} from "./fields.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { deleteResource, generateName, postJson, saveToken } from "./api.js";
+import { OWNER_ACCESS } from "./app.js";
 import { createActions, createButton, createElement, createTable } from "./dom.js";
 import { createField, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
+import { createInvitation } from "./invitations.js";
 import { getAccounts } from "./signin.js";
 import { describeFailure, isolateName } from "./text.js";
 import { refreshPage } from "./writes.js";
@@ -17,7 +19,7 @@ const NAME_FIELD = { name: "name", label: "Name" };
  * @param {string} label
  * @param {string} hint
  * @param {Field[]} fields
- * @param {(values: Record<string, string>) => Promise<string>} changeAccount Returns the result for the user.
+ * @param {(values: Record<string, string>) => Promise<string | HTMLElement>} changeAccount Returns the result for the user.
  */
 function createAccountButton(label, hint, fields, changeAccount) {
   return createButton(label, () =>
@@ -38,7 +40,8 @@ function createAccountButton(label, hint, fields, changeAccount) {
         event.preventDefault();
         saveButton.disabled = true;
         try {
-          form.replaceWith(createElement("p", { role: "status" }, await changeAccount(readFields(form, fields))));
+          const result = await changeAccount(readFields(form, fields));
+          form.replaceWith(typeof result === "string" ? createElement("p", { role: "status" }, result) : result);
           await refreshPage();
         } catch (error) {
           alert.textContent = `The change failed: ${describeFailure(error)}.`;
@@ -50,7 +53,17 @@ function createAccountButton(label, hint, fields, changeAccount) {
   );
 }
 
-function createOwnerButtons() {
+function createInviteButton() {
+  return createAccountButton(
+    "Invite a device",
+    "The device joins as a writer. A tablet scans the invitation with its camera app.",
+    [NAME_FIELD, { name: "device_site", label: "Site of the device" }],
+    createInvitation,
+  );
+}
+
+/** @param {boolean} isAdmin */
+function createOwnerButtons(isAdmin) {
   return createActions(
     createAccountButton(
       "Add a clerk",
@@ -68,18 +81,19 @@ function createOwnerButtons() {
     ),
     createAccountButton(
       "Require a PIN in this browser",
-      "This browser forgets the owner's token, and writes only after a clerk signs in. The link from “kumo console” undoes that.",
+      `This browser forgets the owner's token, and writes only after a clerk signs in. To undo that, open ${OWNER_ACCESS}.`,
       [],
       async () => {
         saveToken((await postJson("/v1/accounts", { name: `browser-${generateName()}`, scope: "shared" })).token);
         return "This browser now needs a PIN to write.";
       },
     ),
+    isAdmin ? createInviteButton() : "",
   );
 }
 
 /** @type {PageRenderer} */
-export async function renderPeople() {
+export async function renderPeople(_query, status) {
   const { items, current } = getAccounts();
   const isOwner = current?.scope === "owner";
   const rows = items.map(({ name, scope }) => {
@@ -90,8 +104,8 @@ export async function renderPeople() {
   });
   const elements = [
     isOwner
-      ? createOwnerButtons()
-      : createElement("p", {}, "To change this list, sign out and open the link from “kumo console”."),
+      ? createOwnerButtons(status.roles.includes("admin"))
+      : createElement("p", {}, `To change this list, sign out and open ${OWNER_ACCESS}.`),
     createTable(["Name", "Account", ""], rows, "This device has no clerks or tokens."),
   ];
   return { elements, next: null };

@@ -18,7 +18,7 @@ const PHOTO_PIXEL_COUNTS = [2e6, 4e6, 1e6, 3e6];
 const WHOLE_CODE_PATTERN = /^\s*KUMO1.*9\s*$/is;
 
 /** Returns the text of the QR codes in `photo`. @param {Blob} photo */
-async function readPhoto(photo) {
+export async function readPhoto(photo) {
   const image = await createImageBitmap(photo).catch(() => Promise.reject(new InputError("the file is no image")));
   for (const pixelCount of PHOTO_PIXEL_COUNTS) {
     const scale = Math.sqrt(pixelCount / (image.width * image.height));

@@ -3,6 +3,7 @@
 /** @import {Handoff, Operation, Shipment, Stock} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { generateShipmentCode, getAllItems, getJson } from "./api.js";
+import { printPage } from "./app.js";
 import {
   addDetail,
   createActions,
@@ -32,9 +33,9 @@ function openWaybill(shipment) {
       const { html, codes } = await getJson("/v1/waybill", { shipment }, signal);
       // The node has escaped every name. The policy forbids the page's inline style, so only its body is parsed.
       const [page] = new DOMParser().parseFromString(html.slice(html.indexOf("<body")), "text/html").body.children;
-      const printPage = () => {
+      const printWaybill = () => {
         getElement("printout").replaceChildren(page.cloneNode(true));
-        print();
+        printPage();
       };
       signal.addEventListener("abort", () => getElement("printout").replaceChildren());
       const codeInput = createElement("input", {
@@ -45,7 +46,7 @@ function openWaybill(shipment) {
       });
       const codeLabel = createElement("label", {}, "Without a printer, send this text in a message", codeInput);
       container.append(
-        createElement("div", { className: "fields" }, createButton("Print", printPage, "primary"), codeLabel),
+        createElement("div", { className: "fields" }, createButton("Print", printWaybill, "primary"), codeLabel),
         page,
       );
     },

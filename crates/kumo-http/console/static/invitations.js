@@ -1,0 +1,32 @@
+// An invitation as a QR code and as text.
+
+import { postJson } from "./api.js";
+import { createElement } from "./dom.js";
+import { describeTime, isolateName } from "./text.js";
+
+const LIFETIME_SECONDS = 3600;
+
+/** @param {string} label @param {string} value */
+function createCopyField(label, value) {
+  const input = createElement("input", { readOnly: true, value, onfocus: () => input.select() });
+  return createElement("label", {}, label, input);
+}
+
+/** Invites a writer. @param {Record<string, string>} values */
+export async function createInvitation({ name, device_site }) {
+  const request = { name, device_site, roles: ["writer"], lifetime_seconds: LIFETIME_SECONDS };
+  const invitation = await postJson("/v1/invitations", request);
+  const src = `data:image/svg+xml,${encodeURIComponent(invitation.qr_code_svg)}`;
+  return createElement(
+    "div",
+    { className: "invitation" },
+    createElement(
+      "p",
+      { role: "status" },
+      `Anyone who sees this can join as ${isolateName(invitation.name)}, once, until ${describeTime(invitation.expires_at_ms)}. The new device must reach this one at ${invitation.addresses.join(" or ")}.`,
+    ),
+    invitation.qr_code_svg ? createElement("img", { src, alt: "QR code of the invitation" }) : "",
+    createCopyField("Link for the Android app", invitation.link),
+    createCopyField("Token for “kumo join”", invitation.token),
+  );
+}
