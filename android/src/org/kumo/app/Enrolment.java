@@ -1,0 +1,86 @@
+package org.kumo.app;
+
+import java.io.File;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Locale;
+
+/**
+ * The directory and secrets of this tablet's member.
+ *
+ * <p>A join works in {@code joining/}, which never has a write, and then renames it to {@code member/}. Only
+ * {@code joining/} is ever deleted here.
+ */
+final class Enrolment {
+    final File joiningDirectory;
+    final File memberDirectory;
+    private final Platform platform;
+
+    Enrolment(Platform platform, File root) {
+        this.platform = platform;
+        joiningDirectory = new File(root, "joining");
+        memberDirectory = new File(root, "member");
+    }
+
+    boolean isComplete() {
+        return memberDirectory.exists();
+    }
+
+    /** Keeps the key of an earlier attempt with {@code token}, because an invitation enrols only one key. */
+    void prepareJoin(String token) throws IOException, GeneralSecurityException {
+        if (isComplete()) {
+            throw new IOException("this tablet has joined a database already");
+        }
+        platform.getWrappingKey(true);
+        SecretFile invitationFile = new SecretFile(platform, new File(joiningDirectory, "invitation"));
+        if (new File(joiningDirectory, "node/identity.json").exists() && token.equals(invitationFile.readText())) {
+            return;
+        }
+        deleteTree(joiningDirectory);
+        if (!joiningDirectory.mkdirs()) {
+            throw new IOException("cannot create " + joiningDirectory);
+        }
+        openSecrets(joiningDirectory).writeText(generateSecret() + " " + generateSecret());
+        invitationFile.writeText(token);
+    }
+
+    void completeJoin() throws IOException {
+        if (!joiningDirectory.renameTo(memberDirectory)) {
+            throw new IOException("cannot rename " + joiningDirectory + " to " + memberDirectory);
+        }
+    }
+
+    /** Returns the secret key, a space and the API token of the node in {@code directory}. */
+    String readSecrets(File directory) throws IOException {
+        String text = openSecrets(directory).readText();
+        if (text == null) {
+            throw new IOException(directory + " has no secrets");
+        }
+        return text;
+    }
+
+    /** The file with the token that the console has chosen instead of the owner's. */
+    SecretFile openConsoleToken() {
+        return new SecretFile(platform, new File(memberDirectory, "console-token"));
+    }
+
+    static void deleteTree(File file) throws IOException {
+        File[] children = file.listFiles();
+        for (File child : children == null ? new File[0] : children) {
+            deleteTree(child);
+        }
+        if (!file.delete() && file.exists()) {
+            throw new IOException("cannot delete " + file);
+        }
+    }
+
+    private SecretFile openSecrets(File directory) {
+        return new SecretFile(platform, new File(directory, "secrets"));
+    }
+
+    private static String generateSecret() {
+        return String.format(Locale.ROOT, "%064x", new BigInteger(256, new SecureRandom()));
+    }
+}
