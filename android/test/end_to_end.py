@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 APK, CLASSES, NATIVE_KUMO, QEMU_10_PATH = sys.argv[1:]
-# Only qemu 7 can set the page size, and only qemu 10 has IP_MULTICAST_IF, which mDNS needs.
+# qemu 7 gives the executable pages of 16 KiB, but lacks IP_MULTICAST_IF, which mDNS needs.
 QEMU_7, QEMU_10 = ["qemu-aarch64", "-p", "16384"], [QEMU_10_PATH]
 ROOT = Path(tempfile.mkdtemp(prefix="kumo-android-"))
 EXECUTABLE = ROOT / "lib/arm64-v8a/libkumo.so"

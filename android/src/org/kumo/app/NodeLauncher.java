@@ -201,6 +201,7 @@ final class NodeLauncher extends Thread {
                 platform.releaseWakeLock();
                 break;
             case "kept":
+                api = null;
                 log.appendLine(text);
                 break;
             case "erased":
