@@ -35,6 +35,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("attempts.js", "text/javascript"),
     embed_file!("catalogue.js", "text/javascript"),
     embed_file!("conflicts.js", "text/javascript"),
+    embed_file!("counts.js", "text/javascript"),
     embed_file!("dom.js", "text/javascript"),
     embed_file!("fields.js", "text/javascript"),
     embed_file!("files.js", "text/javascript"),

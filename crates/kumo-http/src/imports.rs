@@ -1,10 +1,8 @@
 //! Drafts of imports: the operations that a CSV file or a workbook stands for.
 
-use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kumo_chain::Role;
 use kumo_documents::import::{CatalogueFile, CatalogueKind, ImportDraft, StockFile, StockPolicy};
 use kumo_documents::spreadsheet::FileOptions;
 use kumo_ledger::audit::{UnmarkedEntry, UnmarkedSearch};
@@ -12,7 +10,6 @@ use kumo_ledger::query::QueryError;
 use kumo_node::Node;
 use kumo_view::{ViewError, ViewReader};
 
-use crate::accounts::{Account, Scope};
 use crate::audit::read_page;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BULK_LINE_COUNT, MAX_FILE_BYTES, MAX_PAGE_LIMIT};
@@ -36,7 +33,6 @@ pub fn convert_document_error(error: anyhow::Error) -> ApiError {
 pub async fn draft_import(
     State(state): State<ApiState>,
     PathParameter(kind): PathParameter,
-    Extension(account): Extension<Account>,
     parameters: ApiResult<Parameters<FileOptions>>,
     body: Body,
 ) -> ApiResult {
@@ -54,13 +50,8 @@ pub async fn draft_import(
             let parse_file =
                 move || StockFile::parse(&bytes, &options).map_err(convert_document_error);
             let file = Cost::Heavy.run(parse_file).await?;
-            let roles = reader
-                .chain()
-                .membership()
-                .get_roles(&state.node.public_key());
             let policy = StockPolicy {
                 is_repeat_allowed: kind == "delivery",
-                is_admin: roles.contains(Role::Admin) && account.scope != Scope::Clerk,
             };
             return draft_stock(&state.node, reader, file, policy).await;
         }

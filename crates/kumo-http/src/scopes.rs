@@ -12,7 +12,14 @@ use crate::state::ApiState;
 use crate::work::Cost;
 
 /// The types of the operations that only an admin writes start with these.
-const POLICY_PREFIXES: [&str; 4] = ["item.", "site.", "lot.", "member."];
+const POLICY_PREFIXES: [&str; 6] = [
+    "item.",
+    "site.",
+    "lot.hold",
+    "lot.release",
+    "member.",
+    "escrow.",
+];
 
 /// The fields of an operation, or of a group's action, that a clerk's scope restricts.
 #[derive(Deserialize)]

@@ -9,11 +9,13 @@ use kumo_chain::Role;
 use kumo_documents::amendment::{Amendment, AmendmentDraft, AmendmentRequest};
 use kumo_documents::collect_items;
 use kumo_documents::report::{self, REPORT_COLUMNS, ReportLine};
-use kumo_ledger::audit::{CardLine, CardSearch, MovementItem, PeriodSearch};
+use kumo_ledger::audit::{
+    CardLine, CardSearch, LotOutflows, LotSearch, MovementItem, PeriodSearch,
+};
 use kumo_ledger::names::clean_name;
 use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
 use kumo_node::{Node, NodeError};
-use kumo_view::{ViewError, ViewReader};
+use kumo_view::{HistorySearch, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -72,18 +74,8 @@ pub struct RecallQuery {
 pub struct Recall {
     stock: Vec<StockItem>,
     in_transit: Vec<HandoffItem>,
-    /// The issues, moves and dispatches of the lot that are not reversed.
-    outflows: Vec<RecallOutflow>,
-    /// False if `outflows` lacks some, because this device has pruned its history and no hub answered.
-    has_all_outflows: bool,
-}
-
-/// A line of the stock card of `site`.
-#[derive(Serialize, ToSchema)]
-pub struct RecallOutflow {
-    site: String,
     #[serde(flatten)]
-    line: CardLine,
+    outflows: LotOutflows,
 }
 
 /// Returns a site's totals for a period, with days of cover and the writers whose work may be missing.
@@ -160,7 +152,7 @@ pub async fn get_site_report(
         .await
 }
 
-/// Lists where a lot is, and who got it from the listed sites and from those that they exchanged it with.
+/// Lists where a lot is, and who got it.
 #[utoipa::path(get, path = "/v1/reports/recall", params(RecallQuery, ReadQuery),
     responses((status = 200, description = "The report", body = inline(WithLengths<Recall>))))]
 pub async fn get_recall(
@@ -170,7 +162,7 @@ pub async fn get_recall(
     let reader = read.open_view(&state).await?;
     let names = [route.item, route.lot].map(|name| clean_name(&name).into_owned());
     let ([item, lot], rows) = (names.clone(), reader.clone());
-    let (mut recall, sites) = Cost::Heavy
+    let recall = Cost::Heavy
         .run(move || {
             let [item, lot] = &names;
             let mut stock =
@@ -180,51 +172,24 @@ pub async fn get_recall(
             stock.retain(|row| row.lot == *lot);
             query::StockPolicies::new(&rows)?.add_all_fields(&mut stock)?;
             in_transit.retain(|row| row.lot == *lot);
-            Ok((
-                Recall {
-                    stock,
-                    in_transit,
-                    ..Recall::default()
-                },
-                query::list_stored_sites(&rows)?,
-            ))
+            Ok(Recall {
+                stock,
+                in_transit,
+                ..Recall::default()
+            })
         })
         .await?;
-    let (mut pending_sites, mut known_sites) = (sites.clone(), sites);
-    while let Some(site) = pending_sites.pop_first() {
-        let card = match read_card(&state.node, &reader, [site.clone(), item.clone()]).await {
-            Err(NodeError::View(ViewError::Pruned(_))) => {
-                return Lengths::from(&reader).respond(recall);
-            }
-            card => card?,
-        };
-        let reversed_ids =
-            BTreeSet::from_iter(card.iter().filter_map(|line| line.reverses.clone()));
-        for line in card.into_iter().filter(|line| line.lot == lot) {
-            pending_sites.extend(
-                line.other_site
-                    .clone()
-                    .filter(|site| known_sites.insert(site.clone())),
-            );
-            let is_outflow = [
-                "stock.issue",
-                "stock.move",
-                "shipment.dispatch",
-                "handoff.offer",
-            ]
-            .contains(&&*line.operation_type);
-            if is_outflow && line.change < 0 && !reversed_ids.contains(&line.origin.id) {
-                recall.outflows.push(RecallOutflow {
-                    site: site.clone(),
-                    line,
-                });
-            }
+    let search = LotSearch { item, lot };
+    let outflows = match state.node.search_history(&reader, search.clone()).await {
+        Err(NodeError::View(ViewError::Pruned(_))) => {
+            state
+                .node
+                .scan_history(&reader, |context| search.build_output(None, context))
+                .await?
         }
-    }
-    Lengths::from(&reader).respond(Recall {
-        has_all_outflows: true,
-        ..recall
-    })
+        outflows => outflows?,
+    };
+    Lengths::from(&reader).respond(Recall { outflows, ..recall })
 }
 
 /// Lists the lines of every stock card of the confirmed view, by site and item.

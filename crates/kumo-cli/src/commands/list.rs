@@ -273,11 +273,11 @@ pub struct PeriodFilter {
     /// Only this site.
     #[arg(long)]
     site: Option<String>,
-    /// The start of the period, such as 2027-01-01T00:00:00+03:00 [default: before every entry].
-    #[arg(long)]
+    /// The first day of the period, or a time such as 2027-01-01T00:00:00+03:00 [default: before every entry].
+    #[arg(long, value_parser = |text: &str| super::reports::parse_period_bound(text, 0))]
     from: Option<String>,
-    /// Its exclusive end [default: after every entry].
-    #[arg(long)]
+    /// Its last day, or its exclusive end as a time [default: after every entry].
+    #[arg(long, value_parser = |text: &str| super::reports::parse_period_bound(text, 1))]
     to: Option<String>,
 }
 

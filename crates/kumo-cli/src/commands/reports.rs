@@ -22,11 +22,11 @@ pub struct SiteReportArguments {
     /// The site.
     #[arg(long)]
     site: String,
-    /// The start of the period, such as 2027-01-01T00:00:00+03:00 [default: 30 days before its end].
-    #[arg(long)]
+    /// The first day of the period, or a time such as 2027-01-01T00:00:00+03:00 [default: 30 days before its end].
+    #[arg(long, value_parser = |text: &str| parse_period_bound(text, 0))]
     from: Option<String>,
-    /// Its exclusive end [default: after every entry].
-    #[arg(long)]
+    /// Its last day, or its exclusive end as a time [default: after every entry].
+    #[arg(long, value_parser = |text: &str| parse_period_bound(text, 1))]
     to: Option<String>,
     /// Print CSV for a spreadsheet.
     #[arg(long)]
@@ -156,6 +156,7 @@ pub async fn print_recall(
                 "writer",
                 "operator",
                 "note",
+                "status",
             ],
         ),
     ];
@@ -177,4 +178,15 @@ pub async fn print_recall(
         );
     }
     Ok(print_result(is_json, &recall, text.trim_end())?)
+}
+
+/// Converts a date to the local midnight `day_offset` days after its start. The node checks any other `text`.
+pub fn parse_period_bound(text: &str, day_offset: i64) -> Result<String> {
+    let Ok(date) = jiff::civil::Date::strptime("%F", text) else {
+        return Ok(text.to_owned());
+    };
+    let date = date.checked_add(jiff::SignedDuration::from_hours(24 * day_offset))?;
+    Ok(jiff::tz::TimeZone::system()
+        .to_timestamp(date.into())?
+        .to_string())
 }

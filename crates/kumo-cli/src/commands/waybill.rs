@@ -9,7 +9,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::conflicts::OperationOptions;
-use super::drafts::{fetch_draft, print_warnings};
+use super::drafts::{fetch_draft, print_warnings, save_operations};
 use super::write::read_input;
 use crate::client::Client;
 use crate::output::print_result;
@@ -126,7 +126,7 @@ pub async fn run_waybill_command(
             } else {
                 codes.join(" ").into()
             };
-            let draft: ReceiptDraft = fetch_draft(client, "receipt", &(), text).await?;
+            let mut draft: ReceiptDraft = fetch_draft(client, "receipt", &(), text).await?;
             print_warnings(&draft.warnings);
             let mut operation = draft.operation.with_context(|| {
                 format!(
@@ -144,6 +144,13 @@ pub async fn run_waybill_command(
             }
             if dry_run {
                 return Ok(print_result(is_json, &operation, &operation.to_string())?);
+            }
+            if !draft.expiry_operations.is_empty() {
+                draft
+                    .expiry_operations
+                    .iter_mut()
+                    .for_each(|operation| options.annotations.annotate(operation));
+                save_operations(client, &draft.expiry_operations, true, None).await?;
             }
             options.write_operation(client, operation, is_json).await
         }

@@ -347,3 +347,94 @@ fn a_site_report_has_days_of_cover_and_names_offline_writers() {
             .contains(",0,500,300,0,0,200,20\n")
     );
 }
+
+#[test]
+fn a_recall_lists_the_offline_issue_that_its_hold_rejects() {
+    let hub = TestNode::start_with_rules(5);
+    let lot = json!({"lot": "A", "note": "ward 3"});
+    hub.write_confirmed(&[add_fields(build_receive("camp", "insulin", 9), lot.clone())]);
+    let [mut camp] = start_offline_devices(&hub);
+    let receipt = camp.write(add_fields(build_issue("camp", "insulin", 7), lot));
+    hub.write_confirmed(&[
+        json!({"type": "lot.hold", "hold": "recall", "item": "insulin", "lot": "A"}),
+    ]);
+    camp.reconnect(&hub);
+    let list_outflows = || {
+        let recall = hub.run_json(&["recall", "--item", "insulin", "--lot", "A"]);
+        json!(
+            ["change", "note", "status"]
+                .map(|field| list_fields(recall["outflows"].as_array().unwrap(), field))
+        )
+    };
+    assert_eq!(list_outflows(), json!([[-7], ["ward 3"], ["rejected"]]));
+    hub.write_confirmed(&[json!({"type": "conflict.correct", "id": receipt["id"]})]);
+    assert_eq!(list_outflows(), json!([[-7], ["ward 3"], ["confirmed"]]));
+}
+
+#[test]
+fn a_writer_sets_an_expiry_date_and_a_waybill_carries_it_to_an_offline_camp() {
+    let hub = TestNode::start_with_rules(5);
+    let [mut depot, mut camp] = start_offline_devices(&hub);
+    depot.run_text(
+        &["import", "stock", "-", "--site", "depot"],
+        b"item,lot,expiry,quantity\ninsulin,A,2099-01-31,50\n",
+    );
+    depot.write(json!({"type": "shipment.dispatch", "shipment": "WB-1", "from": "depot", "to": "camp", "lines": [{"item": "insulin", "lot": "A", "quantity": 5}]}));
+    let waybill = depot.get("/v1/waybill?shipment=WB-1").expect_ok();
+    camp.run_json(&["waybill", "receive", waybill["codes"][0].as_str().unwrap()]);
+    assert_eq!(
+        camp.get_items("/v1/stock?site=camp")[0]["expires_on"],
+        "2099-01-31"
+    );
+    depot.reconnect(&hub);
+    camp.reconnect(&hub);
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+    let change =
+        json!({"type": "lot.set", "item": "insulin", "lot": "A", "expires_on": "2020-01-31"});
+    camp.post("/v1/operations", &change)
+        .assert_error(409, "already_exists", "only an admin");
+    hub.write(change);
+}
+
+#[test]
+fn a_report_takes_its_first_and_last_day_in_the_local_time_zone() {
+    let node = TestNode::start_with_rules(5);
+    let receipts = [
+        (1, "2020-01-30T20:59:00Z"),
+        (2, "2020-01-30T21:00:00Z"),
+        (4, "2020-01-31T20:59:00Z"),
+        (8, "2020-01-31T21:00:00Z"),
+    ];
+    node.write_confirmed(&receipts.map(|(quantity, time)| {
+        add_fields(
+            build_receive("camp", "rice", quantity),
+            json!({"occurred_at": time}),
+        )
+    }));
+    for command in ["report", "site-report"] {
+        let arguments = [
+            command,
+            "--json",
+            "--site",
+            "camp",
+            "--from",
+            "2020-01-31",
+            "--to",
+            "2020-01-31",
+        ];
+        let output = node
+            .build_command(&arguments)
+            .env("TZ", "EAT-3")
+            .output()
+            .unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(
+            [
+                &report["items"][0]["opening"],
+                &report["items"][0]["closing"]
+            ],
+            [1, 7],
+            "{report}"
+        );
+    }
+}

@@ -30,8 +30,6 @@ const SITE_STOCK_SCHEMA: Schema = Schema {
 pub struct StockPolicy {
     /// Whether every row adds to the present stock, even if it was imported before.
     pub is_repeat_allowed: bool,
-    /// Whether the writer is an admin, which `lot.set` needs.
-    pub is_admin: bool,
 }
 
 /// A parsed file of opening stock.
@@ -197,7 +195,7 @@ impl StockFile {
                     "row {number}: lot {lot:?} of {item:?} expires on {date}, but on {stored_date} in the database; correct the row, or the database with `lot.set`"
                 );
             }
-            if !policy.is_admin || has_earlier_rules(rows) {
+            if has_earlier_rules(rows) {
                 omitted_count += usize::from(stored_date.is_none());
             } else if stored_date.is_none() || policy.is_repeat_allowed {
                 // The retry of a delivery must have the same body.
@@ -205,7 +203,7 @@ impl StockFile {
             }
         }
         draft.warnings.extend((omitted_count > 0).then(|| format!(
-            "{omitted_count} expiry dates are not saved, since that needs an admin and rules version 5; import the same file on an admin's node, as opening stock"
+            "{omitted_count} expiry dates are not saved, since that needs rules version 5; import the same file after the raise, as opening stock"
         )));
         Ok(())
     }

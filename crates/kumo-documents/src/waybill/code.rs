@@ -31,7 +31,8 @@ type Part = ([u8; CHECKSUM_BYTES], u16, u16, Vec<u8>);
 /// What a set of scanned codes gives.
 #[derive(Debug, PartialEq)]
 pub enum ScannedWaybill {
-    Complete(ShipmentItem),
+    /// The shipment, and the expiry date of each line. It has no dates if no lot has one.
+    Complete(ShipmentItem, Vec<Option<String>>),
     /// The numbers, from 1, of the codes that are not scanned yet.
     Incomplete(Vec<u16>),
 }
@@ -45,7 +46,10 @@ pub fn has_code(text: &str) -> bool {
 }
 
 /// Returns the text of each QR code of `shipment`. It has only letters and digits, which any scanner can type.
-pub fn encode_waybill(shipment: &ShipmentItem) -> Result<Vec<String>> {
+pub fn encode_waybill(
+    shipment: &ShipmentItem,
+    expiry_dates: &[Option<String>],
+) -> Result<Vec<String>> {
     let ShipmentItem {
         shipment,
         from,
@@ -63,7 +67,11 @@ pub fn encode_waybill(shipment: &ShipmentItem) -> Result<Vec<String>> {
             .map(|line| (line.item, line.lot, line.quantity))
             .collect(),
     );
-    let bytes = zstd::bulk::compress(&codec::encode(&content), COMPRESSION_LEVEL)?;
+    let mut bytes = codec::encode(&content);
+    if expiry_dates.iter().any(Option::is_some) {
+        bytes.extend(codec::encode(&expiry_dates));
+    }
+    let bytes = zstd::bulk::compress(&bytes, COMPRESSION_LEVEL)?;
     let chunks = bytes.chunks(bytes.len().div_ceil(bytes.len().div_ceil(MAX_PART_BYTES)));
     let (content_checksum, part_count) = (compute_checksum(&bytes), chunks.len().try_into()?);
     let encode_part = |(index, chunk): (u16, &[u8])| {
@@ -101,7 +109,12 @@ pub fn decode_waybill(text: &str) -> Result<ScannedWaybill> {
         "the codes are from different waybills"
     );
     let bytes = zstd::bulk::decompress(&bytes, MAX_OPERATION_BYTES)?;
-    let (shipment, from, to, waybill, lines): Content = codec::decode("waybill", &bytes)?;
+    let ((shipment, from, to, waybill, lines), remainder) =
+        codec::decode_prefix::<Content>("waybill", &bytes)?;
+    let expiry_dates = match remainder {
+        [] => Vec::new(),
+        bytes => codec::decode("expiry dates", bytes)?,
+    };
     let lines = Vec::from_iter(lines.into_iter().map(|(item, lot, quantity)| ShipmentLine {
         item,
         lot,
@@ -111,13 +124,16 @@ pub fn decode_waybill(text: &str) -> Result<ScannedWaybill> {
         lines.iter().all(|line| line.quantity <= MAX_QUANTITY),
         "the waybill has a quantity above {MAX_QUANTITY}"
     );
-    Ok(ScannedWaybill::Complete(ShipmentItem {
-        shipment,
-        from,
-        to,
-        lines,
-        waybill,
-    }))
+    Ok(ScannedWaybill::Complete(
+        ShipmentItem {
+            shipment,
+            from,
+            to,
+            lines,
+            waybill,
+        },
+        expiry_dates,
+    ))
 }
 
 fn decode_part(code: &str) -> Option<Part> {
@@ -153,15 +169,15 @@ mod tests {
         let code = "KUMO1FB2IUZQAAFASRNJP7UQDZRIBAD2AEEKLKMWTABLEMVYG65AEMNQW24ABARLUELJRAEGW3Q5JMRUWGYLNMVXHIIBQBA3EMOBXIFBUIOJIAIACQGYAQALGW2OKQU9";
         assert_eq!(
             decode_waybill(code).unwrap(),
-            ScannedWaybill::Complete(build_shipment(1))
+            ScannedWaybill::Complete(build_shipment(1), Vec::new())
         );
     }
 
     #[test]
     fn codes_are_read_in_any_order_and_case() {
-        assert_eq!(encode_waybill(&build_shipment(25)).unwrap().len(), 1);
+        assert_eq!(encode_waybill(&build_shipment(25), &[]).unwrap().len(), 1);
         let shipment = build_shipment(1000);
-        let mut codes = encode_waybill(&shipment).unwrap();
+        let mut codes = encode_waybill(&shipment, &[]).unwrap();
         assert_eq!(
             decode_waybill(&codes[2..].concat()).unwrap(),
             ScannedWaybill::Incomplete(vec![1, 2])
@@ -170,14 +186,16 @@ mod tests {
         let text = codes.join("\r\n").to_lowercase() + &codes[0];
         assert_eq!(
             decode_waybill(&text).unwrap(),
-            ScannedWaybill::Complete(shipment)
+            ScannedWaybill::Complete(shipment, Vec::new())
         );
-        assert!(decode_waybill(&(text + &encode_waybill(&build_shipment(1)).unwrap()[0])).is_err());
+        assert!(
+            decode_waybill(&(text + &encode_waybill(&build_shipment(1), &[]).unwrap()[0])).is_err()
+        );
     }
 
     #[test]
     fn a_wrong_or_missing_character_is_an_error() {
-        let code = encode_waybill(&build_shipment(25)).unwrap().remove(0);
+        let code = encode_waybill(&build_shipment(25), &[]).unwrap().remove(0);
         for index in 0..code.len() {
             for replacement in ["", "A", "Q"] {
                 let damaged = [&code[..index], replacement, &code[index + 1..]].concat();

@@ -8,7 +8,7 @@ mod photo;
 use std::collections::HashMap;
 
 use anyhow::{Result, bail, ensure};
-use kumo_ledger::query::{self, CatalogueItem, ShipmentItem};
+use kumo_ledger::query::{self, CatalogueItem, ShipmentItem, ShipmentLine};
 use kumo_view::Rows;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -35,6 +35,9 @@ pub struct ReceiptDraft {
     /// A `shipment.receive`. Change the `quantity` of each line that differs. It is null if codes are missing.
     #[schema(value_type = Option<Object>)]
     pub operation: Option<Value>,
+    /// A `lot.set` for each expiry date in the codes that the view lacks. Save them as entries of their own.
+    #[schema(value_type = Vec<Object>)]
+    pub expiry_operations: Vec<Value>,
     /// The numbers, from 1, of the waybill's codes that the text lacks.
     pub missing_code_numbers: Vec<u16>,
     /// The label in the dispatch.
@@ -59,10 +62,18 @@ fn find_open_shipment(rows: &dyn Rows, name: &str) -> Result<ShipmentItem> {
     }
 }
 
+fn read_expiry_date(rows: &dyn Rows, line: &ShipmentLine) -> Result<Option<String>> {
+    Ok(query::get_lot(rows, &line.item, &line.lot)?.and_then(|lot| lot.expires_on))
+}
+
 /// Returns the waybill of the goods that are in transit under `name`.
 pub fn build_waybill(rows: &dyn Rows, name: &str) -> Result<Waybill> {
     let shipment = find_open_shipment(rows, name)?;
-    let codes = encode_waybill(&shipment)?;
+    let expiry_dates = shipment
+        .lines
+        .iter()
+        .map(|line| read_expiry_date(rows, line));
+    let codes = encode_waybill(&shipment, &expiry_dates.collect::<Result<Vec<_>>>()?)?;
     Ok(Waybill {
         html: page::render_page(rows, &shipment, &codes)?,
         codes,
@@ -80,7 +91,13 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
                 ..draft
             });
         }
-        Some(ScannedWaybill::Complete(printed)) => {
+        Some(ScannedWaybill::Complete(printed, expiry_dates)) => {
+            for (line, date) in printed.lines.iter().zip(expiry_dates) {
+                if date.is_some() && !line.lot.is_empty() && read_expiry_date(rows, line)?.is_none()
+                {
+                    draft.expiry_operations.push(json!({"type": "lot.set", "item": line.item, "lot": line.lot, "expires_on": date}));
+                }
+            }
             let remainder = find_remainder(rows, printed.clone())?;
             if remainder.lines != printed.lines {
                 draft.warnings.push("a part of this waybill has been received or amended, so the lines show what is still expected".to_owned());

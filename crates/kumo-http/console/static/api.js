@@ -16,6 +16,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {string} [flagged_by]
  * @property {number} [shortfall]
  * @property {string} [counted_at]
+ * @property {[number, number]} [included_changes]
  * @property {number} [early_receipt_count]
  * @property {boolean} [held]
  * @property {string} [expires_on]

@@ -1,21 +1,15 @@
 // The page that shows groups of conflicts. The node computes each group's correction.
 
-/** @import {Conflict, ConflictGroup, HistoryItem, Operation, OtherChange, StockChange} from "./api.js" */
-/** @import {PageRenderer} from "./pages.js" */
-/** @import {JoinedRow} from "./views.js" */
 import { getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
 import { NOTE_FIELD } from "./fields.js";
 import { createHistoryRow, HISTORY_HEADINGS, openListDialog } from "./history.js";
-import {
-  describeFailure,
-  describeItem,
-  describeNotes,
-  describeOperation,
-  describeReason,
-  isolateName,
-} from "./text.js";
+/** @import {Conflict, ConflictGroup, HistoryItem, Operation, OtherChange, StockChange} from "./api.js" */
+/** @import {PageRenderer} from "./pages.js" */
+/** @import {JoinedRow} from "./views.js" */
+import { describeDetails, loadItemNames } from "./names.js";
+import { describeFailure, describeItem, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
 import { createOperationButton, createWriteButton, refreshPage } from "./writes.js";
 
@@ -126,7 +120,7 @@ function createConflictRow(conflict) {
   );
   return {
     key: conflict.id,
-    cells: [addDetail(description, describeNotes(conflict.operation)), conflict.writer, actions],
+    cells: [addDetail(description, describeDetails(conflict.operation)), conflict.writer, actions],
   };
 }
 
@@ -186,6 +180,7 @@ function createGroupButton(label, group, action) {
 /** @param {JoinedRow<ConflictGroup>} row */
 async function renderGroup({ value: group, latest, confirmed }) {
   const { cause } = group;
+  await loadItemNames([cause, ...group.conflicts].map(({ operation }) => operation));
   const changes = [...group.changes.map(createChangeRow), ...(group.other_changes ?? []).map(createOtherChangeRow)];
   // A correction that changes no figure still decides how later entries of its shipment are matched.
   const isCorrectable = group.conflicts.some(hasMovement) || changes.length > 0;
@@ -202,7 +197,7 @@ async function renderGroup({ value: group, latest, confirmed }) {
     createElement("h2", {}, `${isolateName(cause.writer)}: ${describeConflict(cause)} `, badge),
     addDetail(
       `The ledger rejected this because ${describeReason(cause.reason, cause.operation)}.`,
-      describeNotes(cause.operation),
+      describeDetails(cause.operation),
     ),
     createElement("h3", {}, "Ordered before it"),
     await renderCompetitors(cause, confirmed !== undefined),

@@ -29,6 +29,8 @@ export const ITEM_FIELD = { name: "item", label: "Item", nameKind: "item" };
 export const LOT_FIELD = { name: "lot", label: "Lot", isOptional: true };
 
 /** @type {Field} */
+export const EXPIRY_FIELD = { name: "expires_on", label: "Expires on", isOptional: true, type: "date" };
+/** @type {Field} */
 export const TIME_FIELD = {
   name: "occurred_at",
   label: "Time, if earlier than now",

@@ -14,6 +14,7 @@ import {
   createWarning,
 } from "./dom.js";
 import { createMistakeActions } from "./mistakes.js";
+import { describeDetails, loadItemNames } from "./names.js";
 import { createOutcome } from "./receipts.js";
 import { patchChildren } from "./redraw.js";
 import {
@@ -63,6 +64,7 @@ const MOVEMENT_LABELS = {
   "conflict.resolve": "Reversed",
   "entry.reverse": "Reversed",
   "stock.unexplained": "Not explained by history",
+  "stock.carried_forward": "Carried forward: older entries need a link to a hub",
   "stock.shortfall": "Left without a recorded receipt",
 };
 /** The subjects of each entry that has been shown, by its id. @type {Map<string, Record<string, Operation>>} */
@@ -137,7 +139,11 @@ export async function openListDialog(title, failureText, fillContainer) {
 function openStockCard(site, item, flaggedBy) {
   const title = `Stock card of ${isolateName(item)} at ${isolateName(site)}`;
   return openListDialog(title, "The stock card is not available", async (container, signal) => {
-    const lines = await getAllItems("/v1/stock-card", { site, item }, signal);
+    const [lines] = await Promise.all([
+      getAllItems("/v1/stock-card", { site, item }, signal),
+      loadItemNames([{ item }]),
+    ]);
+    container.before(createElement("p", {}, describeDetails({ item })));
     const reversedIds = new Set(lines.map(({ reverses }) => reverses));
     const reopenCard = () => {
       container.closest("dialog")?.close();
@@ -177,7 +183,7 @@ export function createHistoryRow(
   confirmedLength,
 ) {
   const cells = [
-    addDetail(describeOperation(operation, subjectCache.get(id)), describeNotes(operation)),
+    addDetail(describeOperation(operation, subjectCache.get(id)), describeDetails(operation)),
     addDetail(writer, writerKey ? `Key ${writerKey.slice(0, 8)}` : ""),
     describeTime(timestampMs),
     createBadge(position < confirmedLength ? "confirmed" : "tentative"),
@@ -225,7 +231,7 @@ async function renderWriterHistory({ search, after, limit }) {
 /** @param {HistoryItem[]} entries @param {number} confirmedLength */
 async function createHistoryTable(entries, confirmedLength) {
   const operations = entries.filter(({ kind }) => kind === "operation");
-  await loadSubjects(operations);
+  await Promise.all([loadSubjects(operations), loadItemNames(operations.map(({ operation }) => operation))]);
   const rows = operations.map((entry) => createHistoryRow(entry, confirmedLength));
   return createTable(HISTORY_HEADINGS, rows, "This page has no operation.");
 }

@@ -14,7 +14,16 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
-import { createField, InputError, ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, readFields } from "./fields.js";
+import {
+  createField,
+  EXPIRY_FIELD,
+  InputError,
+  ITEM_FIELD,
+  LOT_FIELD,
+  NOTE_FIELD,
+  QUANTITY_FIELD,
+  readFields,
+} from "./fields.js";
 import { openListDialog } from "./history.js";
 import { listOwnSites, resolveItem } from "./names.js";
 import { canAdminister } from "./signin.js";
@@ -107,9 +116,14 @@ function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows:
   const recipients = outflows.map((line) => [
     line.site,
     addDetail(line.other_site ? `Sent to ${isolateName(line.other_site)}` : "Issued", describeNotes(line)),
-    (-line.change).toLocaleString(),
+    createElement(
+      "div",
+      {},
+      `${(-line.change).toLocaleString()} `,
+      line.status === "rejected" ? createWarning("open conflict") : "",
+    ),
     line.writer,
-    describeTime(line.time),
+    line.time && describeTime(line.time),
   ]);
   return [
     createElement("h3", {}, "Where it is"),
@@ -263,17 +277,13 @@ export async function renderLots(query, status) {
     { type: "lot.set" },
     {
       title: "Set the expiry date of a lot at every site",
-      fields: [
-        ITEM_FIELD,
-        { ...LOT_FIELD, isOptional: false },
-        { name: "expires_on", label: "Expires on", type: "date" },
-      ],
+      fields: [ITEM_FIELD, { ...LOT_FIELD, isOptional: false }, { ...EXPIRY_FIELD, isOptional: false }],
     },
   );
   const elements = [
     createActions(
       createButton("Trace or recall a lot", () => openRecall(isAdmin, {}), "primary"),
-      isAdmin ? expiryButton : "",
+      expiryButton,
     ),
     ...(await renderHolds(isAdmin)),
     createElement("h2", {}, "Expired, or expiring within"),

@@ -245,8 +245,8 @@ getElement("filter").onsubmit = (event) => event.preventDefault();
 getElement("filter").oninput = () => selectRows([]);
 window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   consumeLinkToken();
-  // Tasks, history and the fleet have no item, so a search does not carry over between them and the other pages.
-  if ([oldURL, newURL].some((url) => /#(tasks|history|fleet)$/.test(url))) getFilterInput("item").value = "";
+  // These pages list no stock, so a search does not carry over between them and the others.
+  if ([oldURL, newURL].some((url) => /#(tasks|catalogue|history|fleet)$/.test(url))) getFilterInput("item").value = "";
   cursors = [];
   refreshAll();
 });

@@ -4,7 +4,7 @@
 import { getAllItems, getJson } from "./api.js";
 import { createElement, getElement, setKey } from "./dom.js";
 import { patchChildren } from "./redraw.js";
-import { isolateName } from "./text.js";
+import { describeNotes, isolateName } from "./text.js";
 
 /** @typedef {"site" | "member" | "item"} NameKind */
 
@@ -18,6 +18,8 @@ const MAX_SEARCH_ROW_COUNT = 200;
 const COMPLETION_DELAY_MS = 150;
 /** The candidates for the last unknown item. @type {CatalogueItem[]} */
 let similarItems = [];
+/** The catalogue's name of each item that has been shown. @type {Map<string, string>} */
+const itemNames = new Map();
 /** @type {Record<NameKind, string[]>} */
 const knownNames = { site: [], member: [], item: [] };
 
@@ -58,6 +60,19 @@ export async function listOwnSites({ name, site, rules_version: rulesVersion }) 
 /** @param {string} item @returns {Promise<CatalogueItem | undefined>} */
 export async function findCatalogueItem(item) {
   return (await getJson("/v1/items", { item })).items[0];
+}
+
+/** Prepares `describeDetails`. @param {Record<string, any>[]} operations */
+export async function loadItemNames(operations) {
+  for (const { item } of operations) {
+    if (item && !itemNames.has(item)) itemNames.set(item, (await findCatalogueItem(item))?.name ?? item);
+  }
+}
+
+/** The name of the item of `operation`, and its notes. @param {Record<string, any>} operation */
+export function describeDetails(operation) {
+  const name = itemNames.get(operation.item);
+  return [name !== operation.item && isolateName(name), describeNotes(operation)].filter(Boolean).join(" · ");
 }
 
 /** Whether the node refuses a name of `kind` that its catalogue lacks. @param {NameKind} kind */

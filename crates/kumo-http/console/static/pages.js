@@ -1,8 +1,9 @@
 // The pages for stock, reservations, handoffs, losses and tasks.
 
+import { getAllItems, MAX_PAGE_LIMIT } from "./api.js";
 /** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
-import { MAX_PAGE_LIMIT } from "./api.js";
+import { setShownRows } from "./counts.js";
 import {
   addDetail,
   createActions,
@@ -13,12 +14,21 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
-import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
+import {
+  EXPIRY_FIELD,
+  InputError,
+  ITEM_FIELD,
+  LOT_FIELD,
+  NOTE_FIELD,
+  QUANTITY_FIELD,
+  SITE_FIELD,
+  TIME_FIELD,
+} from "./fields.js";
 import { createStockCardButton } from "./history.js";
 import { checkExpiryOrder, findShare, listShares, proposeLots } from "./lots.js";
 import { listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
-import { describeItem, describeOperation, describeProduct, describeTime, isolateName } from "./text.js";
+import { describeItem, describeOperation, describeProduct, describeTime, formatUtcDate, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
 import { canJoinReceipt, checkEarlyReceipts, checkOpenHandoffs, isStrayReceipt } from "./waybills.js";
 import { createOperationButton, createWriteButton } from "./writes.js";
@@ -115,10 +125,35 @@ function createStockActions(stock, latest, ownSites) {
   );
 }
 
-/** @param {Stock} stock @param {Reservation[]} shares */
-function describeShare(stock, shares) {
+/** @param {Stock} stock @param {Reservation[]} shares @param {Record<string, string>[]} sites */
+function describeShare(stock, shares, sites) {
   const share = findShare(stock, shares);
-  return share ? `Protected. This device's share: ${share.quantity.toLocaleString()}` : "Protected";
+  const text = share ? `Protected. This device's share: ${share.quantity.toLocaleString()}` : "Protected";
+  const { previous_escrow_owner: previousOwner, escrow_owner: owner } =
+    sites.find(({ site }) => site === stock.site) ?? {};
+  if (!previousOwner) return text;
+  return `${text}. ${isolateName(owner)} takes over the refills once ${isolateName(previousOwner)} has reached a hub`;
+}
+
+function createReceiveStockButton() {
+  return createWriteButton(
+    "Receive stock",
+    {
+      title: "Receive stock",
+      fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, EXPIRY_FIELD, NOTE_FIELD, TIME_FIELD],
+      findWarning: async ({ lot, expires_on: expiresOn }) => {
+        if (expiresOn && !lot) throw new InputError("an expiry date needs a lot");
+        return expiresOn < formatUtcDate() ? `The lot has already expired, on ${expiresOn}.` : undefined;
+      },
+      buildRequest: ({ expires_on: expiresOn, ...values }) => {
+        const receipt = { type: "stock.receive", ...values };
+        const expiry = { type: "lot.set", item: values.item, lot: values.lot, expires_on: expiresOn };
+        const body = expiresOn ? { entries: [receipt, expiry] } : receipt;
+        return { path: "/v1/operations", body, description: describeOperation(receipt) };
+      },
+    },
+    "primary",
+  );
 }
 
 /** @param {string[]} ownSites */
@@ -157,6 +192,8 @@ export async function renderStock(query, status) {
     getStockKey(row),
   );
   const shares = await listShares(rows.map(({ value }) => value));
+  const sites = rows.some(({ value }) => value.protected) ? await getAllItems("/v1/sites") : [];
+  setShownRows(rows.map(({ value }) => value));
   setKnownNames(
     "item",
     rows.map(({ value }) => value.item),
@@ -166,20 +203,11 @@ export async function renderStock(query, status) {
     cells: [
       value.site,
       addDetail(describeItem(value), describeProduct({ ...value, held: false })),
-      addDetail(createStockFigure(latest, confirmed), value.protected ? describeShare(value, shares) : ""),
+      addDetail(createStockFigure(latest, confirmed), value.protected ? describeShare(value, shares, sites) : ""),
       latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
       createStockActions(value, latest, ownSites),
     ],
   }));
-  const receiveButton = createOperationButton(
-    "Receive stock",
-    { type: "stock.receive" },
-    {
-      title: "Receive stock",
-      fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
-      className: "primary",
-    },
-  );
   const table = createTable(["Site", "Item", "On hand", "Reserved", ""], tableRows, "No stock matches.");
   table.classList.toggle(
     "named",
@@ -187,7 +215,11 @@ export async function renderStock(query, status) {
   );
   return {
     elements: [
-      createActions(receiveButton, createIssueButton(ownSites), createReceiveButton("Receive a waybill", ownSites)),
+      createActions(
+        createReceiveStockButton(),
+        createIssueButton(ownSites),
+        createReceiveButton("Receive a waybill", ownSites),
+      ),
       table,
     ],
     next,

@@ -10,7 +10,7 @@ import { describeFailure, describeItem, describeOperation, isolateName } from ".
 import { checkEarlyReceipts, listHandoffs } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
-/** @typedef {{operation: Operation | null, missing_code_numbers: number[], waybill: string | null, items: CatalogueItem[], warnings: string[]}} ReceiptDraft */
+/** @typedef {{operation: Operation | null, expiry_operations: Operation[], missing_code_numbers: number[], waybill: string | null, items: CatalogueItem[], warnings: string[]}} ReceiptDraft */
 
 /** The sizes at which a photograph is tried. The node takes at most 2^22 pixels. */
 const PHOTO_PIXEL_COUNTS = [2e6, 4e6, 1e6, 3e6];
@@ -74,6 +74,8 @@ class ReceiptEditor {
   #lastScan = Promise.resolve();
   /** @type {Operation | null} */
   #operation = null;
+  /** @type {Operation[]} */
+  #expiryOperations = [];
 
   /** @param {string} [shipment] */
   constructor(shipment) {
@@ -109,8 +111,16 @@ class ReceiptEditor {
   }
 
   /** @param {ReceiptDraft} draft */
-  #showDraft({ operation, missing_code_numbers: missingNumbers, waybill, items, warnings }) {
+  #showDraft({
+    operation,
+    expiry_operations: expiryOperations,
+    missing_code_numbers: missingNumbers,
+    waybill,
+    items,
+    warnings,
+  }) {
     this.#operation = operation;
+    this.#expiryOperations = expiryOperations;
     if (!operation)
       return this.#status.replaceChildren(`The waybill has more codes. Scan number ${missingNumbers.join(", ")}.`);
     const [label, from, to] = [waybill ?? operation.shipment, operation.from, operation.to].map((name) =>
@@ -147,7 +157,7 @@ class ReceiptEditor {
       }))
       .filter(({ expected, quantity }) => expected > 0 || quantity > 0);
     if (lines.length === 0) throw new InputError("nothing has arrived");
-    return { ...this.#operation, lines };
+    return { ...this.#operation, lines, expiryOperations: this.#expiryOperations };
   }
 }
 
@@ -174,10 +184,10 @@ export function createReceiveButton(label, ownSites, shipment) {
       title: "Receive a waybill",
       fields: [NOTE_FIELD, TIME_FIELD],
       createEditor: () => new ReceiptEditor(shipment),
-      buildRequest: (body) => ({
+      buildRequest: ({ expiryOperations, ...receipt }) => ({
         path: "/v1/operations",
-        body,
-        description: describeOperation(/** @type {Operation} */ (body)),
+        body: expiryOperations.length > 0 ? { entries: [receipt, ...expiryOperations] } : receipt,
+        description: describeOperation(/** @type {Operation} */ (receipt)),
       }),
       findWarning: (receipt) => checkReceipt(receipt, ownSites),
     },

@@ -48,7 +48,9 @@ export async function renderReport({ site, after, limit }) {
     report = await getJson("/v1/reports/site", query);
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "pruned")) throw error;
-    return showText("This device no longer has the history of this period. The report needs a link to a hub.");
+    return showText(
+      `This report needs a link to a hub. Offline, a device has the last 90 days of its own site. Cause: ${error.message.split(";")[0]}.`,
+    );
   }
   const [start, writers] = [Number(after), report.unsynchronized_writers];
   const rows = report.items.slice(start, start + limit).map((/** @type {any} */ line) => ({

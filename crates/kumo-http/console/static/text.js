@@ -31,12 +31,15 @@ const REASONS = {
 export function describeReason(reason, operation = {}, fallback = reason) {
   const { type } = operation;
   // Only the node's message names the line.
-  if ((operation.lines || operation.entries || type === "entry.reverse") && fallback !== reason) return fallback;
+  if ((operation.lines || operation.entries || ["entry.reverse", "lot.set"].includes(type)) && fallback !== reason)
+    return fallback;
   if (type === "batch") {
     // The node does not report which operation of a batch it rejected.
     const texts = operation.operations.map((/** @type {Operation} */ part) => describeReason(reason, part, fallback));
     return [...new Set(texts)].join(", or ");
   }
+  if (reason === "already_exists" && type === "lot.set")
+    return "the lot has another expiry date, which an admin can change";
   if (reason === "insufficient_stock" && type === "stock.count")
     return "the balance would be below the reserved quantity, or below 0";
   if (reason === "insufficient_stock" && operation.reservation && type !== "stock.reserve")

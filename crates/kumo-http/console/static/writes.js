@@ -26,8 +26,9 @@ import {
   sendAttempt,
   UnknownResultError,
 } from "./attempts.js";
+import { findCountQuestion, isUndatedMovement } from "./counts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
-import { createField, InputError, readFields, TIME_FIELD } from "./fields.js";
+import { createField, EXPIRY_FIELD, InputError, readFields, TIME_FIELD } from "./fields.js";
 import {
   describeSuggestion,
   hasCatalogue,
@@ -142,6 +143,8 @@ class WriteDialog {
   #skipsPrecheck = false;
   /** Whether the user takes protected stock beyond this device's share. */
   #overridesEscrow = false;
+  /** The `before_count` that the user has chosen, or null if the user does not know. @type {string[] | null | undefined} */
+  #beforeCount;
   /** @type {Attempt["derivation"]} */
   #derivation;
   /** The unknown names that the user has confirmed. @type {Set<string>} */
@@ -158,8 +161,8 @@ class WriteDialog {
 
   /** @param {Write} write */
   constructor(write) {
-    const hasLateRecords = (getCurrentNode()?.rules_version ?? 0) >= 5;
-    this.#write = { ...write, fields: write.fields.filter((field) => hasLateRecords || field !== TIME_FIELD) };
+    const unsupportedFields = (getCurrentNode()?.rules_version ?? 0) >= 5 ? [] : [TIME_FIELD, EXPIRY_FIELD];
+    this.#write = { ...write, fields: write.fields.filter((field) => !unsupportedFields.includes(field)) };
     const actions = createActions(this.#saveButton, this.#cancelButton);
     const fields = createElement("div", { className: "fields" }, ...this.#write.fields.map(createField));
     this.#form.append(createElement("h2", {}, write.title), fields);
@@ -177,6 +180,7 @@ class WriteDialog {
       this.#dialog.ariaDisabled = null;
       this.#skipsPrecheck = false;
       this.#overridesEscrow = false;
+      this.#beforeCount = undefined;
       this.#disabledDefaultButton.remove();
       // A question is about the previous values.
       if (this.#attempts.length === 0 || this.#alert.querySelector("button")) this.#alert.replaceChildren();
@@ -226,6 +230,7 @@ class WriteDialog {
       if (!(await this.#checkNames(values))) return;
       await this.#completeValues(values);
       if (!this.#checkRoute(values) || !(await this.#checkWarning(values))) return;
+      if (!(await this.#checkCounts(values))) return;
       if (!(await requireSignIn()) || !(await this.#checkNode()) || this.#isDismissed) return;
       const unknownAttempts = [...this.#inheritedAttempts, ...listAttempts()].filter(isOfCurrentNode);
       const repeatedAttempt = this.#findRepeatedAttempt(values, unknownAttempts);
@@ -270,6 +275,8 @@ class WriteDialog {
     for (const operation of this.#overridesEscrow ? listOperations(request.body) : []) {
       if (OUTFLOW_PATTERN.test(operation.type)) operation.override_escrow = true;
     }
+    for (const operation of this.#beforeCount ? listOperations(request.body).filter(isUndatedMovement) : [])
+      operation.before_count = this.#beforeCount;
     return request;
   }
 
@@ -378,6 +385,24 @@ class WriteDialog {
       createElement("p", {}, warning),
       createActions(createButton(this.#write.confirmationLabel ?? "Continue anyway", acceptWarning)),
     );
+    return false;
+  }
+
+  /** Asks whether a recent count includes the goods, and returns whether no answer is missing. @param {Record<string, any>} values */
+  async #checkCounts(values) {
+    // A retry must keep its body.
+    if (this.#beforeCount !== undefined || this.#attempts.length > 0) return true;
+    const operations = listOperations(this.#write.buildRequest(values, "").body);
+    // An amendment repeats its movements at their own time.
+    const question = operations.some(({ id }) => id) ? undefined : await findCountQuestion(operations);
+    if (!question) return true;
+    const buttons = Object.entries(question.answers).map(([label, sites]) =>
+      createButton(label, () => {
+        this.#beforeCount = sites;
+        this.#form.requestSubmit();
+      }),
+    );
+    this.showDialog(createElement("p", {}, question.text), createActions(...buttons));
     return false;
   }
 

@@ -1,6 +1,6 @@
 //! What the ledger derives from history instead of from rows.
 //!
-//! Pass a [`CardSearch`], [`PeriodSearch`], [`WriterSearch`] or [`UnmarkedSearch`] to the node's `search_history`, which asks a hub
+//! Pass a [`CardSearch`], [`PeriodSearch`], [`LotSearch`], [`WriterSearch`] or [`UnmarkedSearch`] to the node's `search_history`, which asks a hub
 //! for pruned entries. The functions here read only local history.
 
 mod card;
@@ -9,6 +9,7 @@ mod card_page;
 mod competitors;
 mod earlier_writes;
 mod entry_json;
+mod lot;
 mod movements;
 mod own_sites;
 mod page;
@@ -24,6 +25,7 @@ pub use self::card::CardSearch;
 pub use self::card_page::{CardLine, LineOrigin};
 pub use self::competitors::list_competitors;
 pub use self::entry_json::{EntryWriter, get_writer_name};
+pub use self::lot::{LotOutflows, LotSearch};
 pub use self::movements::{MovementItem, list_movements};
 pub use self::report::{PeriodItem, PeriodSearch};
 pub(crate) use self::scan::visit_history;

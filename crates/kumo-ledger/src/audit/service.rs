@@ -17,6 +17,7 @@ use crate::postings::{ExtractQuery, IndexRequest, RunLengths};
 pub(super) enum Query {
     Card(CardSearch),
     Period(PeriodSearch),
+    Lot(super::LotSearch),
     Writer(WriterSearch),
     Unmarked(UnmarkedSearch),
     /// Its answer has a run in this version of the index's format.
@@ -40,6 +41,7 @@ impl HistoryService for LedgerHistory {
         Ok(match decode_message(query)? {
             Query::Card(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Period(search) => encode_message(&search.search_confirmed(end, context)?),
+            Query::Lot(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Writer(search) => encode_message(&search.search_confirmed(end, context.reader)?),
             Query::ExtractV1(query) => query.build_answer(end, context)?,
             Query::Unmarked(search) => {
@@ -79,6 +81,9 @@ impl HistoryService for LedgerHistory {
             Query::Period(search) => search
                 .search_site_index(end, context)?
                 .map(|report| encode_message(&report)),
+            Query::Lot(search) => search
+                .search_site_indexes(end, context)?
+                .map(|outflows| encode_message(&outflows)),
             _ => return None,
         })
     }

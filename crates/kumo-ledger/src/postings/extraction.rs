@@ -394,7 +394,7 @@ fn describe_change<'a>(
 }
 
 /// Returns the note and the operator of the batch `bytes`.
-fn read_batch_annotations(bytes: &[u8]) -> [Option<&[u8]>; 2] {
+pub(crate) fn read_batch_annotations(bytes: &[u8]) -> [Option<&[u8]>; 2] {
     if !matches!(bytes.first(), Some(&tag::BATCH))
         && !kumo_ledger_frozen::formats::Prefix::is_next(bytes)
     {

@@ -22,6 +22,7 @@ use kumo_view::{OrderedHistory, Rows, ViewError};
 
 pub(crate) use self::batch::visit_stock_keys;
 pub use self::directory::extend_index;
+pub(crate) use self::extraction::read_batch_annotations;
 pub use self::posting::Totals;
 pub(crate) use self::posting::{Header, Posting, PostingFlags, Source};
 pub(crate) use self::reader::{ItemReader, SourceReader};

@@ -173,6 +173,19 @@ pub(crate) struct ItemReader<'a> {
 }
 
 impl ItemReader<'_> {
+    /// Returns the first item key with a posting that is not less than `start`.
+    pub fn find_item_key(&mut self, start: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        let key = Section::Postings.encode_key(start);
+        self.cursors
+            .iter_mut()
+            .try_for_each(|cursor| cursor.seek_key(&key))?;
+        let item_keys = self
+            .cursors
+            .iter()
+            .filter_map(|cursor| cursor.key()?.strip_prefix(&key[..1]));
+        Ok(item_keys.min().map(<[u8]>::to_vec))
+    }
+
     /// Visits the postings of `item_key` in their order.
     pub fn visit_postings(
         &mut self,

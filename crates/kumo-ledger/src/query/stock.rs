@@ -44,6 +44,9 @@ pub struct StockItem {
     /// The time of the last count by its writer's clock, in RFC 3339.
     #[serde(default, skip_serializing_if = "is_default")]
     pub counted_at: Option<String>,
+    /// With `instances=true`, the least and the greatest unrecorded change that the last count may include.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub included_changes: Option<[i64; 2]>,
     /// The receipts from or to this row whose dispatch has not arrived. Their goods count at both sites meanwhile.
     #[serde(default, skip_serializing_if = "is_default")]
     pub early_receipt_count: u64,
@@ -139,8 +142,11 @@ impl InstanceItem for StockItem {
             frozen::InstanceItem::load_instance(&mut row, rows)?;
             row.instance
         } else {
-            read_stock_row(rows, &Table::Stock.encode_key(&self.names()))?
-                .map(|row| row.compute_instance())
+            let row = read_stock_row(rows, &Table::Stock.encode_key(&self.names()))?;
+            self.included_changes = row
+                .as_ref()
+                .and_then(|row| row.last_count.get_included_changes());
+            row.map(|row| row.compute_instance())
         };
         Ok(())
     }

@@ -91,6 +91,19 @@ impl LastCount {
         Some(self.time).filter(|&time| time > UNKNOWN_TIME)
     }
 
+    /// Returns the least and the greatest change that the count may include, unless it includes none.
+    pub fn get_included_changes(&self) -> Option<[i64; 2]> {
+        let max_quantity = crate::MAX_QUANTITY as i64;
+        let max_outflow = if self.outflow_bits < MAX_OUTFLOW_BITS {
+            (1 << self.outflow_bits) - 1
+        } else {
+            max_quantity
+        };
+        let max_inflow =
+            max_quantity * i64::from(self.state.contains(CountState::MAY_INCLUDE_INFLOW));
+        Some([-max_outflow, max_inflow]).filter(|changes| *changes != [0, 0])
+    }
+
     /// Records a count that missed nothing. `variance` is `None` if the balance before it was in doubt.
     pub fn record_exact_count(&mut self, count: Recording, variance: Option<i64>) {
         let time = count

@@ -14,7 +14,9 @@ fn update_count(count: &mut u64, was_set: bool, is_set: bool) {
 
 impl Executor<'_> {
     pub(super) fn set_policy(&mut self, policy: &Policy<'_>) {
-        if !self.context.writer.is_admin {
+        // Whoever receives a lot reads its expiry date.
+        let is_open_to_writers = matches!(policy, Policy::SetLot { lot, .. } if !lot.is_empty());
+        if !self.context.writer.is_admin && !is_open_to_writers {
             self.reject(NOT_OWNER, || "only an admin may change a policy".into());
         }
         let mut counts = *self.load_policy_counts();
@@ -63,7 +65,21 @@ impl Executor<'_> {
                 item,
                 lot,
                 expires_on,
-            } => self.update_lot([item, lot], |row| row.expires_on = Some(expires_on)),
+            } => {
+                let mut old_date = None;
+                self.update_lot([item, lot], |row| {
+                    old_date = row.expires_on.replace(expires_on)
+                });
+                if !self.context.writer.is_admin && old_date.is_some_and(|date| date != expires_on)
+                {
+                    self.reject(ALREADY_EXISTS, || {
+                        format!(
+                            "lot {} has another expiry date, which only an admin may change",
+                            quote_name(lot)
+                        )
+                    });
+                }
+            }
             Policy::HoldLot { hold, item, lot } => {
                 self.hold_lot(hold, HoldRow { item, lot });
                 update_count(&mut counts.hold_count, false, true);

@@ -1,0 +1,91 @@
+// Asks whether a movement preceded a recent count, which would then include its goods.
+
+/** @import {Operation, Stock} from "./api.js" */
+import { getAllItems } from "./api.js";
+import { describeItem, describeTime, isolateName } from "./text.js";
+
+/** For this long after a count, the ledger flags a movement that the count may include. */
+const RECORDING_MARGIN_MS = 13 * 60_000;
+/** A write does not wait longer for the rows. Without the question, the ledger flags a row that is in doubt. */
+const LOOKUP_TIMEOUT_MS = 2000;
+/** For each type of movement, the sign of its change at the site in each field. @type {Record<string, Record<string, number>>} */
+const SITE_SIGNS = {
+  "stock.receive": { site: 1 },
+  "stock.issue": { site: -1 },
+  "stock.adjust": { site: 1 },
+  "stock.move": { from: -1, to: 1 },
+  "handoff.offer": { from: -1 },
+  "shipment.dispatch": { from: -1 },
+  "shipment.receive": { site: 1 },
+};
+
+/** @typedef {{site: string, item: string, lot: string, change: number}} Change */
+
+/** The rows on the stock page, whose movements need no request before the write. @type {Stock[]} */
+let shownRows = [];
+window.addEventListener("hashchange", () => setShownRows([]));
+
+/** @param {Stock[]} rows */
+export function setShownRows(rows) {
+  shownRows = rows;
+}
+
+/** @param {Stock[]} rows @param {Change} change */
+function findRow(rows, { site, item, lot }) {
+  return rows.find((row) => row.site === site && row.item === item && row.lot === lot);
+}
+
+/** Returns at least the rows of `changes`. @param {Change[]} changes @returns {Promise<Stock[]>} */
+async function readRows(changes) {
+  if (changes.every((change) => findRow(shownRows, change))) return shownRows;
+  const item = changes.every((change) => change.item === changes[0].item) ? changes[0].item : "";
+  const readSite = (/** @type {string} */ site) =>
+    getAllItems("/v1/stock", { site, item, instances: "true" }, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)).catch(() => []);
+  return (await Promise.all([...new Set(changes.map(({ site }) => site))].map(readSite))).flat();
+}
+
+/** @param {Operation} operation */
+export function isUndatedMovement({ type, occurred_at: occurredAt }) {
+  return type in SITE_SIGNS && !occurredAt;
+}
+
+/** @param {Operation} operation @returns {Change[]} */
+function listChanges(operation) {
+  return Object.entries(SITE_SIGNS[operation.type]).flatMap(([field, sign]) =>
+    (operation.lines ?? [operation]).map((/** @type {any} */ { item, lot = "", quantity, delta }) => ({
+      site: operation[field],
+      item,
+      lot,
+      change: sign * (quantity ?? delta),
+    })),
+  );
+}
+
+/**
+ * Returns a question if a recent count may include one of `operations`, with the `before_count` of each answer.
+ *
+ * @param {Operation[]} operations
+ * @returns {Promise<{text: string, answers: Record<string, string[] | null>} | undefined>}
+ */
+export async function findCountQuestion(operations) {
+  const changes = operations.filter(isUndatedMovement).flatMap(listChanges);
+  const countedRows = (await readRows(changes)).filter(
+    (row) => Date.parse(row.counted_at ?? "") > Date.now() - RECORDING_MARGIN_MS,
+  );
+  const rows = changes.map((change) => findRow(countedRows, change));
+  const row = rows.find((candidate, index) => {
+    const [minimum, maximum] = candidate?.included_changes ?? [0, 0];
+    return changes[index].change !== 0 && minimum <= changes[index].change && changes[index].change <= maximum;
+  });
+  if (!row?.counted_at) return undefined;
+  // `before_count` covers every line at a site.
+  const isWholeSiteCounted = changes.every(({ site }, index) => (site === row.site) === Boolean(rows[index]));
+  return {
+    text: `${describeItem(row)} was counted at ${isolateName(row.site)} on ${describeTime(row.counted_at)}. When did these goods move?`,
+    answers: {
+      "After the count": [],
+      ...(isWholeSiteCounted && { "Before the count": [row.site] }),
+      [isWholeSiteCounted ? "Unknown: ask for a recount" : "Before, or unknown: ask for a recount"]: null,
+    },
+  };
+}

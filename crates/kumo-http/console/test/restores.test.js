@@ -1,0 +1,86 @@
+// The result of an interrupted write after a wipe or a restore.
+
+import assert from "node:assert/strict";
+import { cpSync, rmSync } from "node:fs";
+import { afterEach, beforeEach, test } from "node:test";
+import {
+  interruptWrite,
+  issueRice,
+  restartDevice,
+  saveAgain,
+  waitForAlert,
+  waitForBanner,
+  wipeDevice,
+} from "./interruptions.js";
+import {
+  buildReceive,
+  device,
+  findButton,
+  findRow,
+  hub,
+  openConsole,
+  page,
+  startFixture,
+  stopFixture,
+  waitForConvergence,
+  waitForWrite,
+} from "./support.js";
+
+beforeEach(async () => {
+  await startFixture();
+  await openConsole([buildReceive("north", "rice", 100)]);
+});
+afterEach(stopFixture);
+
+test("a different write after a wipe does not report the saved one as unsaved", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await findButton(page, "Cancel").tap();
+  await wipeDevice();
+  await issueRice("3");
+  await waitForWrite("Issue 3");
+  await waitForBanner("Possibly saved: Issue 10");
+  assert.doesNotMatch(await page.locator("#attempts").innerText(), /Not saved/);
+  assert.deepEqual(device.listStock(), ["north/rice: 87"]);
+});
+
+test("an edited write after a wipe reports the first attempt", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await wipeDevice();
+  await saveAgain({ quantity: "3" });
+  await waitForBanner("Possibly saved: Issue 10");
+});
+
+for (const isInDialog of [false, true]) {
+  test(`a refused retry after a wipe is not reported as unsaved, in the ${isInDialog ? "dialog" : "banner"}`, async () => {
+    await interruptWrite(() => issueRice("60"));
+    if (!isInDialog) await findButton(page, "Cancel").tap();
+    await waitForConvergence();
+    hub.runCommand(["member", "add", device.runCommand(["status"]).public_key, "--name", device.name, "--role=reader"]);
+    await wipeDevice();
+    await findButton(page, isInDialog ? "Save" : "Retry").tap();
+    await waitForBanner("Possibly saved: Issue 60");
+    if (isInDialog) await waitForAlert(/The retry is refused.*Possibly saved: Issue 60/);
+    assert.doesNotMatch(await page.locator("body").innerText(), /not saved/i);
+    assert.deepEqual(device.listStock(), ["north/rice: 40"]);
+  });
+}
+
+test("a restored device that lacks a confirmed write does not report it as unsaved", async () => {
+  const [dataPath, backupPath] = [`${device.dataDirectory}/data`, `${device.dataDirectory}.backup`];
+  await device.stop();
+  cpSync(dataPath, backupPath, { recursive: true });
+  await restartDevice();
+  await page.reload();
+  await interruptWrite(() => issueRice("10"));
+  await findButton(page, "Cancel").tap();
+  await waitForConvergence();
+  await Promise.all([device.stop(), hub.stop()]);
+  rmSync(dataPath, { recursive: true });
+  cpSync(backupPath, dataPath, { recursive: true });
+  await restartDevice();
+  await issueRice("3");
+  await waitForBanner("No record: Issue 10");
+  assert.doesNotMatch(await page.locator("#attempts").innerText(), /not saved/i);
+  await hub.start();
+  await findRow("rice", "87 confirmed").waitFor();
+});
