@@ -17,8 +17,8 @@ pub use formats::{check_batch, check_entry, check_pack, check_records, check_sna
 pub use http::check_http;
 pub use kumo_cli::check_csv;
 pub use kumo_node::check_invitation;
-pub use kumo_replica::check_row_assembly;
 pub use kumo_store::view_store::check_page;
+pub use kumo_sync::snapshot::rows::fuzzing::check_row_assembly;
 pub use kumo_view::check_segment;
 pub use ledger::{check_ledger_json, check_ledger_operations};
 pub use peers::{check_bundle, check_replica};

@@ -14,6 +14,7 @@ mod hub_samples;
 mod map;
 #[cfg(test)]
 mod tests;
+mod time;
 mod tracker;
 
 pub use evidence::{
@@ -21,6 +22,7 @@ pub use evidence::{
 };
 pub use hub_samples::HubSamples;
 pub use map::{ClockMap, TimeDifference, Timestamp, WriterClock};
+pub use time::Time;
 pub use tracker::{ClockTracker, SystemReading};
 
 /// The largest total step of a wall clock that keeps its [`ClockId`]. It allows for a time server's

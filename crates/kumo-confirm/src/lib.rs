@@ -15,6 +15,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod acceptor;
+mod backlog_pacing;
 mod confirmer;
 mod disk_lag;
 mod election;
@@ -25,15 +26,18 @@ mod leader_transfer;
 mod message;
 mod probe;
 mod quorum;
+mod quorum_report;
 mod status;
 mod timing;
 mod vote_state;
 
+pub use backlog_pacing::BacklogPacer;
 pub use confirmer::{Confirmer, Startup};
 pub use host::{BodyStatus, Host, Output, Proposal};
 pub use message::{Adoption, Body, ChainSize, HashedCheckpoint, Message, Position};
 pub use probe::{PROBE_LIFETIME, ProbeId};
 pub use quorum::{DiskState, QuorumError};
+pub use quorum_report::{CONFLICT_PROBLEM, QuorumReport};
 pub use status::{ProcessState, WaitReason};
 pub use timing::Config;
 pub use vote_state::{Marker, VoteRecord};

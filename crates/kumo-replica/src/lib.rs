@@ -23,23 +23,27 @@ mod replication;
 mod rpc;
 mod snapshots;
 #[cfg(test)]
-mod test_support;
-#[cfg(test)]
 mod tests;
 
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
-pub use context::calls::Hop;
-pub use context::jobs::{Job, JobResult};
-pub use context::records::copy_idempotency_records;
+#[cfg(feature = "fuzzing")]
+pub use context::chosen_checkpoint::check_choice_record;
+pub use context::{
+    jobs::{Job, JobResult},
+    records::copy_idempotency_records,
+};
 pub use fleet::{
     FleetMember, MemberProfile, MergeProgress, OldMembersRequest, SiteMerge, Transfer,
     TransferUnit, format_names,
 };
 pub use interface::{
     Idempotency, Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
-    Time,
 };
-pub use kumo_sync::snapshot::ReplayLimits;
+pub use kumo_clock::Time;
+pub use kumo_sync::{
+    rpc::{Hop, RpcMessage, SignedRequest, SignedResponse},
+    snapshot::ReplayLimits,
+};
 pub use local_log::writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};
 pub use membership::change_guards::ChangeOptions;
 pub use membership::signed_revocation::find_confirmed_hash;
@@ -53,11 +57,10 @@ pub use replication::message_jobs::MessageJob;
 pub use replication::missing_logs::{
     BlockedWriter, MissingLogsRequest, Waiver, has_released_entries,
 };
-pub use rpc::application_queries::ApplicationQuery;
-pub use rpc::message::{RpcMessage, SignedRequest, SignedResponse};
-pub use rpc::ping::{PingRequest, PingResponse};
-pub use rpc::{Destination, Method, OutgoingCall, RpcRequest};
+pub use rpc::{
+    Destination, Method, OutgoingCall, RpcRequest,
+    application_queries::ApplicationQuery,
+    ping::{PingRequest, PingResponse},
+};
 pub use snapshots::member_updates::collect_members;
 pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
-#[cfg(feature = "fuzzing")]
-pub use {context::chosen_checkpoint::check_choice_record, snapshots::check_row_assembly};

@@ -4,6 +4,10 @@
 
 pub mod bulk_inbox;
 pub mod fetch;
+pub mod fleet;
 pub mod replication;
+pub mod rpc;
 pub mod snapshot;
+#[cfg(any(test, feature = "test-support"))]
+pub mod test_support;
 pub mod topology;

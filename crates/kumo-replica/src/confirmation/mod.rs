@@ -1,7 +1,6 @@
 //! Driving the confirmation state machine, and carrying its messages.
 
 pub(crate) mod anchors;
-mod backlog_pacing;
 mod chain_proofs;
 pub(crate) mod envelopes;
 mod header_transfers;
@@ -10,7 +9,6 @@ pub mod operator_requests;
 pub(crate) mod pack_jobs;
 pub(crate) mod partition_merge;
 pub(crate) mod protocol_raise;
-pub(crate) mod quorum_report;
 pub(crate) mod quorum_requests;
 pub(crate) mod quorum_route;
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kumo_chain::{ChainState, Checkpoint};
-use kumo_confirm::HashedCheckpoint;
+use kumo_confirm::{BacklogPacer, HashedCheckpoint};
 use kumo_log::{
     Hash, LogId,
     pack::{self, Pack},
@@ -14,14 +14,11 @@ use kumo_log::{
 use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
 use rand::RngExt;
 
-use crate::{
-    confirmation::backlog_pacing::BacklogPacer,
-    context::{
-        Context,
-        environment::Environment,
-        jobs::{JobOutput, PackSlot},
-        storage::ChainStorage,
-    },
+use crate::context::{
+    Context,
+    environment::Environment,
+    jobs::{JobOutput, PackSlot},
+    storage::ChainStorage,
 };
 
 /// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.

@@ -5,12 +5,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kumo_chain::{MAX_CONFIRMERS, Role};
-use kumo_confirm::{DiskState, WaitReason};
+use kumo_confirm::{DiskState, QuorumReport, WaitReason};
 use kumo_log::{Hash, PublicKey, codec};
 use kumo_sync::{replication::Peer, topology::LinkId};
 use serde::{Deserialize, Serialize};
 
-use super::{ConfirmationDriver, quorum_report::QuorumReport};
+use super::ConfirmationDriver;
 use crate::{
     RequestError,
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},

@@ -3,7 +3,6 @@
 pub(crate) mod calls;
 pub(crate) mod chosen_checkpoint;
 pub(crate) mod confirmers;
-pub(crate) mod download_backoff;
 pub(crate) mod environment;
 pub(crate) mod event;
 pub(crate) mod group_commit;

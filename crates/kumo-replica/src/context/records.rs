@@ -22,10 +22,7 @@ pub(crate) enum RecordKind {
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.
     HubContact = b'h',
-    /// A confirmer's clock for last contacts, with its wall clock and the other confirmers' clocks.
-    FleetClock = b't',
-    /// A member's site, version, last contact and reported logs, by its key.
-    FleetMember = b'u',
+    // The prefixes `t` and `u` belong to `kumo_sync::fleet::table`.
     /// The write that an idempotency key stands for, by the key's hash.
     Idempotency = b'i',
     /// A reading of the idempotency clock that follows every record of an earlier release.

@@ -9,12 +9,10 @@ use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Genesis, Roles};
 use kumo_log::{Hash, Head, LogId, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
 use kumo_store::{HistoryRecord, Storage, StoreError};
+use kumo_sync::fetch::DownloadBackoff;
 use kumo_view::{DisplacedRange, Displacement};
 
-use crate::context::{
-    chosen_checkpoint::ChosenCheckpoint, download_backoff::DownloadBackoff,
-    environment::Environment, event::Event,
-};
+use crate::context::{chosen_checkpoint::ChosenCheckpoint, environment::Environment, event::Event};
 
 /// The number of confirmed entries whose history a device keeps by default.
 pub(crate) const RETAINED_ENTRY_COUNT: u64 = 100_000;

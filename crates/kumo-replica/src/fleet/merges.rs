@@ -4,15 +4,15 @@
 
 use kumo_log::{Head, LogId};
 use kumo_sync::{
+    fleet::{
+        message::{FleetMessage, ProgressReport},
+        progress::MIN_MERGE_ENTRIES,
+    },
     replication::{EntryExchange, Peers},
     topology::{LinkId, LinkKind},
 };
 
-use super::{
-    FleetMonitor, MergeProgress, Transfer, TransferUnit,
-    message::{FleetMessage, ProgressReport},
-    progress::MIN_MERGE_ENTRIES,
-};
+use super::{FleetMonitor, MergeProgress, Transfer, TransferUnit};
 use crate::{
     SnapshotProgress,
     context::{Context, storage::ChainStorage},

@@ -6,12 +6,8 @@
 pub(crate) mod links;
 mod listing;
 mod merges;
-mod message;
-mod progress;
-mod report_sender;
 mod reporting;
 pub(crate) mod stall_report;
-mod table;
 pub(crate) mod upstream_watchdog;
 
 use std::{
@@ -23,25 +19,25 @@ use kumo_chain::ChainState;
 use kumo_log::PublicKey;
 use kumo_store::Storage;
 use kumo_sync::{
+    fleet::{
+        message::{Contact, FleetMessage, MemberReport, ProgressReport},
+        progress::{TransferMeter, UploadMeter},
+        report_sender::ReportSender,
+        table::MemberTable,
+    },
     replication::{Access, EntryExchange},
     topology::{LinkId, LinkKind},
 };
 use rand::RngExt;
 
-pub use self::{
-    listing::{FleetMember, OldMembersRequest, SiteMerge, format_names},
-    message::MemberProfile,
-    progress::{MergeProgress, Transfer, TransferUnit},
-};
-use self::{
-    message::{Contact, FleetMessage, MemberReport, ProgressReport},
-    progress::{TransferMeter, UploadMeter},
-    report_sender::ReportSender,
-    table::MemberTable,
-};
+pub use self::listing::{FleetMember, OldMembersRequest, SiteMerge, format_names};
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
     snapshots::SnapshotManager,
+};
+pub use kumo_sync::fleet::{
+    message::MemberProfile,
+    progress::{MergeProgress, Transfer, TransferUnit},
 };
 
 /// The shortest time between two updates.

@@ -4,17 +4,17 @@ use std::{cell::OnceCell, time::Duration};
 
 use kumo_log::{Head, LogId};
 use kumo_sync::{
+    fleet::{
+        message::{ClockReading, FleetMessage},
+        progress::MIN_MERGE_ENTRIES,
+        report_sender::{MemberState, MemberStates, list_lost_members},
+        table::merge_head,
+    },
     replication::{EntryExchange, Peers},
     topology::{LinkId, LinkKind},
 };
 
-use super::{
-    FleetMonitor, MergeProgress,
-    message::{ClockReading, FleetMessage},
-    progress::MIN_MERGE_ENTRIES,
-    report_sender::{MemberState, MemberStates, list_lost_members},
-    table::merge_head,
-};
+use super::{FleetMonitor, MergeProgress};
 use crate::context::{Context, environment::Environment};
 
 /// During a merge, the time before the first report on an uplink and between two, so that entries go first.

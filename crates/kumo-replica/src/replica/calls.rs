@@ -1,19 +1,18 @@
 //! Routes members' requests, and the responses to this node's, by their method.
 
-use kumo_sync::topology::LinkId;
+use kumo_sync::{rpc::RpcMessage, topology::LinkId};
 
 use super::Replica;
 use crate::{
     RequestId,
     confirmation::quorum_requests::answer_trust_request,
     context::calls::RpcCommand,
-    membership::proofs::answer_attestation_request,
-    membership::revocations::{RevocationRequest, deliver_revocation},
-    replication::{missing_logs::EntrySources, retired_logs::knows_all_logs},
-    rpc::{
-        CompletedCall, IncomingCall, Method, message::RpcMessage, ping::answer_ping,
-        router::Delivery,
+    membership::{
+        proofs::answer_attestation_request,
+        revocations::{RevocationRequest, deliver_revocation},
     },
+    replication::{missing_logs::EntrySources, retired_logs::knows_all_logs},
+    rpc::{CompletedCall, IncomingCall, Method, ping::answer_ping, router::Delivery},
 };
 
 impl Replica {

@@ -1,15 +1,14 @@
 //! What a replica reports about itself.
 
 use kumo_chain::Roles;
+use kumo_confirm::CONFLICT_PROBLEM;
 use kumo_log::PublicKey;
 use kumo_sync::{replication::Access, topology::LinkKind};
 use kumo_view::ViewHandle;
 
 use crate::{
     BlockedWriter,
-    confirmation::{
-        ConfirmationDriver, quorum_report::CONFLICT_PROBLEM, quorum_requests::QuorumReports,
-    },
+    confirmation::{ConfirmationDriver, quorum_requests::QuorumReports},
     context::{
         Context, confirmers::has_confirmer_link, records::RecordKind, storage::ChainStorage,
     },

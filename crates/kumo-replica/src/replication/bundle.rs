@@ -15,16 +15,15 @@ use kumo_log::{
 };
 use kumo_order::recovery::ChainPosition;
 use kumo_store::StoreError;
-use kumo_sync::replication::{CheckpointItem, EntryExchange, Message};
+use kumo_sync::replication::{
+    CheckpointItem, EntryExchange, Message, checkpoint_limits::check_message_limits,
+};
 
 use crate::{
     Reply, RequestError,
     context::{records::RecordKind, storage::ChainStorage},
     local_log::{readiness::Readiness, written_chain::find_lost_position},
-    replication::{
-        checkpoint_limits::check_message_limits,
-        checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
-    },
+    replication::checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
 };
 
 /// Starts a page in a bundle: the directory of a batch without runs, a tag and its version.

@@ -9,7 +9,10 @@ use kumo_log::{DecodeError, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::StoreError;
 use kumo_sync::{
-    replication::{Access, ChainRelation, CheckpointItem, Message, Peers, Subscriptions},
+    replication::{
+        Access, ChainRelation, CheckpointItem, Message, Peers, Subscriptions,
+        decoder_load::DecoderLoad,
+    },
     topology::LinkId,
 };
 
@@ -18,7 +21,6 @@ use crate::{
     local_log::written_chain::find_lost_position,
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
-        decoder_load::DecoderLoad,
         early_checkpoints::EarlyCheckpoints,
         message_jobs::{ReplicationJobOutput, prepare_pack_completion},
         uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
@@ -554,7 +556,7 @@ mod tests {
 
     use super::*;
     use crate::replication::uncertified_chain::RECORD_OVERHEAD_BYTES;
-    use crate::test_support::{STOLEN, append_run, create_graph, open_log};
+    use kumo_sync::test_support::{STOLEN, append_run, create_graph, open_log};
 
     fn create_checkpoint(index: u64, logs: Vec<LogUpdate>) -> Checkpoint {
         Checkpoint {

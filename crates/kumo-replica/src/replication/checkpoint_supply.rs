@@ -11,7 +11,10 @@ use kumo_chain::ChainState;
 use kumo_log::pack;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
-    replication::{CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions},
+    replication::{
+        CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions,
+        checkpoint_limits::MessageCost, stored_logs::StoredLogs,
+    },
     topology::{Lane, LinkId, LinkKind},
 };
 
@@ -20,9 +23,7 @@ use crate::{
         Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
     },
     replication::{
-        checkpoint_limits::MessageCost,
         coded_fanout::{CodedFanout, FanoutResult, NextMessage},
-        local_logs::StoredLogs,
         merged_checkpoints::streams::MergedStreams,
         message_jobs::ReplicationJobOutput,
         uncertified_chain::UncertifiedEnd,
@@ -477,7 +478,7 @@ fn send_checkpoints(
     if is_complete {
         let no_limits = BTreeMap::new();
         // Only the confirmed lengths are read.
-        let logs = StoredLogs::new(&mut context.storage, &no_limits);
+        let logs = StoredLogs::new(context.storage.graph_mut(), &no_limits);
         exchange.forget_confirmed(link, &logs);
     } else {
         context.env.wake_at(subscriber.sent_at);

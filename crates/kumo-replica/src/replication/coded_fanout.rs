@@ -286,7 +286,7 @@ mod tests {
     use kumo_chain::Checkpoint;
 
     use super::*;
-    use crate::test_support::{STOLEN, append_run, create_graph, open_log};
+    use kumo_sync::test_support::{STOLEN, append_run, create_graph, open_log};
 
     #[test]
     fn a_late_subscriber_gets_packs_until_a_new_stream_starts() {

@@ -4,13 +4,19 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, Head, LogId, Run, RunError,
+    DatabaseId, Head, LogId, Run, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::{Graph, RunStatus};
 use kumo_store::StoreError;
 use kumo_sync::{
-    replication::{Access, EntryExchange, LogRange, Message, Peers, Subscriptions},
+    replication::{
+        Access, BatchError, EntryExchange, LogRange, Message, Peers, Subscriptions,
+        admission::{AdmissionQueue, Deferred, Load},
+        coded_intake::{CodedIntake, StreamDecoder},
+        quotas::{QuotaError, Quotas, find_linked_logs},
+        stored_logs::StoredLogs,
+    },
     topology::{LinkId, LinkKind},
 };
 
@@ -20,14 +26,7 @@ use crate::{
         storage::ChainStorage,
     },
     local_log::{writer::LocalWriter, written_chain::build_position_record},
-    replication::{
-        admission::{AdmissionQueue, Deferred, Load},
-        coded_intake::{CodedIntake, StreamDecoder},
-        local_logs::StoredLogs,
-        message_jobs::ReplicationJobOutput,
-        quotas::{QuotaError, Quotas, find_linked_logs},
-        retired_logs::record_unknown_logs,
-    },
+    replication::{message_jobs::ReplicationJobOutput, retired_logs::record_unknown_logs},
 };
 
 #[derive(Default)]
@@ -378,7 +377,7 @@ impl EntryReceiver {
         exchange: &mut EntryExchange,
         writer: &LocalWriter,
     ) {
-        let mut logs = StoredLogs::new(&mut context.storage, writer.durable_lengths());
+        let mut logs = StoredLogs::new(context.storage.graph_mut(), writer.durable_lengths());
         if std::mem::take(&mut self.has_stale_sessions) {
             for log in std::mem::take(&mut self.blocked_logs) {
                 exchange.record_stored(context.env.now(), &context.peers, log, None);
@@ -435,21 +434,6 @@ pub(crate) struct ReceivedBatch {
     pub bytes: Bytes,
     /// The result of [`verify_batch`] for `bytes`, if a job has computed it.
     pub verified: Option<Batch>,
-}
-
-/// Why a batch was not stored.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum BatchError {
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    #[error(transparent)]
-    Run(#[from] RunError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("entries of log {0} were not imported: {1}; import the bundle again later")]
-    Quota(LogId, QuotaError),
-    #[error("log {0} may be retired")]
-    UnknownLog(LogId),
 }
 
 /// Decodes a batch, and verifies all its runs.

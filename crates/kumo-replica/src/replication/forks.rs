@@ -241,7 +241,7 @@ mod tests {
     use kumo_log::batch::MAX_BATCH_RUNS;
 
     use super::*;
-    use crate::test_support::{STOLEN, create_graph, write_first_run};
+    use kumo_sync::test_support::{STOLEN, create_graph, write_first_run};
 
     #[test]
     fn the_evidence_of_a_long_branch_reaches_the_confirmed_length() {

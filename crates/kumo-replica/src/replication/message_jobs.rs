@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use kumo_log::batch::{Batch, RunInfo, read_directory};
 use kumo_sync::{
-    replication::{CheckpointItem, EncodedBatch, MergedCheckpoints},
+    replication::{
+        BatchError, CheckpointItem, EncodedBatch, MergedCheckpoints, coded_intake::StreamDecoder,
+    },
     topology::LinkId,
 };
 
@@ -20,8 +22,7 @@ use crate::{
     replication::{
         checkpoint_intake::{CheckpointIntake, complete_pack},
         coded_fanout::{FanoutDecoder, FanoutResult},
-        coded_intake::StreamDecoder,
-        entry_receiver::{BatchError, EntryReceiver, ReceivedBatch, verify_batch},
+        entry_receiver::{EntryReceiver, ReceivedBatch, verify_batch},
         merged_checkpoints::streams::MergedResult,
     },
 };

@@ -2,14 +2,10 @@
 //!
 //! `kumo_sync` decides what to request and send. The parts of this module verify, store and read the data.
 
-pub(crate) mod admission;
 pub(crate) mod bundle;
 pub(crate) mod checkpoint_intake;
-pub(crate) mod checkpoint_limits;
 pub(crate) mod checkpoint_supply;
 pub(crate) mod coded_fanout;
-pub(crate) mod coded_intake;
-pub(crate) mod decoder_load;
 pub(crate) mod divergence;
 pub(crate) mod early_checkpoints;
 pub(crate) mod entry_receiver;
@@ -17,11 +13,9 @@ pub(crate) mod fork_search;
 pub(crate) mod forks;
 pub(crate) mod history_repair;
 pub(crate) mod lag;
-pub(crate) mod local_logs;
 pub(crate) mod merged_checkpoints;
 pub(crate) mod message_jobs;
 pub(crate) mod missing_logs;
-pub(crate) mod quotas;
 pub(crate) mod removed_upload;
 pub(crate) mod retired_logs;
 mod uncertified_chain;
@@ -35,7 +29,12 @@ use kumo_log::{
 };
 use kumo_order::Graph;
 use kumo_sync::{
-    replication::{Access, CheckpointItem, EntryExchange, Message, Peers, Subscriptions},
+    replication::{
+        Access, BatchError, CheckpointItem, EntryExchange, Message, Peers, Subscriptions,
+        admission::{Deferred, Load},
+        checkpoint_limits::check_message_limits,
+        stored_logs::StoredLogs,
+    },
     topology::LinkId,
 };
 use kumo_view::{ViewHandle, ViewKind};
@@ -47,15 +46,12 @@ use crate::{
     },
     local_log::writer::LocalWriter,
     replication::{
-        admission::{Deferred, Load},
         bundle::{convert_store_error, to_invalid_record},
         checkpoint_intake::{CheckpointIntake, IntakeError},
-        checkpoint_limits::check_message_limits,
         checkpoint_supply::CheckpointSupply,
-        entry_receiver::{BatchError, EntryReceiver, ReceivedBatch, is_stored, refuse_batch},
+        entry_receiver::{EntryReceiver, ReceivedBatch, is_stored, refuse_batch},
         fork_search::ForkSearch,
         forks::Forks,
-        local_logs::StoredLogs,
         merged_checkpoints::create_placeholder,
         message_jobs::{
             ReplicationJobOutput, prepare_batch, prepare_checkpoints, prepare_coded_batch,
@@ -222,7 +218,8 @@ impl Replicator {
                     );
                 }
                 Deferred::WantCompleted { sequence, ranges } => {
-                    let logs = StoredLogs::new(&mut context.storage, writer.durable_lengths());
+                    let logs =
+                        StoredLogs::new(context.storage.graph_mut(), writer.durable_lengths());
                     self.exchange.handle_want_completed(
                         context.env.now(),
                         link,
@@ -285,7 +282,7 @@ impl Replicator {
             .peers
             .get(link)
             .is_some_and(|peer| peer.access == Access::Member);
-        let logs = StoredLogs::new(&mut context.storage, writer.durable_lengths());
+        let logs = StoredLogs::new(context.storage.graph_mut(), writer.durable_lengths());
         match message {
             Message::Checkpoints(items) => match check_message_limits(&items) {
                 Ok(()) => self.checkpoint_intake.handle_checkpoints(

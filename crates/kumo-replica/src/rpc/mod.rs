@@ -6,7 +6,6 @@
 
 pub(crate) mod application_queries;
 pub(crate) mod confirmer_proofs;
-pub(crate) mod message;
 pub(crate) mod ping;
 pub(crate) mod router;
 
@@ -17,13 +16,13 @@ use kumo_log::{PublicKey, codec};
 use kumo_sync::fetch::{Backoff, RequestTracker, SourceSelector};
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use crate::context::calls::{Destination, Method, OutgoingCall};
 use crate::context::{
     Context,
     calls::{ReturnAddress, RpcCommand},
     environment::Environment,
     event::Event,
 };
+pub use kumo_sync::rpc::{Destination, Method, OutgoingCall};
 
 /// The type of the requests of one [`Method`].
 pub trait RpcRequest: Serialize + DeserializeOwned {

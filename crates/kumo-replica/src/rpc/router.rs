@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kumo_log::{Hash, PublicKey};
 use kumo_sync::{
     replication::{Access, Peer, Peers, TopicMessage},
+    rpc::{Destination, Hop, Method, OutgoingCall, RpcMessage, SignedRequest, SignedResponse},
     topology::{LinkId, LinkKind},
 };
 use rand::RngExt;
@@ -16,15 +17,10 @@ use rand::RngExt;
 use super::{
     CompletedCall, IncomingCall,
     confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},
-    message::{RpcMessage, SignedRequest, SignedResponse},
 };
 use crate::{
     Reply, RequestId,
-    context::{
-        Context,
-        calls::{Destination, Hop, Method, OutgoingCall, ReturnAddress},
-        environment::Environment,
-    },
+    context::{Context, calls::ReturnAddress, environment::Environment},
 };
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;

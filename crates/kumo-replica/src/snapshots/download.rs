@@ -7,15 +7,16 @@ use kumo_log::{Hash, codec};
 use kumo_store::{Storage, StoreError, snapshot::Chunk};
 use kumo_sync::{
     replication::Peers,
-    snapshot::{Downloads, RowPiece, SharedSnapshot, SnapshotMessage, Supply, send_message},
+    snapshot::{
+        Downloads, RowPiece, SharedSnapshot, SnapshotMessage, Supply,
+        rows::{DecodingJob, RowReceiver},
+        send_message,
+    },
     topology::{LinkId, LinkKind},
 };
 use kumo_view::ViewHandle;
 
-use super::{
-    get_count,
-    rows::{DecodingJob, RowReceiver},
-};
+use super::get_count;
 
 use crate::{
     SnapshotProgress,

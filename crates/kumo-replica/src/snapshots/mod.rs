@@ -16,7 +16,6 @@ pub(crate) mod member_updates;
 mod migration;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
-pub(crate) mod rows;
 pub(crate) mod upload;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -25,15 +24,15 @@ use bytes::Bytes;
 use kumo_store::{Storage, StoreError};
 use kumo_sync::{
     replication::{Access, EntryExchange, Peers, Subscriptions},
-    snapshot::{ReplayLimits, RowPiece, SharedSnapshot, SnapshotMessage, Supply},
+    snapshot::{
+        ReplayLimits, RowPiece, SharedSnapshot, SnapshotMessage, Supply,
+        rows::{DecodingJob, EncodingJob},
+    },
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
 
 pub use self::migration::is_legacy_page;
-#[cfg(feature = "fuzzing")]
-pub use self::rows::fuzzing::check_row_assembly;
-use self::rows::{DecodingJob, EncodingJob};
 
 use crate::{
     context::{

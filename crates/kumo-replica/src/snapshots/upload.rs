@@ -13,15 +13,14 @@ use kumo_sync::{
     replication::{Access, EntryExchange, Message, Peer, Peers, Subscriptions},
     snapshot::{
         BaseReport, Bases, Inventory, MAX_REQUESTED_CHUNKS, ReplayLimits, RowPiece, RowRequest,
-        SharedSnapshot, SnapshotMessage, Uploads, send_message,
+        SharedSnapshot, SnapshotMessage, Uploads,
+        rows::{EncodingJob, IdleLink, RowSender},
+        send_message,
     },
     topology::{Lane, LinkId, LinkKind},
 };
 
-use super::{
-    get_count,
-    rows::{EncodingJob, IdleLink, RowSender},
-};
+use super::get_count;
 
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},

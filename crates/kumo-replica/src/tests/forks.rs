@@ -1,8 +1,8 @@
 use super::*;
 use crate::{
     context::confirmers::ConfirmerRole, local_log::writer::LocalWriter, replication::forks::Forks,
-    test_support::write_first_run,
 };
+use kumo_sync::test_support::write_first_run;
 
 #[test]
 fn evidence_survives_a_restart_and_a_confirmer_appends_one_proof() {

@@ -229,7 +229,7 @@ fn a_removed_device_accepts_only_a_fresh_attestation_of_its_peer_by_a_majority()
 fn a_commit_that_fails_after_extending_the_history_reports_the_new_chain() {
     use kumo_log::{LogWriter, batch::Batch};
 
-    use crate::test_support::append_run;
+    use kumo_sync::test_support::append_run;
 
     let mut node = Fixture::new(DEVICE);
     let config = StorageConfig {

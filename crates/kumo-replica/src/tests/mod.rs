@@ -18,6 +18,7 @@ use kumo_chain::{Genesis, Member, Role};
 use kumo_store::{MemoryFileSystem, Storage, StorageConfig};
 use kumo_sync::{
     replication::{Access, Message, Peers},
+    test_support::get_keypair,
     topology::{LinkId, LinkKind},
 };
 use kumo_view::{
@@ -29,7 +30,6 @@ use crate::{
     Output, ReplicaConfig, Time,
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::readiness::{Origin, Readiness},
-    test_support::get_keypair,
 };
 
 /// The key seeds of the only confirmer, and of a writer.

@@ -1,10 +1,12 @@
 use kumo_log::batch::Batch;
-use kumo_sync::replication::{CheckpointItem, LogRange};
+use kumo_sync::{
+    replication::{CheckpointItem, LogRange},
+    test_support::write_first_run,
+};
 
 use super::*;
 use crate::{
     context::confirmers::ConfirmerRole, local_log::writer::LocalWriter, replication::Replicator,
-    test_support::write_first_run,
 };
 
 fn create_batch(node: &mut Fixture) -> Batch {

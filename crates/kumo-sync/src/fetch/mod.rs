@@ -3,11 +3,13 @@
 //! The callers decide what to request: entries, checkpoints, snapshot chunks, old history or outcomes.
 
 mod backoff;
+mod download_backoff;
 mod request_tracker;
 mod source_selector;
 #[cfg(test)]
 mod tests;
 
 pub use backoff::Backoff;
+pub use download_backoff::DownloadBackoff;
 pub use request_tracker::RequestTracker;
 pub use source_selector::SourceSelector;

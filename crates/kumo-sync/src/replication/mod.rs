@@ -5,18 +5,26 @@
 //! trips that precede a membership change. They decide what to send; the caller reads and stores the
 //! data.
 
+pub mod admission;
+mod batch_error;
 mod bulk_queue;
+pub mod checkpoint_limits;
+pub mod coded_intake;
 mod compact_checkpoints;
+pub mod decoder_load;
 mod entries;
 mod link_estimate;
 mod message;
 mod peers;
 mod probes;
+pub mod quotas;
+pub mod stored_logs;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod topic;
 
+pub use batch_error::BatchError;
 pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};
 pub use link_estimate::{LinkEstimate, MAX_SLOW_RATE};
 pub use message::{

@@ -7,6 +7,7 @@
 mod bases;
 mod downloads;
 mod message;
+pub mod rows;
 #[cfg(test)]
 mod tests;
 mod uploads;

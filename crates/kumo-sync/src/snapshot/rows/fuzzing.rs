@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use kumo_log::Hash;
-use kumo_sync::snapshot::SnapshotMessage;
 
 use super::{
     fixture::{LINK, Rows, Transfer, generate_rows},
     *,
 };
+use crate::snapshot::SnapshotMessage;
 
 const MAX_STEP_COUNT: usize = 48;
 const ACTION_COUNT: u8 = 8;

@@ -12,27 +12,34 @@ use super::{
 
 /// What a peer is to know about a member that it reaches, or whose entries it gets, through this node.
 #[derive(Clone, Default)]
-pub(super) struct MemberState {
+pub struct MemberState {
+    /// Whether it is in contact.
     pub is_connected: bool,
+    /// Its site and program.
     pub profile: MemberProfile,
+    /// The ends of its unconfirmed logs.
     pub backlog: Vec<Head>,
+    /// Its merge.
     pub merge: MergeProgress,
 }
 
-pub(super) type MemberStates = BTreeMap<PublicKey, MemberState>;
+/// The state of each member that a peer is told about.
+pub type MemberStates = BTreeMap<PublicKey, MemberState>;
 
 /// What has been reported on one link.
 #[derive(Default)]
-pub(super) struct ReportSender {
+pub struct ReportSender {
     sent: MemberStates,
     /// The table's change count at the last reports, or `None` before the first.
     pub change_count: Option<u64>,
+    /// The earliest time of the next reports.
     pub next_report_at: Duration,
     /// Whether the next reports include unchanged members.
     is_repeating: bool,
 }
 
 impl ReportSender {
+    /// Has every state sent again.
     pub fn repeat_reports(&mut self) {
         (self.change_count, self.is_repeating) = (None, true);
     }
@@ -109,10 +116,7 @@ fn count_growth(previous: &[Head], backlog: &[Head]) -> u64 {
 }
 
 /// The members that are out of contact, for a confirmer that may have missed their last one.
-pub(super) fn list_lost_members(
-    table: &MemberTable,
-    now_ms: i64,
-) -> impl Iterator<Item = MemberReport> {
+pub fn list_lost_members(table: &MemberTable, now_ms: i64) -> impl Iterator<Item = MemberReport> {
     let records = table
         .records()
         .iter()

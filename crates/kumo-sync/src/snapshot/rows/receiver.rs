@@ -5,12 +5,12 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use kumo_log::Hash;
 use kumo_store::{StoreError, snapshot::SnapshotStore};
-use kumo_sync::{
+
+use super::{WINDOW_BYTES, count_window_bytes, decoder::StreamDecoder};
+use crate::{
     snapshot::{RowPiece, RowRequest, SnapshotMessage},
     topology::LinkId,
 };
-
-use super::{WINDOW_BYTES, count_window_bytes, decoder::StreamDecoder};
 
 /// Decoded bytes are acknowledged in steps of this size.
 const ACKNOWLEDGMENT_BYTES: u64 = WINDOW_BYTES / 16;
@@ -22,7 +22,7 @@ const DECODING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pieces of this node's download. One job runs at a time, because each piece needs the model that the
 /// previous one left.
 #[derive(Default)]
-pub(in crate::snapshots) struct RowReceiver {
+pub struct RowReceiver {
     stream: Option<Stream>,
     last_stream_id: u32,
     /// The pieces that are not decoded yet, of this stream and earlier ones. A running job has the first.
@@ -45,8 +45,9 @@ struct Stream {
 }
 
 /// The decoding of one piece.
-pub(crate) struct DecodingJob {
+pub struct DecodingJob {
     decoder: Box<StreamDecoder>,
+    /// The piece.
     pub piece: RowPiece,
 }
 
@@ -60,7 +61,7 @@ impl DecodingJob {
 /// A peer sent a piece while the window was full.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a row stream has more than {WINDOW_BYTES} unacknowledged bytes")]
-pub(crate) struct WindowExceeded;
+pub struct WindowExceeded;
 
 impl RowReceiver {
     /// Starts a stream from `link`, and returns the request for the chunks `hashes` of the snapshot at

@@ -7,12 +7,12 @@ use std::{
 
 use kumo_log::Hash;
 use kumo_store::{StoreError, snapshot::SnapshotStore};
-use kumo_sync::{
+
+use super::{WINDOW_BYTES, count_window_bytes, encoder::StreamEncoder};
+use crate::{
     snapshot::{MAX_ROW_STREAM_COUNT, RowPiece, RowRequest, SharedSnapshot},
     topology::LinkId,
 };
-
-use super::{WINDOW_BYTES, count_window_bytes, encoder::StreamEncoder};
 
 /// The most jobs that run at once. It leaves one of a node's urgent threads for confirmation.
 pub(super) const MAX_JOB_COUNT: usize = 3;
@@ -24,7 +24,7 @@ const MAX_FAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// The streams to this node's peers.
 #[derive(Default)]
-pub(in crate::snapshots) struct RowSender {
+pub struct RowSender {
     streams: BTreeMap<LinkId, Stream>,
     /// The link of the last job. The streams take turns.
     last_link: Option<LinkId>,
@@ -65,13 +65,16 @@ impl Stream {
 
 /// The measurements of a link whose send queue is empty.
 #[derive(Clone, Copy, Default)]
-pub(in crate::snapshots) struct IdleLink {
+pub struct IdleLink {
+    /// Its round-trip time.
     pub round_trip: Duration,
+    /// Its rate in bytes per second, if that is measured.
     pub send_rate: Option<u64>,
 }
 
 /// The encoding of one piece.
-pub(crate) struct EncodingJob {
+pub struct EncodingJob {
+    /// The link of the stream.
     pub link: LinkId,
     encoder: Box<StreamEncoder>,
     chunk: Hash,
@@ -79,6 +82,7 @@ pub(crate) struct EncodingJob {
 }
 
 impl EncodingJob {
+    /// Reads and encodes the rows.
     pub fn run(&mut self) -> Result<RowPiece, StoreError> {
         self.encoder.encode_piece(self.chunk, self.first_row)
     }
@@ -118,6 +122,7 @@ impl RowSender {
         chunks
     }
 
+    /// Whether a stream is being sent on `link`.
     pub fn has_stream(&self, link: LinkId) -> bool {
         self.streams.contains_key(&link)
     }

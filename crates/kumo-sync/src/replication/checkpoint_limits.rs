@@ -3,8 +3,8 @@
 //! Its size bounds neither: a kilobyte can decompress to a whole pack, and a partial pack can name one. A
 //! sender ends a message where the receiver would refuse the next item.
 
+use super::CheckpointItem;
 use kumo_log::pack;
-use kumo_sync::replication::CheckpointItem;
 
 const MAX_ITEM_COUNT: usize = 4096;
 const MAX_PARTIAL_PACK_COUNT: usize = 4;
@@ -13,9 +13,11 @@ const FULL_CONTENT_BYTES: usize = 16 << 20;
 
 /// Why a message of checkpoints is refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum MessageLimitError {
+pub enum MessageLimitError {
+    /// The checkpoint with this index does not follow the previous one.
     #[error("checkpoint {0} does not follow the previous one of its message")]
     NotConsecutive(u64),
+    /// The message was full before the checkpoint with this index.
     #[error(
         "checkpoint {0} follows {MAX_ITEM_COUNT} checkpoints, {MAX_PARTIAL_PACK_COUNT} partial packs or \
          {FULL_CONTENT_BYTES} decompressed bytes in its message"
@@ -25,13 +27,14 @@ pub(crate) enum MessageLimitError {
 
 /// The cost of the items of one message so far.
 #[derive(Default)]
-pub(crate) struct MessageCost {
+pub struct MessageCost {
     item_count: usize,
     partial_pack_count: usize,
     content_bytes: usize,
 }
 
 impl MessageCost {
+    /// Adds the cost of `item`.
     pub fn add_item(&mut self, item: &CheckpointItem) {
         self.item_count += 1;
         self.partial_pack_count += usize::from(item.is_partial);
@@ -39,6 +42,7 @@ impl MessageCost {
         self.content_bytes += pack::read_content_length(&item.pack).unwrap_or(0);
     }
 
+    /// Whether the message may have no further item.
     pub fn is_full(&self) -> bool {
         self.item_count >= MAX_ITEM_COUNT
             || self.partial_pack_count >= MAX_PARTIAL_PACK_COUNT
@@ -47,7 +51,7 @@ impl MessageCost {
 }
 
 /// Checks a received message, without decompressing anything.
-pub(crate) fn check_message_limits(items: &[CheckpointItem]) -> Result<(), MessageLimitError> {
+pub fn check_message_limits(items: &[CheckpointItem]) -> Result<(), MessageLimitError> {
     let mut cost = MessageCost::default();
     for (previous, item) in items.iter().zip(items.iter().skip(1)) {
         let index = item.checkpoint.index;

@@ -7,13 +7,14 @@ const MIN_BUSY_DURATION: Duration = Duration::from_millis(300);
 
 /// A period in which bulk messages of one link have always been waiting for a job.
 #[derive(Debug)]
-pub(crate) struct DecoderLoad {
+pub struct DecoderLoad {
     started_at: Duration,
     received_bytes: usize,
     restored_bytes: usize,
 }
 
 impl DecoderLoad {
+    /// Starts measuring at `now`.
     pub fn new(now: Duration) -> Self {
         Self {
             started_at: now,
@@ -22,10 +23,12 @@ impl DecoderLoad {
         }
     }
 
+    /// Counts the bytes of a coded message that has arrived.
     pub fn record_received(&mut self, byte_count: usize) {
         self.received_bytes = self.received_bytes.saturating_add(byte_count);
     }
 
+    /// Counts the bytes of the packs that decoding has produced.
     pub fn record_restored(&mut self, pack_bytes: usize) {
         self.restored_bytes = self.restored_bytes.saturating_add(pack_bytes);
     }

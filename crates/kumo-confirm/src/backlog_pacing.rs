@@ -21,8 +21,9 @@ const STARTUP_DURATION: Duration = Duration::from_millis(500);
 /// keeps it shorter unless the camps are stalled, or the hub that receives it has none.
 const MAX_BACKLOG_ENTRIES: u64 = 262_144;
 
+/// Limits the backlog entries of each checkpoint.
 #[derive(Debug)]
-pub(crate) struct BacklogPacer {
+pub struct BacklogPacer {
     /// The entries in the send queue of the median subscriber, if most have slow links.
     queued_count: Option<u64>,
     /// The estimate of the entries that its link sends per interval.
@@ -45,6 +46,7 @@ impl Default for BacklogPacer {
 }
 
 impl BacklogPacer {
+    /// Records how many confirmed entries wait for the camps' downlinks, or `None` if those set no limit.
     pub fn set_queued_count(&mut self, queued_count: Option<u64>) {
         self.queued_count = queued_count;
     }

@@ -1,12 +1,12 @@
 //! Cuts stored chunks into pieces, and encodes each against the base rows of the same key range.
 
+use crate::snapshot::{RowPiece, RowRange};
 use kumo_compress::{RowEncoder, RowList};
 use kumo_log::Hash;
 use kumo_store::{
     StoreError,
     snapshot::{RowCursor, SnapshotStore},
 };
-use kumo_sync::snapshot::{RowPiece, RowRange};
 
 /// A piece ends at this many bytes of keys and values. It then takes about 0.1 s of a 2 Mbit/s link at
 /// most, which is all that a dropped link loses.

@@ -5,20 +5,22 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use kumo_log::{LogId, Run};
 use kumo_order::Graph;
-use kumo_sync::replication::LocalLogs;
 
-use crate::context::storage::ChainStorage;
+use super::LocalLogs;
 
-pub(crate) struct StoredLogs<'a> {
+/// The logs of a graph, without the own entries that are not durable yet.
+pub struct StoredLogs<'a> {
+    /// The graph.
     pub graph: &'a mut Graph,
     /// Limits this process's own logs, whose entries are sent only once they are durable.
     durable_lengths: &'a BTreeMap<LogId, u64>,
 }
 
 impl<'a> StoredLogs<'a> {
-    pub fn new(storage: &'a mut ChainStorage, durable_lengths: &'a BTreeMap<LogId, u64>) -> Self {
+    /// `durable_lengths` has the durable length of each log of this process.
+    pub fn new(graph: &'a mut Graph, durable_lengths: &'a BTreeMap<LogId, u64>) -> Self {
         Self {
-            graph: storage.graph_mut(),
+            graph,
             durable_lengths,
         }
     }

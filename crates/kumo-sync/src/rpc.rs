@@ -3,16 +3,73 @@
 use bytes::Bytes;
 use kumo_chain::ConfirmerProof;
 use kumo_log::{DatabaseId, Domain, Hash, Keypair, PublicKey, Signature, codec};
-use kumo_sync::{
-    replication::{Message, Topic, TopicMessage},
-    topology::Lane,
-};
 use serde::{Deserialize, Serialize};
 
-use crate::context::calls::{Destination, Hop, Method, OutgoingCall};
+use crate::{
+    replication::{Message, Topic, TopicMessage},
+    topology::{Lane, LinkId},
+};
 
 /// A larger response takes the bulk lane.
 const MAX_CONTROL_RESPONSE_BYTES: usize = 1024;
+
+/// Identifies the type of a request. A member fails a method that it does not know, so a later release can add one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Method(pub u16);
+
+/// `docs/formats/replication.md` describes each method.
+#[expect(missing_docs)]
+impl Method {
+    pub const PING: Self = Self(0);
+    pub const APPLICATION_QUERY: Self = Self(1);
+    pub const BRANCH_COMPARISON: Self = Self(2);
+    pub const ENTRY_HOLDERS: Self = Self(3);
+    pub const MISSING_LOGS: Self = Self(4);
+    pub const REVOCATION: Self = Self(5);
+    pub const ATTESTATION: Self = Self(20);
+    pub const OUTCOMES: Self = Self(6);
+    pub const REQUEST_TAGS: Self = Self(16);
+    pub const LEGACY_ROWS: Self = Self(7);
+    pub const OLD_MEMBERS: Self = Self(8);
+    pub const QUORUM_REPORT: Self = Self(9);
+    pub const TRUST_DISK: Self = Self(10);
+    pub const QUORUM_ROUTE: Self = Self(11);
+    pub const RETIRED_LOGS: Self = Self(24);
+}
+
+/// Who is to answer a request.
+#[derive(Clone, Debug)]
+pub enum Destination {
+    /// This node if it is a confirmer, and otherwise the first one on its route.
+    NearestConfirmer,
+    /// The member with this key. Unless it is a linked peer, it or the sender must be a confirmer. Each copy of a
+    /// cloned member answers.
+    Member(PublicKey),
+    /// The first confirmer behind a link.
+    ConfirmerBehind(LinkId),
+}
+
+/// An encoded request.
+#[derive(Clone, Debug)]
+pub struct OutgoingCall {
+    /// Who is to answer.
+    pub destination: Destination,
+    /// The type of `body`.
+    pub method: Method,
+    /// The encoded request.
+    pub body: Bytes,
+    /// The newest epoch whose confirmers the sender has verified. The router sets it.
+    pub verified_epoch: u64,
+}
+
+/// A link that a request has crossed, as its receiver saw it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hop {
+    /// The key of the link's peer.
+    pub key: PublicKey,
+    /// The receiver's id of the link.
+    pub link_id: u64,
+}
 
 /// The messages of [`Topic::RPC`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,18 +125,24 @@ impl TopicMessage for RpcMessage {
 /// A request, as its sender signed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedRequest {
-    pub(super) content: RequestContent,
+    /// What `signature` covers.
+    pub content: RequestContent,
     signature: Signature,
 }
 
+/// The signed fields of a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct RequestContent {
+pub struct RequestContent {
     nonce: [u8; 16],
+    /// The member that asks.
     pub sender: PublicKey,
     /// `None` for the first confirmer that the request reaches.
     pub receiver: Option<PublicKey>,
+    /// The type of `body`.
     pub method: Method,
+    /// The encoded request.
     pub body: Bytes,
+    /// See [`OutgoingCall::verified_epoch`].
     pub verified_epoch: u64,
 }
 
@@ -126,7 +189,8 @@ impl SignedRequest {
         self.content.compute_hash()
     }
 
-    pub(super) fn verify(&self, database: &DatabaseId) -> bool {
+    /// Whether its sender signed it for `database`.
+    pub fn verify(&self, database: &DatabaseId) -> bool {
         (self.content.sender).verify(
             Domain::Request,
             database,
@@ -145,16 +209,12 @@ pub struct SignedResponse {
     pub body: Bytes,
     signature: Signature,
     /// They lead from the sender's verified epoch to the signer's.
-    pub(super) proofs: Vec<ConfirmerProof>,
+    pub proofs: Vec<ConfirmerProof>,
 }
 
 impl SignedResponse {
-    pub(crate) fn sign(
-        keypair: &Keypair,
-        database: &DatabaseId,
-        request_hash: Hash,
-        body: Bytes,
-    ) -> Self {
+    /// Signs `body` as the response to the request with `request_hash`.
+    pub fn sign(keypair: &Keypair, database: &DatabaseId, request_hash: Hash, body: Bytes) -> Self {
         let signature = keypair.sign(
             Domain::Response,
             database,
@@ -168,7 +228,8 @@ impl SignedResponse {
         }
     }
 
-    pub(super) fn verify(&self, database: &DatabaseId, request_hash: Hash) -> bool {
+    /// Whether `signer` signed it for the request with `request_hash`.
+    pub fn verify(&self, database: &DatabaseId, request_hash: Hash) -> bool {
         let message = [&request_hash.0[..], &self.body].concat();
         (self.signer).verify(Domain::Response, database, &message, &self.signature)
     }

@@ -8,9 +8,10 @@ use std::{
     time::Duration,
 };
 
+use super::LogRange;
+use crate::topology::LinkId;
 use bytes::Bytes;
 use kumo_log::{LogId, PublicKey, Run, batch::RunInfo};
-use kumo_sync::{replication::LogRange, topology::LinkId};
 
 /// The entries between admission and a camp's link from which batches wait. Fewer would leave a satellite
 /// downlink idle while the next batch is confirmed.
@@ -37,7 +38,7 @@ const MAX_USAGE: u32 = 4 * MIN_HEAVY_USAGE as u32;
 
 /// The admitted entries that the fleet has yet to consume.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Load {
+pub struct Load {
     /// The unconfirmed entries. All confirmers have about the same count.
     pub held_count: u64,
     /// The confirmed entries that the median subscriber has not been sent, if most have slow links.
@@ -61,14 +62,19 @@ impl Load {
 
 /// A bulk message that waits.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Deferred {
+pub enum Deferred {
+    /// A batch that is kept in memory.
     Batch {
+        /// Its encoding.
         bytes: Bytes,
+        /// Whether its signatures have been verified.
         is_verified: bool,
     },
     /// It must not overtake the batches that it follows.
     WantCompleted {
+        /// The sequence number of the message.
         sequence: u64,
+        /// Its ranges.
         ranges: Vec<LogRange>,
     },
 }
@@ -98,8 +104,9 @@ struct LinkQueue {
     logs: BTreeSet<LogId>,
 }
 
+/// The messages that wait on each link, and each writer's recent usage.
 #[derive(Debug, Default)]
-pub(crate) struct AdmissionQueue {
+pub struct AdmissionQueue {
     links: BTreeMap<LinkId, LinkQueue>,
     byte_count: usize,
     admitted_at: Duration,
@@ -183,6 +190,7 @@ impl AdmissionQueue {
         }
     }
 
+    /// Whether a message of `link` waits.
     pub fn has_link(&self, link: LinkId) -> bool {
         self.links.contains_key(&link)
     }

@@ -9,7 +9,7 @@ use kumo_log::{Head, LogId};
 use serde::{Deserialize, Serialize};
 
 /// Fewer outstanding entries are ordinary traffic, and start no transfer.
-pub(super) const MIN_MERGE_ENTRIES: u64 = 256;
+pub const MIN_MERGE_ENTRIES: u64 = 256;
 /// The rate of a transfer is its mean over this long.
 const RATE_WINDOW: Duration = Duration::from_secs(20);
 /// The most logs of one upload that are measured.
@@ -63,13 +63,14 @@ impl MergeProgress {
 
 /// Derives a [`Transfer`] from samples of a growing position.
 #[derive(Default)]
-pub(super) struct TransferMeter {
+pub struct TransferMeter {
     /// The unit and the first position of the current transfer.
     start: Option<(TransferUnit, u64)>,
     samples: VecDeque<(Duration, u64)>,
 }
 
 impl TransferMeter {
+    /// Records the present counts, and returns the transfer while it lasts.
     pub fn record_sample(
         &mut self,
         now: Duration,
@@ -109,7 +110,7 @@ impl TransferMeter {
 
 /// Measures an upload of several logs.
 #[derive(Default)]
-pub(super) struct UploadMeter {
+pub struct UploadMeter {
     /// The delivered and the final length of each unfinished log, at the last sample.
     logs: BTreeMap<LogId, (u64, u64)>,
     delivered_count: u64,

@@ -24,20 +24,23 @@ const MAX_REMOVED_UPLOAD_BYTES: usize = 16 << 20;
 
 /// A quota that a writer has exhausted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum QuotaError {
+pub enum QuotaError {
+    /// Its staged entries have too many bytes.
     #[error(
         "the writer's quota of {MAX_STAGED_BYTES_PER_WRITER} staged bytes is full until their dependencies arrive"
     )]
     StagedBytes,
+    /// It has too many unconfirmed logs.
     #[error("the writer's quota of unconfirmed logs is full until the earlier ones are confirmed")]
     UnconfirmedLogs,
+    /// It has recently opened too many logs.
     #[error("the writer's quota of {NEW_LOG_BURST} new logs is used up, and grows by one a minute")]
     NewLogs,
 }
 
 /// Which runs of a batch to verify.
 #[derive(Debug, Default)]
-pub(crate) struct Selection {
+pub struct Selection {
     /// For each run, whether it extends or contradicts a log, and is within quota.
     pub flags: Vec<bool>,
     /// The end of one run of each writer that is over a quota.
@@ -46,7 +49,7 @@ pub(crate) struct Selection {
 
 /// What each key has used since the process started.
 #[derive(Debug, Default)]
-pub(crate) struct Quotas {
+pub struct Quotas {
     removed_upload_bytes: BTreeMap<PublicKey, usize>,
     /// When each writer has its whole burst of new logs again.
     refilled_at: BTreeMap<PublicKey, Duration>,
@@ -58,7 +61,7 @@ pub(crate) struct Quotas {
 /// [`MAX_LINKED_LOGS_PER_WRITER`] allows.
 ///
 /// A batch lists logs by id. In that order, a quota would fill with logs that wait for refused ones.
-pub(crate) fn find_linked_logs(graph: &Graph, runs: &[Run]) -> BTreeSet<LogId> {
+pub fn find_linked_logs(graph: &Graph, runs: &[Run]) -> BTreeSet<LogId> {
     let mut writers = BTreeMap::new();
     let mut dependents = BTreeMap::<LogId, Vec<LogId>>::new();
     let mut queue = VecDeque::new();
@@ -229,6 +232,7 @@ impl Quotas {
         }
     }
 
+    /// Keeps the refusals of `selection` for [`Self::describe_problems`].
     pub fn record_refusals(&mut self, selection: &Selection) {
         self.refusals.extend(&selection.refusals);
     }

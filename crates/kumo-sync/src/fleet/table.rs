@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kumo_clock::Time;
 use kumo_log::{Head, PublicKey, codec};
 use kumo_store::{RecordChange, Storage};
 use serde::{Deserialize, Serialize};
@@ -13,19 +14,26 @@ use super::{
     message::{ClockReading, Contact, MAX_BACKLOG_LOGS, MemberProfile, MemberReport},
     progress::MergeProgress,
 };
-use crate::{Time, context::records::RecordKind};
 
+/// The key of the stored clock.
+const CLOCK_RECORD_KEY: u8 = b't';
+/// The first byte of each stored member's key.
+const MEMBER_RECORD_PREFIX: u8 = b'u';
 const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 /// The first byte of a stored [`MemberRecord`]. Up to release 0.2.0, a record starts with 0 or 1.
 const RECORD_VERSION: u8 = 2;
 
+/// What a node knows about one member.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct MemberRecord {
+pub struct MemberRecord {
+    /// Its site and program.
     pub profile: MemberProfile,
+    /// Whether it is in contact.
     pub is_connected: bool,
     contact_ms: Option<i64>,
     /// Whether an estimated downtime lies between `contact_ms` and the present.
     is_estimate: bool,
+    /// The reported ends of its unconfirmed logs.
     pub backlog: Vec<Head>,
     /// Whether `contact_ms` precedes this process, whose downtime is not measured yet.
     #[serde(skip)]
@@ -95,7 +103,7 @@ impl MemberRecord {
 }
 
 /// Adds `head` to `backlog`, or raises the length of its log there.
-pub(super) fn merge_head(backlog: &mut Vec<Head>, head: Head) {
+pub fn merge_head(backlog: &mut Vec<Head>, head: Head) {
     match backlog.iter().position(|known| known.log == head.log) {
         Some(index) => backlog[index].length = head.length.max(backlog[index].length),
         None if backlog.len() < MAX_BACKLOG_LOGS => backlog.push(head),
@@ -113,8 +121,9 @@ struct ClockRecord {
     peer_origins: ClockOrigins,
 }
 
+/// The records and the merges of all members.
 #[derive(Default)]
-pub(super) struct MemberTable {
+pub struct MemberTable {
     records: BTreeMap<PublicKey, MemberRecord>,
     /// The merges of connected members.
     merges: BTreeMap<PublicKey, MergeProgress>,
@@ -130,9 +139,12 @@ pub(super) struct MemberTable {
 }
 
 impl MemberTable {
+    /// Reads the table that an earlier process saved, or returns an empty one.
     pub fn read(storage: &Storage, time: Time) -> Self {
         let mut table = Self::default();
-        let Some(clock) = RecordKind::FleetClock.read::<ClockRecord>(storage, &[]) else {
+        let clock = storage.get_record(&[CLOCK_RECORD_KEY]);
+        let Some(Ok(clock)) = clock.map(|bytes| codec::decode::<ClockRecord>("fleet clock", bytes))
+        else {
             return table;
         };
         let downtime_ms = time
@@ -141,7 +153,7 @@ impl MemberTable {
             .max(0);
         table.origin_ms = clock.time_ms.saturating_add(downtime_ms) - table.get_time_ms(time);
         table.restored_origins = clock.peer_origins;
-        for (key, bytes) in storage.iter_records(&RecordKind::FleetMember.build_key(&[])) {
+        for (key, bytes) in storage.iter_records(&[MEMBER_RECORD_PREFIX]) {
             let (Ok(key), Some(mut record)) = (
                 key[1..].try_into().map(PublicKey),
                 MemberRecord::decode(bytes),
@@ -177,10 +189,12 @@ impl MemberTable {
             wall_clock_ms: time.wall_clock_ms,
             peer_origins: self.peer_origins.clone(),
         };
-        let clock_key = RecordKind::FleetClock.build_key(&[]);
-        let mut changes = vec![RecordChange::put(&clock_key, codec::encode(&clock))];
+        let mut changes = vec![RecordChange::put(
+            &[CLOCK_RECORD_KEY],
+            codec::encode(&clock),
+        )];
         changes.extend(self.unsaved_keys.iter().map(|key| {
-            let record_key = RecordKind::FleetMember.build_key(&key.0);
+            let record_key = [&[MEMBER_RECORD_PREFIX], &key.0[..]].concat();
             match self.records.get(key) {
                 Some(record) => {
                     RecordChange::put(&record_key, codec::encode(&(RECORD_VERSION, record)))
@@ -194,6 +208,7 @@ impl MemberTable {
         Ok(())
     }
 
+    /// Converts `time` to the table's clock.
     pub fn get_time_ms(&self, time: Time) -> i64 {
         self.origin_ms
             .saturating_add(time.monotonic.as_millis() as i64)
@@ -204,18 +219,22 @@ impl MemberTable {
         self.change_count
     }
 
+    /// Each member's record.
     pub fn records(&self) -> &BTreeMap<PublicKey, MemberRecord> {
         &self.records
     }
 
+    /// The merges of connected members.
     pub fn merges(&self) -> &BTreeMap<PublicKey, MergeProgress> {
         &self.merges
     }
 
+    /// The reported ends of the unconfirmed logs of `key`.
     pub fn get_backlog(&self, key: &PublicKey) -> &[Head] {
         self.records.get(key).map_or(&[], |record| &record.backlog)
     }
 
+    /// Changes the record of `key`, which is created if there is none.
     pub fn update_record(&mut self, key: PublicKey, update: impl FnOnce(&mut MemberRecord)) {
         let record = self.records.entry(key).or_default();
         let previous = record.clone();
@@ -226,6 +245,7 @@ impl MemberTable {
         }
     }
 
+    /// Replaces the merge of `key`.
     pub fn set_merge(&mut self, key: PublicKey, merge: MergeProgress) {
         let previous = match merge.is_active() {
             true => self.merges.insert(key, merge),
@@ -253,6 +273,7 @@ impl MemberTable {
         self.change_count += 1;
     }
 
+    /// Adds what is new in a peer's `report`.
     pub fn apply_report(&mut self, time: Time, report: MemberReport) {
         let now_ms = self.get_time_ms(time);
         if let (Contact::Connected, Some(merge)) = (report.contact, report.merge) {

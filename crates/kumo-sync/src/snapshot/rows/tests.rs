@@ -1,7 +1,6 @@
 use std::time::Duration;
 
 use kumo_log::Hash;
-use kumo_sync::{snapshot::MAX_ROW_STREAM_COUNT, topology::LinkId};
 
 use super::{
     fixture::{LINK, Rows, Transfer, generate_rows},
@@ -9,6 +8,7 @@ use super::{
     sender::MAX_JOB_COUNT,
     *,
 };
+use crate::{snapshot::MAX_ROW_STREAM_COUNT, topology::LinkId};
 
 const SLOW_LINK: IdleLink = IdleLink {
     round_trip: Duration::from_millis(600),

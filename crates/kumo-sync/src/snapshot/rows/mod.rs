@@ -15,12 +15,11 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
-use kumo_sync::snapshot::RowPiece;
-
-pub(super) use self::{
+pub use self::{
     receiver::{DecodingJob, RowReceiver},
     sender::{EncodingJob, IdleLink, RowSender},
 };
+use super::RowPiece;
 
 /// A sender encodes no further piece while this many bytes are not known to be decoded.
 const WINDOW_BYTES: u64 = 1 << 20;

@@ -1,5 +1,6 @@
 //! Decodes pieces, and assembles their rows into verified chunks.
 
+use crate::snapshot::{RowPiece, RowRange};
 use bytes::Bytes;
 use kumo_compress::{MAX_PIECE_BYTES, RowDecoder, RowList};
 use kumo_log::{DecodeError, Hash, codec::check_limit};
@@ -7,7 +8,6 @@ use kumo_store::{
     StoreError,
     snapshot::{RowChunker, RowCursor, SnapshotStore},
 };
-use kumo_sync::snapshot::{RowPiece, RowRange};
 
 /// The receiver's state. It outlasts a stream, so that the next one continues within a chunk. Its methods
 /// read files and take long, so they run in jobs.

@@ -11,9 +11,9 @@ use kumo_log::{
     DatabaseId, LogId, MAX_RUN_BYTES, Run,
     batch::{Batch, split_runs},
 };
-use kumo_sync::topology::LinkId;
 
-use crate::replication::entry_receiver::BatchError;
+use super::BatchError;
+use crate::topology::LinkId;
 
 /// The most streams that a node decodes at once. Further senders fall back to plain batches.
 const MAX_STREAMS: usize = 8;
@@ -25,13 +25,14 @@ const MAX_CODED_BATCH_BYTES: usize = 2 * MAX_RUN_BYTES;
 const MAX_UNSIGNED_BYTES: usize = 4 << 20;
 
 /// The model of one stream, and the entries that wait for their signatures.
-pub(crate) struct StreamDecoder {
+pub struct StreamDecoder {
     database: DatabaseId,
     decoder: EntryDecoder,
     unsigned_runs: BTreeMap<LogId, Run>,
 }
 
 impl StreamDecoder {
+    /// Starts a stream of entries of `database`.
     pub fn new(database: DatabaseId) -> Self {
         Self {
             database,
@@ -78,7 +79,7 @@ impl StreamDecoder {
 
 /// The open streams, by link.
 #[derive(Default)]
-pub(crate) struct CodedIntake {
+pub struct CodedIntake {
     streams: BTreeMap<LinkId, Stream>,
 }
 
@@ -90,6 +91,7 @@ struct Stream {
 }
 
 impl CodedIntake {
+    /// Closes the stream of `link`.
     pub fn remove_link(&mut self, link: LinkId) {
         self.streams.remove(&link);
     }

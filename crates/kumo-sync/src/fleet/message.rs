@@ -1,27 +1,29 @@
 //! What members tell each other for the fleet page.
 
 use kumo_log::{Head, PublicKey};
-use kumo_sync::{
-    replication::{Access, Message, Peers, Topic, TopicMessage},
-    topology::LinkId,
-};
 use serde::{Deserialize, Serialize};
 
 use super::progress::MergeProgress;
+use crate::{
+    replication::{Access, Message, Peers, Topic, TopicMessage},
+    topology::LinkId,
+};
 
 /// The most logs that are reported or kept for one member.
-pub(super) const MAX_BACKLOG_LOGS: usize = 64;
+pub const MAX_BACKLOG_LOGS: usize = 64;
 /// The longest site or version.
 const MAX_TEXT_BYTES: usize = 128;
 
+/// The messages of [`Topic::FLEET`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum FleetMessage {
+pub enum FleetMessage {
     /// Changes since the previous reports on the link.
     Members(Vec<MemberReport>),
     /// The sender has discarded reports, because it did not know their members yet.
     ResendRequest,
     /// Precedes a confirmer's reports to another.
     Clock(ClockReading),
+    /// How far the receiver and its site are.
     Progress(ProgressReport),
 }
 
@@ -75,33 +77,44 @@ impl MemberProfile {
     }
 
     /// Orders what is known about the member's release. An upgrade cannot be undone, so a greater rank is newer.
-    pub(super) fn get_rank(&self) -> (bool, bool) {
+    pub fn get_rank(&self) -> (bool, bool) {
         (self.rules_version.is_some(), self.needs_upgrade)
     }
 }
 
+/// A member's contact with the sender of a report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Contact {
+pub enum Contact {
     /// The sender only knows of the member's entries.
     Unknown,
     /// It lasts until another report, or until the link fails.
     Connected,
-    /// With `is_estimate`, `age_ms` includes a downtime that only a wall clock has measured.
-    Lost { age_ms: u64, is_estimate: bool },
+    /// It has ended.
+    Lost {
+        /// The time since it ended.
+        age_ms: u64,
+        /// Whether `age_ms` includes a downtime that only a wall clock has measured.
+        is_estimate: bool,
+    },
 }
 
 /// `None` leaves the receiver's value unchanged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct MemberReport {
+pub struct MemberReport {
+    /// The member.
     pub key: PublicKey,
+    /// Its last contact.
     pub contact: Contact,
+    /// Its site and program.
     pub profile: Option<MemberProfile>,
     /// The ends of the member's logs that the receiver may lack.
     pub backlog: Option<Vec<Head>>,
+    /// Its merge.
     pub merge: Option<MergeProgress>,
 }
 
 impl MemberReport {
+    /// Whether its texts and its backlog are short enough to be stored.
     pub fn is_within_limits(&self) -> bool {
         let texts = self
             .profile
@@ -114,15 +127,18 @@ impl MemberReport {
 
 /// The monotonic clock of one process.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct ClockReading {
+pub struct ClockReading {
+    /// Identifies the process.
     pub process_nonce: u64,
+    /// Its monotonic time.
     pub monotonic_ms: i64,
 }
 
 /// For a peer that lags, or whose site merges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ProgressReport {
+pub struct ProgressReport {
     /// The confirmed length that the receiver is to reach.
     pub confirmed_length: u64,
+    /// The merge of the receiver's site.
     pub merge: MergeProgress,
 }

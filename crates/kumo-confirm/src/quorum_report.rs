@@ -1,17 +1,18 @@
 //! Explains why the confirmers confirm nothing, with their names and the remedy.
 
+use crate::{DiskState, ProcessState, QuorumError, WaitReason};
 use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
-use kumo_confirm::{DiskState, ProcessState, QuorumError, WaitReason};
 use serde::{Deserialize, Serialize};
 
 /// Why a node that has received a conflicting certificate does not vote, and the remedy.
-pub(crate) const CONFLICT_PROBLEM: &str = "two certificates conflict: a majority of confirmers lost durable \
+pub const CONFLICT_PROBLEM: &str = "two certificates conflict: a majority of confirmers lost durable \
     state; run `kumo recover choose-chain` on a hub of the chain to keep, and `kumo recover follow` on each \
     node of the other";
 
 /// What a confirmer without a quorum knows about all confirmers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct QuorumReport {
+pub struct QuorumReport {
+    /// Why the reporting confirmer waits.
     pub reason: WaitReason,
     /// Each confirmer's name, and its process if it is reachable.
     pub hubs: Vec<(String, Option<ProcessState>)>,

@@ -8,14 +8,14 @@ use kumo_store::{
     MemoryFileSystem, StoreError,
     snapshot::{RowChunker, SnapshotStore},
 };
-use kumo_sync::{
-    snapshot::{RowRequest, SharedSnapshot, SnapshotMessage},
-    topology::LinkId,
-};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::{
+    snapshot::{RowRequest, SharedSnapshot, SnapshotMessage},
+    topology::LinkId,
+};
 
 pub const LINK: LinkId = LinkId(0);
 

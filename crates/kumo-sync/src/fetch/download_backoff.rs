@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use super::Backoff;
 use kumo_store::StoreError;
-use kumo_sync::fetch::Backoff;
 
 /// The size of the first probe. It doubles whenever a download fails although the probe succeeded.
 const MIN_PROBE_BYTES: usize = 1 << 20;
@@ -12,8 +12,9 @@ const PROBE_DELAY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from
 /// The largest probe then exceeds the largest message.
 const MAX_DOUBLING_COUNT: u32 = 5;
 
+/// Whether downloads run, and when the disk is probed next.
 #[derive(Debug, Default)]
-pub(crate) struct DownloadBackoff {
+pub struct DownloadBackoff {
     state: State,
 }
 
@@ -51,6 +52,7 @@ impl DownloadBackoff {
         }
     }
 
+    /// Whether the disk has refused a write, and no probe has succeeded since.
     pub fn is_paused(&self) -> bool {
         matches!(self.state, State::Paused { .. })
     }
@@ -88,6 +90,7 @@ impl DownloadBackoff {
         *probe_at
     }
 
+    /// Describes the pause, if there is one.
     pub fn describe_problem(&self) -> Option<String> {
         let State::Paused {
             cause,
