@@ -83,12 +83,26 @@ impl SavedOperations {
     }
 
     /// Saves all of `lines` at `client` in large batches, and waits until they are confirmed there.
-    /// Returns their number. A reversal needs its target's id, so it moves to the next request.
+    /// Returns their number.
     pub async fn write_confirmed(
         &self,
         client: &NodeClient,
-        mut lines: OperationLines,
+        lines: OperationLines,
     ) -> anyhow::Result<u64> {
+        let (operation_count, last_id) = self.write_lines(client, lines).await?;
+        if let Some(id) = last_id {
+            client.wait_for_confirmation(&id.to_string()).await?;
+        }
+        Ok(operation_count)
+    }
+
+    /// Saves all of `lines` at `client` in large batches. Returns their number and the last id. A reversal needs its
+    /// target's id, so it moves to the next request.
+    pub async fn write_lines(
+        &self,
+        client: &NodeClient,
+        mut lines: OperationLines,
+    ) -> anyhow::Result<(u64, Option<EntryId>)> {
         let (sender, mut batches) = tokio::sync::mpsc::channel(1);
         let reader = tokio::task::spawn_blocking(move || {
             while let Some(batch) = read_batch(&mut lines, MAX_PAGE_SIZE)?
@@ -119,10 +133,7 @@ impl SavedOperations {
                 .or(previous_id);
         }
         reader.await??;
-        if let Some(id) = last_id {
-            client.wait_for_confirmation(&id.to_string()).await?;
-        }
-        Ok(operation_count)
+        Ok((operation_count, last_id))
     }
 
     /// Returns a record that later writes do not change.

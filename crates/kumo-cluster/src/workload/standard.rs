@@ -244,7 +244,8 @@ impl StandardWorkload {
             .take(self.count_device_operations(device_index))
     }
 
-    fn generate_device_stream(&self, device_index: usize) -> Lines {
+    /// Returns an unbounded stream that starts with the earlier operations of the device with `device_index`.
+    pub fn generate_device_stream(&self, device_index: usize) -> Lines {
         // The fleet as a whole tries each contested key about once.
         let key_count = 2 * self.catalog.scarce_lots.len();
         let fleet_fraction = key_count as f64 / self.missed_operation_count.max(1) as f64;

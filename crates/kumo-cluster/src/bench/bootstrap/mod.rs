@@ -1,7 +1,9 @@
 //! `kumo bench bootstrap`: how long an empty or restarted device takes to serve the whole view.
 
+mod history;
 mod process_starts;
 mod report;
+mod truck;
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -15,10 +17,12 @@ use rustix::thread::CpuSet;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
-use report::{BootstrapReport, JoinReport, RunReport};
+use report::{BootstrapReport, JoinReport, RunReport, TruckReport};
 
+use super::merge::SimulatedClocks;
 use super::probe::{ProbeConfig, ProbeKind, Probes};
 use super::statistics::Samples;
+use super::threads::read_private_bytes;
 use super::{run_on_new_cluster, wait_until_quiet};
 use crate::client::Status;
 use crate::emulator::LinkArgs;
@@ -26,13 +30,11 @@ use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, compare_digests, verify_cluster};
-use crate::workload::{
-    DataKind, OperationLines, StandardWorkload, Workload, WorkloadArgs, is_relative_reversal,
-};
+use crate::workload::{DataKind, OperationLines, StandardWorkload, WorkloadArgs};
 
 const WRITE_RATE: u32 = 28;
-/// The history alternates between process starts and this many operations.
-const OPERATIONS_PER_STEP: usize = 1_000_000;
+/// The fleet's operations in four days, which set the pace at which the lots of field data change.
+const FOUR_DAY_OPERATIONS: usize = 9_360_000;
 /// How long confirmation latency is measured before the devices join, for comparison.
 const WARMUP_DURATION: Duration = Duration::from_secs(3);
 
@@ -48,6 +50,9 @@ pub struct BootstrapArgs {
     /// Adds the log of one process start for this many operations. The default is four starts per tablet and day.
     #[arg(long, default_value = "500")]
     operations_per_start: NonZeroUsize,
+    /// Adds a truck of one device, which is away until each run, and then merges this many operations.
+    #[arg(long, default_value_t = 0)]
+    backlog: usize,
     /// The content of the generated operations.
     #[arg(long, value_enum, default_value = "standard")]
     data: DataKind,
@@ -102,6 +107,8 @@ struct Benchmark<'a> {
     saved: SavedOperations,
     residents: Vec<usize>,
     joiners: Vec<usize>,
+    truck: Option<usize>,
+    clocks: SimulatedClocks,
     /// Has the joiners' data, if that is not in the cluster's directory.
     joiner_directory: Option<&'a Path>,
 }
@@ -115,15 +122,24 @@ impl BootstrapArgs {
             "--joiners-per-camp is 0; expected at least 1"
         );
         let camp_size = self.joiners_per_camp.saturating_add(1);
-        let plan = ClusterPlan::new(
+        // The truck is the first device, so that the others still divide evenly among the camps.
+        let truck_count = usize::from(self.backlog > 0);
+        let mut plan = ClusterPlan::new(
             self.confirmers,
             self.camps,
-            self.camps.saturating_mul(camp_size),
+            self.camps
+                .saturating_mul(camp_size)
+                .saturating_add(truck_count),
         )?;
+        plan.trucks = vec![vec![0]; truck_count];
         let later_count = (self.list_shapings().len() - 1).saturating_mul(self.operations_per_run);
-        let operation_count = self.operations.saturating_add(later_count);
+        let operation_count = match self.data {
+            DataKind::Field => FOUR_DAY_OPERATIONS,
+            _ => self.operations.saturating_add(later_count),
+        };
         let workload = StandardWorkload::new(&WorkloadArgs {
             data: self.data,
+            backlog: Some(self.backlog),
             ..WorkloadArgs::without_truck(self.seed, self.camps, operation_count, self.items)
         })?
         .with_shards();
@@ -137,8 +153,12 @@ impl BootstrapArgs {
         let joiner_directory =
             (joiner_directory.transpose()).context("cannot use --joiner-directory")?;
         let report = run_on_new_cluster(config, self.timeout_seconds, async |cluster| {
-            let is_resident = |node: &usize| (node - self.confirmers).is_multiple_of(camp_size);
-            let (residents, joiners): (_, Vec<_>) = cluster.list_devices().partition(is_resident);
+            let is_resident =
+                |node: &usize| (node - self.confirmers - truck_count).is_multiple_of(camp_size);
+            let (residents, joiners): (_, Vec<_>) = cluster
+                .list_devices()
+                .skip(truck_count)
+                .partition(is_resident);
             if let Some(cores) = self.joiner_cores {
                 (joiners.iter()).for_each(|&node| cluster.set_cores(node, cores));
             }
@@ -149,6 +169,8 @@ impl BootstrapArgs {
                 saved: SavedOperations::default(),
                 residents,
                 joiners,
+                truck: (truck_count > 0).then_some(self.confirmers),
+                clocks: SimulatedClocks::new(cluster),
                 joiner_directory: joiner_directory.as_ref().map(TempDir::path),
             };
             benchmark.measure().await
@@ -169,24 +191,33 @@ impl BootstrapArgs {
 impl Benchmark<'_> {
     async fn measure(&self) -> anyhow::Result<BootstrapReport> {
         self.write_initial_stock().await?;
-        let open_stream =
-            |index| -> OperationLines { Box::new(self.workload.generate_device(index).map(Ok)) };
-        let streams = (0..self.residents.len()).map(open_stream);
-        let streams: Vec<_> = streams.map(|lines| Arc::new(Mutex::new(lines))).collect();
+        let open_stream = |index| {
+            let lines: OperationLines =
+                Box::new(self.workload.generate_device_stream(index).map(Ok));
+            Arc::new(Mutex::new(lines))
+        };
+        let streams = Vec::from_iter((0..self.residents.len()).map(open_stream));
+        let truck_stream = open_stream(self.residents.len());
         let (mut runs, mut operation_count) = (Vec::new(), self.args.operations);
         let mut start_count = 0;
         for is_shaped in self.args.list_shapings() {
             self.wipe_nodes(&self.joiners)?;
-            while operation_count > 0 {
-                let step_length = operation_count.min(OPERATIONS_PER_STEP);
-                let new_start_count = step_length / self.args.operations_per_start;
-                self.import_process_starts(new_start_count).await?;
-                self.write_history(&streams, step_length).await?;
-                (operation_count, start_count) =
-                    (operation_count - step_length, start_count + new_start_count);
-            }
+            let backlog = match self.truck {
+                Some(truck) => Some((truck, self.write_backlog(truck, &truck_stream).await?)),
+                None => None,
+            };
+            start_count = self
+                .write_history(&streams, operation_count, start_count)
+                .await?;
             wait_until_quiet(&self.cluster).await?;
-            runs.push(self.measure_run(start_count, is_shaped).await?);
+            self.cluster.get_emulator().set_shaping(is_shaped);
+            let truck = match backlog {
+                Some((truck, last_id)) => Some(self.measure_merge(truck, last_id).await?),
+                None => None,
+            };
+            let run = self.measure_run(start_count, is_shaped, truck).await?;
+            print_step(serde_json::to_string(&run)?);
+            runs.push(run);
             operation_count = self.args.operations_per_run;
         }
         print_step("verifying");
@@ -204,10 +235,13 @@ impl Benchmark<'_> {
         &self,
         process_start_count: usize,
         is_shaped: bool,
+        truck: Option<TruckReport>,
     ) -> anyhow::Result<RunReport> {
         let (cluster, resident) = (&self.cluster, self.residents[0]);
         let history_length = cluster.get_client(0).get_digest().await?.length;
-        cluster.get_emulator().set_shaping(is_shaped);
+        let [resident_private_bytes, hub_private_bytes] =
+            [*self.residents.last().unwrap_or(&resident), 0]
+                .map(|node| cluster.get_pid(node).and_then(read_private_bytes));
         let config = ProbeConfig {
             nodes: self.residents.clone(),
             write_rate: WRITE_RATE,
@@ -240,6 +274,8 @@ impl Benchmark<'_> {
         let device_restart_seconds = self.measure_restart(resident, length).await?;
         let hub = cluster.list_hubs().end - 1;
         let hub_restart_seconds = self.measure_restart(hub, length).await?;
+        // The peak memory includes the background work that follows a start.
+        sleep(WARMUP_DURATION).await;
         let restarted = cluster.fetch_statuses([resident, hub]).await?;
         let (resident_disk_bytes, hub_disk_bytes) =
             (self.measure_disk(resident), self.measure_disk(0));
@@ -256,6 +292,9 @@ impl Benchmark<'_> {
             restarted_hub_rss_bytes: restarted[1].peak_rss_bytes,
             wiped_hub_seconds,
             is_shaped,
+            truck,
+            resident_private_bytes,
+            hub_private_bytes,
             camp_join,
             uplink_join,
             confirm_latency_ms_p50: confirmations.get_percentile(50),
@@ -290,47 +329,11 @@ impl Benchmark<'_> {
         Ok(())
     }
 
-    async fn write_initial_stock(&self) -> anyhow::Result<()> {
-        print_step("writing the initial stock");
-        self.cluster.start_hubs().await?;
-        let admin = self.cluster.get_client(0);
-        self.saved
-            .write_confirmed(admin, self.workload.open_setup()?)
-            .await?;
-        let residents = self.residents.iter().copied();
-        self.cluster.start_nodes(residents).await
-    }
-
-    /// Writes the next `operation_count` operations of `streams`, one of which belongs to each
-    /// resident, and waits until the hubs and the residents have confirmed them.
-    async fn write_history(
-        &self,
-        streams: &[Arc<Mutex<OperationLines>>],
-        operation_count: usize,
-    ) -> anyhow::Result<()> {
-        let cluster = &self.cluster;
-        let running_nodes = || cluster.list_hubs().chain(self.residents.iter().copied());
-        let length = cluster.get_client(0).get_digest().await?.length;
-        cluster
-            .wait_for_confirmed_length(running_nodes(), length)
-            .await?;
-        print_step(format_args!("writing {operation_count} operations"));
-        let write = |(stream, &node): (&Arc<Mutex<OperationLines>>, &usize)| {
-            let (client, saved) = (cluster.get_client(node).clone(), self.saved.clone());
-            let stream = stream.clone();
-            // A leading reversal refers to the previous step, whose ids are no longer known.
-            let lines = std::iter::from_fn(move || stream.lock().next())
-                .skip_while(|line| line.as_deref().is_ok_and(is_relative_reversal));
-            let lines = Box::new(lines.take(operation_count.div_ceil(streams.len())));
-            async move { saved.write_confirmed(&client, lines).await }
-        };
-        let writers = streams.iter().zip(&self.residents);
-        let counts = map_concurrently(writers, usize::MAX, write).await?;
-        let length = length + counts.iter().sum::<u64>();
-        cluster
-            .wait_for_confirmed_length(running_nodes(), length)
-            .await?;
-        Ok(())
+    /// The hubs and the residents.
+    fn iter_fleet(&self) -> impl Iterator<Item = usize> {
+        self.cluster
+            .list_hubs()
+            .chain(self.residents.iter().copied())
     }
 
     async fn measure_join(&self, nodes: &[usize], length: u64) -> anyhow::Result<JoinReport> {
@@ -381,7 +384,10 @@ impl Benchmark<'_> {
             .get_client(hub)
             .wait_for_status(is_current)
             .await?;
-        Ok([read_seconds, start.elapsed().as_secs_f64()])
+        let vote_seconds = start.elapsed().as_secs_f64();
+        self.clocks.forget_node(self.cluster.get_client(hub));
+        self.clocks.synchronize_nodes(&self.cluster, &[hub]).await?;
+        Ok([read_seconds, vote_seconds])
     }
 
     fn measure_disk(&self, node: usize) -> u64 {

@@ -16,6 +16,8 @@ pub struct RunReport {
     pub process_start_count: usize,
     /// Whether the links were those of `--links`.
     pub is_shaped: bool,
+    /// `None` without `--backlog`.
+    pub truck: Option<TruckReport>,
     /// Empty devices in camps that have a resident device.
     pub camp_join: JoinReport,
     /// Empty devices in a camp that has no other, so that everything crosses its uplink.
@@ -30,11 +32,22 @@ pub struct RunReport {
     pub hub_restart_seconds: f64,
     pub resident_disk_bytes: u64,
     pub hub_disk_bytes: u64,
+    /// The resident anonymous memory of the last camp's resident and of the first hub, before the joins.
+    pub resident_private_bytes: Option<u64>,
+    pub hub_private_bytes: Option<u64>,
     /// The peak memory of the restarted processes.
     pub restarted_device_rss_bytes: u64,
     pub restarted_hub_rss_bytes: u64,
     /// From the start of an empty hub until it serves the view, and until it votes. `None` without a majority of other hubs.
     pub wiped_hub_seconds: Option<[f64; 2]>,
+}
+
+/// From the truck's return until it, the hubs and the residents have confirmed its backlog.
+#[derive(Serialize)]
+pub struct TruckReport {
+    pub seconds: f64,
+    pub upload_bytes: u64,
+    pub download_bytes: u64,
 }
 
 /// Times are from the start of a device's process until it serves the whole confirmed view. The other
@@ -92,6 +105,14 @@ impl fmt::Display for RunReport {
             "{} entries of history{links}",
             self.history_length
         )?;
+        if let Some(truck) = &self.truck {
+            let [upload, download] = [truck.upload_bytes, truck.download_bytes].map(to_megabytes);
+            writeln!(
+                formatter,
+                "Truck merge         {:.1} s, {upload:.1} MB up, {download:.1} MB down",
+                truck.seconds
+            )?;
+        }
         writeln!(formatter, "Join from the camp  {}", self.camp_join)?;
         writeln!(formatter, "Join from a hub     {}", self.uplink_join)?;
         let (during, before) = (

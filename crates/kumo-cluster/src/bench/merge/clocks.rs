@@ -1,6 +1,7 @@
 //! Lets days pass on the nodes' clocks, so that entries have the timestamps and the clock evidence of the field.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,13 @@ use serde_json::{Value, json};
 use crate::client::NodeClient;
 use crate::launcher::Cluster;
 
+/// The clocks advance this often while the fleet writes.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The simulated seconds of the fleet and of each node. Clones share them.
 #[derive(Clone)]
-pub(super) struct SimulatedClocks {
+pub(crate) struct SimulatedClocks {
     state: Arc<Mutex<State>>,
     /// The releases with the first protocol version can only shift their wall clocks.
     uses_offsets: bool,
@@ -29,7 +32,7 @@ struct State {
 }
 
 impl SimulatedClocks {
-    pub(super) fn new(cluster: &Cluster) -> Self {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
         let version = cluster.get_genesis().parameters.protocol_version;
         Self {
             state: Arc::default(),
@@ -37,12 +40,12 @@ impl SimulatedClocks {
         }
     }
 
-    pub(super) fn get_fleet_seconds(&self) -> f64 {
+    pub(crate) fn get_fleet_seconds(&self) -> f64 {
         self.state.lock().fleet_seconds
     }
 
     /// Advances the node of `client` to at least `total_seconds`, and returns its response.
-    pub(super) async fn advance_node(
+    pub(crate) async fn advance_node(
         &self,
         client: &NodeClient,
         total_seconds: f64,
@@ -74,8 +77,36 @@ impl SimulatedClocks {
             .await?)
     }
 
+    /// Records that the node of `client` has lost its data, and so its advance.
+    pub(crate) fn forget_node(&self, client: &NodeClient) {
+        self.state.lock().node_seconds.remove(client.get_name());
+    }
+
+    /// Runs `write`, and meanwhile advances the clocks of `nodes` by `count_seconds`, the simulated time of its work so far.
+    pub(crate) async fn advance_during<T>(
+        &self,
+        cluster: &Cluster,
+        nodes: &[usize],
+        write: impl Future<Output = anyhow::Result<T>>,
+        count_seconds: impl Fn() -> f64,
+    ) -> anyhow::Result<T> {
+        let (start_seconds, mut write) = (self.get_fleet_seconds(), pin!(write));
+        loop {
+            let result = tokio::time::timeout(CLOCK_INTERVAL, &mut write).await;
+            self.advance_nodes(
+                cluster,
+                nodes.iter().copied(),
+                start_seconds + count_seconds(),
+            )
+            .await?;
+            if let Ok(result) = result {
+                return result;
+            }
+        }
+    }
+
     /// Brings `nodes`, which may have just started, to the fleet's time.
-    pub(super) async fn synchronize_nodes(
+    pub(crate) async fn synchronize_nodes(
         &self,
         cluster: &Cluster,
         nodes: &[usize],
@@ -108,7 +139,7 @@ impl SimulatedClocks {
     }
 
     /// Waits until a hub has verified the advanced clock of the device of `client`.
-    pub(super) async fn wait_for_sample(&self, client: &NodeClient) -> anyhow::Result<ClockState> {
+    pub(crate) async fn wait_for_sample(&self, client: &NodeClient) -> anyhow::Result<ClockState> {
         loop {
             let mut body = self.advance_node(client, 0.0).await?;
             let reading: ClockReading = serde_json::from_value(body["reading"].take())?;
@@ -127,7 +158,7 @@ impl SimulatedClocks {
     }
 
     /// Advances the fleet's time to at least `total_seconds`, and the running ones of `nodes` to that time.
-    pub(super) async fn advance_nodes(
+    pub(crate) async fn advance_nodes(
         &self,
         cluster: &Cluster,
         nodes: impl IntoIterator<Item = usize>,

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
-use clocks::SimulatedClocks;
+pub(super) use clocks::SimulatedClocks;
 use fault::FaultArgs;
 use report::MergeReport;
 use tablet::TabletArgs;

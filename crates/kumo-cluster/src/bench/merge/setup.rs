@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -23,8 +22,6 @@ use crate::workload::{OperationLines, Workload};
 const WAVE_SIZE: usize = 60;
 const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
 
-/// The fleet's clocks advance this often while it writes.
-const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// The age of the initial stock at the fleet's first write. Otherwise every row would have been counted in the same
 /// minutes as the first batches, whose inflows those counts might include.
 const SETUP_AGE_SECONDS: f64 = 3600.0;
@@ -212,8 +209,12 @@ impl Benchmark {
             }
         };
         let write = map_concurrently(shards.into_values(), usize::MAX, write_shard);
+        let count_seconds =
+            || line_count.load(Ordering::Relaxed) as f64 * self.size.compute_interval_seconds();
+        let nodes = Vec::from_iter(self.cluster.list_hubs().chain(self.fleet.iter().copied()));
         let length = self
-            .advance_clocks_during(write, &line_count)
+            .clocks
+            .advance_during(&self.cluster, &nodes, write, count_seconds)
             .await?
             .into_iter()
             .max();
@@ -222,26 +223,5 @@ impl Benchmark {
             .wait_for_confirmed_length(self.cluster.list_hubs(), length.unwrap_or(0))
             .await?;
         Ok(line_count.load(Ordering::Relaxed))
-    }
-
-    /// Runs `write`, and meanwhile advances the fleet's clocks by the time that `line_count` operations take in the field.
-    async fn advance_clocks_during<T>(
-        &self,
-        write: impl Future<Output = anyhow::Result<T>>,
-        line_count: &AtomicU64,
-    ) -> anyhow::Result<T> {
-        let (start_seconds, mut write) = (self.clocks.get_fleet_seconds(), pin!(write));
-        loop {
-            let result = tokio::time::timeout(CLOCK_INTERVAL, &mut write).await;
-            let seconds =
-                line_count.load(Ordering::Relaxed) as f64 * self.size.compute_interval_seconds();
-            let nodes = self.cluster.list_hubs().chain(self.fleet.iter().copied());
-            self.clocks
-                .advance_nodes(&self.cluster, nodes, start_seconds + seconds)
-                .await?;
-            if let Ok(result) = result {
-                return result;
-            }
-        }
     }
 }
