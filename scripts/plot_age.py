@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Plots the output of `kumo bench bootstrap --runs N --json` against the length of the history. Needs matplotlib.
+"""Plots the output of `kumo bench bootstrap --runs N --backlog N --json` against the length of the history.
 
-Usage: scripts/plot_age.py age.svg age.json
+Needs matplotlib. Usage: scripts/plot_age.py age.svg age.json
 """
 
 import argparse
@@ -14,33 +14,42 @@ import matplotlib.pyplot as plt
 # Each panel has a title, a divisor, and the path of each curve's value in a run.
 PANELS = [
     (
-        "Device, MB",
+        "A device's disk, MB",
         1e6,
-        {"Disk": "resident_disk_bytes", "Join download": "uplink_join.bytes_received"},
+        {"Resident": "resident_disk_bytes", "New": "uplink_join.disk_bytes"},
     ),
-    ("Hub's disk, MB", 1e6, {"Disk": "hub_disk_bytes"}),
+    ("A hub's disk, GB", 1e9, {"History and index": "hub_disk_bytes"}),
     (
-        "Memory after a restart, MiB",
+        "Peak RSS of a restart, MiB",
         2**20,
         {"Device": "restarted_device_rss_bytes", "Hub": "restarted_hub_rss_bytes"},
     ),
+    ("Restart, s", 1, {"Device": "device_restart_seconds", "Hub": "hub_restart_seconds"}),
+    ("Download, MB", 1e6, {"Join": "uplink_join.bytes_received", "Merge": "truck.download_bytes"}),
     (
-        "Device, seconds",
+        "Join and merge, s",
         1,
-        {"Join": "uplink_join.seconds_max", "Restart": "device_restart_seconds"},
+        {
+            "Join": "uplink_join.seconds_max",
+            "Merge": "truck.seconds",
+            "Join from the camp": "camp_join.seconds_max",
+        },
     ),
 ]
+DEFAULT_PERIOD_ENTRIES = 2**24
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("output", help="the image file; its extension selects the format")
     parser.add_argument("input", type=argparse.FileType())
+    parser.add_argument("--period-entries", type=int, default=DEFAULT_PERIOD_ENTRIES)
     arguments = parser.parse_args()
     runs = json.load(arguments.input)["runs"]
     lengths = [run["history_length"] / 1e6 for run in runs]
-    figure = plt.figure(figsize=(8, 5), layout="constrained")
-    panels = figure.subplots(2, 2, sharex=True, squeeze=False).flat
+    plt.rcParams["svg.fonttype"] = "none"
+    figure = plt.figure(figsize=(8, 7.5), layout="constrained")
+    panels = figure.subplots(3, 2, sharex=True, squeeze=False).flat
     for axes, (title, divisor, curves) in zip(panels, PANELS, strict=True):
         for label, path in curves.items():
             axes.plot(
@@ -51,9 +60,11 @@ def main() -> None:
             )
         axes.set_title(title, loc="left")
         axes.set_ylim(bottom=0)
-        axes.grid(alpha=0.3)
+        axes.grid(axis="y", alpha=0.3)
+        for length in range(0, runs[-1]["history_length"], arguments.period_entries):
+            axes.axvline(length / 1e6, color="gray", linestyle=":", linewidth=1)
         axes.legend(frameon=False)
-    figure.supxlabel("Millions of confirmed entries")
+    figure.supxlabel("Millions of confirmed entries; each dotted line starts a period")
     figure.savefig(arguments.output)
 
 

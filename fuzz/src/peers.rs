@@ -89,7 +89,7 @@ fn sign_entry(network: &Network, writers: &mut [LogWriter; 4], mut input: &[u8])
         [(); 5].map(|()| take_byte(&mut input));
     let mut logs: Vec<LogId> = writers.iter().map(|writer| writer.head().log).collect();
     let chain = network.nodes[&0].replica.storage().chain().unwrap();
-    logs.extend(chain.logs().keys().chain([&LogId::default()]));
+    logs.extend(chain.logs().resident().keys().chain([&LogId::default()]));
     let heads: Vec<Head> = (0..head_count % 4)
         .map(|_| Head {
             log: logs[usize::from(take_byte(&mut input)) % logs.len()],

@@ -178,7 +178,8 @@ impl Effect {
         index: 0,
     };
 
-    pub(crate) fn from_leader(change: Change) -> Self {
+    /// An effect that no entry causes.
+    pub fn from_leader(change: Change) -> Self {
         Self {
             entry: Self::NO_ENTRY,
             changes: vec![change],

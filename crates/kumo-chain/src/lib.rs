@@ -11,6 +11,7 @@ mod confirmer_proof;
 mod effects;
 mod gap;
 mod genesis;
+mod log_table;
 mod membership;
 mod membership_entry;
 mod parameters;
@@ -28,6 +29,7 @@ pub use checkpoint::{Checkpoint, Cut, Effect, LogUpdate, MAX_CUTS};
 pub use confirmer_proof::ConfirmerProof;
 pub use gap::RECOVERY_MARKER_PREFIX;
 pub use genesis::{DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, UNPLANNED_CONFIRMER_COUNT};
+pub use log_table::{ArchiveReferences, LogArchive, LogStateIterator, LogTable};
 pub use membership::{
     Change, ChangeError, MAX_CHANGES, MAX_CONFIRMERS, MAX_NAME_BYTES, Member, Membership,
 };

@@ -3,13 +3,15 @@
 //! The **active** logs are equal on all nodes, and [`ChainState::apply`] reads no others. What a state has of the
 //! retired ones is local: a prefix of the confirmed entries, which is the whole if the log is **known**.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use kumo_log::{LogHeader, LogId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainState, Change, Checkpoint, Effect, LogState, RECOVERY_MARKER_PREFIX};
+use crate::{
+    ChainState, Change, Checkpoint, Effect, LogArchive, LogState, LogTable, RECOVERY_MARKER_PREFIX,
+};
 
 /// By default, a generation has about eight days of process starts.
 const GENERATION_LOGS_PER_MEMBER: u64 = 32;
@@ -128,7 +130,7 @@ impl ChainState {
         let retirement = self.membership().retirement();
         birth_count >= retirement.known_from
             || (self.logs.get(log)).is_some_and(|state| {
-                !state.is_older_than(retirement.known_from) || self.is_permanent(log, state)
+                !state.is_older_than(retirement.known_from) || self.is_permanent(log, &state)
             })
             || retirement.known_logs.contains(log)
     }
@@ -171,8 +173,7 @@ impl ChainState {
         let find_retired = |log| {
             Some((
                 log,
-                *self
-                    .logs
+                self.logs
                     .get(&log)
                     .filter(|state| self.is_retired(&log, state))?,
             ))
@@ -194,14 +195,15 @@ impl ChainState {
             if self
                 .logs
                 .get(&log)
-                .is_some_and(|state| self.is_retired(&log, state))
+                .is_some_and(|state| self.is_retired(&log, &state))
             {
                 next.logs.remove(&log);
             }
         }
-        let states = checkpoint.restored_logs().iter();
-        next.logs
-            .extend(states.map(|state| (state.header.log_id(self.database()), *state)));
+        for state in checkpoint.restored_logs() {
+            next.logs
+                .insert(state.header.log_id(self.database()), *state);
+        }
         next
     }
 
@@ -212,7 +214,7 @@ impl ChainState {
         let retirement = self.membership.retirement_mut();
         retirement.new_log_count = match retirement.generation_start {
             // The first generation has every log of protocol version 1.
-            0 => self.logs.len() as u64,
+            0 => self.logs.resident().len() as u64,
             _ => {
                 retirement.new_log_count
                     + checkpoint
@@ -238,6 +240,7 @@ impl ChainState {
     #[must_use]
     pub fn without_retired_logs(&self) -> Self {
         let mut next = self.clone();
+        next.logs.clear_archives();
         next.forget_logs(self.horizon(), |_, _| false, []);
         next.membership.retirement_mut().known_from = self.horizon();
         next
@@ -252,15 +255,13 @@ impl ChainState {
         needed_logs: impl IntoIterator<Item = LogId>,
     ) {
         let known_logs: OrdSet<LogId> = needed_logs.into_iter().collect();
-        for (log, state) in &self.logs.clone() {
-            if state.is_older_than(checkpoint_count)
-                && self.is_retired(log, state)
-                && !is_kept(log, state)
-                && !known_logs.contains(log)
-            {
-                self.logs.remove(log);
-            }
-        }
+        let mut logs = self.logs.clone();
+        logs.retain(|log, state| {
+            !(state.is_older_than(checkpoint_count) && self.is_retired(log, state))
+                || is_kept(log, state)
+                || known_logs.contains(log)
+        });
+        self.logs = logs;
         let retirement = self.membership.retirement_mut();
         retirement.known_from = retirement.known_from.max(checkpoint_count);
         retirement.known_logs = known_logs;
@@ -271,7 +272,11 @@ impl ChainState {
     pub fn add_known_logs(&mut self, checkpoint_count: u64, states: &[(LogId, Option<LogState>)]) {
         if (self.logs_known_from()..=self.checkpoint_count()).contains(&checkpoint_count) {
             for (log, state) in states {
-                state.inspect(|state| self.extend_log(*log, state));
+                if let Some(state) =
+                    state.filter(|state| self.is_extension(log, state, self.logs.get(log)))
+                {
+                    self.logs.insert(*log, state);
+                }
                 self.membership.retirement_mut().known_logs.insert(*log);
             }
         }
@@ -279,11 +284,11 @@ impl ChainState {
 
     /// Adds the logs of an `earlier` state of this chain. They stay known unless they could have been changed and retired since.
     pub fn inherit_logs(&mut self, earlier: &Self) {
-        for (log, state) in &earlier.logs {
-            if state.is_older_than(self.horizon()) {
-                self.extend_log(*log, state);
-            }
-        }
+        let mut logs = std::mem::take(&mut self.logs);
+        logs.inherit_states(&earlier.logs, |log, state, own| {
+            state.is_older_than(self.horizon()) && self.is_extension(log, state, own)
+        });
+        self.logs = logs;
         if self.logs_known_from() <= earlier.checkpoint_count() {
             let (retirement, other) = (
                 self.membership.retirement_mut(),
@@ -296,22 +301,17 @@ impl ChainState {
         }
     }
 
-    fn extend_log(&mut self, log: LogId, state: &LogState) {
-        if self
-            .logs
-            .get(&log)
-            .is_none_or(|own| own.length < state.length && self.is_retired(&log, own))
-        {
-            self.logs.insert(log, *state);
-        }
+    /// Whether `state` replaces the table's `own` state of a retired `log`.
+    fn is_extension(&self, log: &LogId, state: &LogState, own: Option<LogState>) -> bool {
+        own.is_none_or(|own| own.length < state.length && self.is_retired(log, &own))
     }
 
     /// Makes the logs of `scan` known, if it has read every checkpoint up to those that this state knows.
     pub fn add_scanned_logs(&mut self, scan: LogScan) {
         if (self.logs_known_from()..=self.checkpoint_count()).contains(&scan.indexes.end) {
-            for (log, state) in &std::mem::replace(&mut self.logs, scan.logs) {
-                if !self.is_retired(log, state) || self.get_log_length(log) < state.length {
-                    self.logs.insert(*log, *state);
+            for (log, state) in std::mem::replace(&mut self.logs, scan.logs).iter() {
+                if !self.is_retired(&log, &state) || self.get_log_length(&log) < state.length {
+                    self.logs.insert(log, state);
                 }
             }
             let retirement = self.membership.retirement_mut();
@@ -325,10 +325,24 @@ impl ChainState {
 pub struct LogScan {
     /// The last consecutive checkpoints that it has read.
     indexes: std::ops::Range<u64>,
-    logs: OrdMap<LogId, LogState>,
+    logs: LogTable,
 }
 
 impl LogScan {
+    /// Moves the logs in memory to the result of `create_archive`, if they are more than `max_log_count`. Those that are
+    /// not retired become resident again in [`ChainState::add_scanned_logs`].
+    pub fn archive_logs<E>(
+        &mut self,
+        max_log_count: usize,
+        create_archive: impl FnOnce(&[(LogId, LogState)]) -> Result<Arc<dyn LogArchive>, E>,
+    ) -> Result<(), E> {
+        if self.logs.resident().len() > max_log_count {
+            let states = Vec::from_iter(self.logs.resident().clone());
+            self.logs.add_archive(create_archive(&states)?, &states);
+        }
+        Ok(())
+    }
+
     /// Reads `checkpoint`, whose index is above those of the earlier ones.
     pub fn add_checkpoint(&mut self, checkpoint: &Checkpoint) {
         if std::mem::replace(&mut self.indexes.end, checkpoint.index + 1) != checkpoint.index {

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use kumo_log::{DatabaseId, Hash, LogHeader, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChangeError, Checkpoint, ConfirmerSet, FIRST_PROTOCOL_VERSION, Genesis, LogUpdate, Membership,
-    Parameters, Role,
+    ChangeError, Checkpoint, ConfirmerSet, FIRST_PROTOCOL_VERSION, Genesis, LogTable, LogUpdate,
+    Membership, Parameters, Role,
 };
 
 /// The confirmed end of one log.
@@ -59,7 +58,7 @@ pub struct ChainState {
     last_effect_count: u64,
     confirmers: Arc<ConfirmerSet>,
     pub(crate) membership: Membership,
-    pub(crate) logs: OrdMap<LogId, LogState>,
+    pub(crate) logs: LogTable,
 }
 
 impl ChainState {
@@ -81,7 +80,7 @@ impl ChainState {
                 keys,
             }),
             membership,
-            logs: OrdMap::new(),
+            logs: LogTable::default(),
         })
     }
 
@@ -158,7 +157,7 @@ impl ChainState {
     }
 
     /// Each log that has a confirmed entry or is closed. One that is not [known](Self::is_log_known) may be absent, or shorter.
-    pub fn logs(&self) -> &OrdMap<LogId, LogState> {
+    pub fn logs(&self) -> &LogTable {
         &self.logs
     }
 
@@ -171,10 +170,10 @@ impl ChainState {
     /// the logs can show that.
     pub fn can_lead_to(&self, later: &Self) -> bool {
         later.compare_term(self.checkpoint_count, self.last_term()) != Some(false)
-            && self.logs.iter().all(|(log, state)| {
+            && self.logs.resident().iter().all(|(log, state)| {
                 match later.logs.get(log).filter(|_| later.is_log_known(log, 0)) {
                     Some(next) => {
-                        next == state
+                        next == *state
                             || (next.length >= state.length
                                 && (next.checkpoint_index >= self.checkpoint_count
                                     || !self.is_log_known(log, 0)))

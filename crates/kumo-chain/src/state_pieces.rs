@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kumo_log::{DecodeError, Hash, LogHeader, LogId, PublicKey, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainState, FIRST_PROTOCOL_VERSION, LogState};
+use crate::{ChainState, FIRST_PROTOCOL_VERSION, LogState, LogTable};
 
 /// The fewest and the most logs in a piece of an encoded state.
 const PIECE_LOG_COUNTS: std::ops::RangeInclusive<usize> = 512..=8192;
@@ -51,12 +51,13 @@ impl ChainState {
     pub fn encode_pieces(&self) -> Vec<Vec<u8>> {
         let mut logs = Vec::from_iter(
             self.logs
+                .resident()
                 .iter()
                 .filter(|(log, state)| !self.is_retired(log, state)),
         );
         logs.sort_by_cached_key(|(_, state)| state.checkpoint_index);
         let mut without_logs = self.clone();
-        without_logs.logs.clear();
+        without_logs.logs = LogTable::default();
         let mut first_piece = codec::encode(&without_logs.without_retired_logs());
         let is_compact = self.protocol_version() > FIRST_PROTOCOL_VERSION;
         if !is_compact {

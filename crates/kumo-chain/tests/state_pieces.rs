@@ -79,7 +79,11 @@ fn the_logs_of_an_earlier_release_are_retired_one_generation_after_the_raise() {
 
     let count_logs = |chain: &ChainState| {
         let bytes = chain.encode_pieces().concat();
-        let log_count = ChainState::decode_pieces(&bytes).unwrap().logs().len();
+        let log_count = ChainState::decode_pieces(&bytes)
+            .unwrap()
+            .logs()
+            .iter()
+            .count();
         assert!(bytes.len() < 56 * log_count);
         log_count
     };

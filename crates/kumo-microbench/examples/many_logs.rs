@@ -1,4 +1,4 @@
-//! Measures the cost of a write, a device's memory and restart, and the bytes of a catch-up as process starts accumulate.
+//! Measures the cost of a write, the memory and restart of a device and a hub, and the bytes of a catch-up as process starts accumulate.
 //!
 //! Each of 1,200 devices opens four logs a day, and writes one entry to each.
 
@@ -99,11 +99,19 @@ impl Hub {
         Ok(())
     }
 
-    /// The device in `directory` stores each checkpoint, and prunes.
-    fn grow_to(&mut self, log_count: u64, directory: &Path) -> Result {
-        let mut storage = open_storage(directory)?;
+    /// A device and a hub store each checkpoint. The device prunes, and the hub compacts.
+    fn grow_to(&mut self, log_count: u64, [device_directory, hub_directory]: [&Path; 2]) -> Result {
+        let (mut storage, mut hub_storage) = (
+            open_storage(device_directory)?,
+            open_storage(hub_directory)?,
+        );
         while self.log_count < log_count {
             self.confirm_logs(DEVICE_COUNT.min(log_count - self.log_count))?;
+            hub_storage.commit_checkpoints(&self.records)?;
+            hub_storage.sync_now()?;
+            while let Some(job) = hub_storage.begin_history_compaction() {
+                hub_storage.finish_history_compaction(job.run())?;
+            }
             storage.commit_checkpoints(&std::mem::take(&mut self.records))?;
             storage.sync_now()?;
             let chain = self.graph.chain();
@@ -122,6 +130,7 @@ impl Hub {
                 storage.forget_logs(count, self.keypairs[1].public_key())?;
             }
         }
+        hub_storage.close()?;
         Ok(storage.close()?)
     }
 }
@@ -145,14 +154,20 @@ fn open_storage(directory: &Path) -> Result<Storage> {
 }
 
 fn main() -> Result {
-    let (mut hub, directory) = (Hub::new()?, tempfile::tempdir()?);
-    let (first_chain, mut storage) = (hub.graph.chain().clone(), open_storage(directory.path())?);
-    storage.install_genesis(first_chain.genesis().clone())?;
-    storage.close()?;
+    let (mut hub, directories) = (Hub::new()?, [tempfile::tempdir()?, tempfile::tempdir()?]);
+    let (first_chain, directories) = (
+        hub.graph.chain().clone(),
+        directories.each_ref().map(|directory| directory.path()),
+    );
+    for directory in directories {
+        let mut storage = open_storage(directory)?;
+        storage.install_genesis(first_chain.genesis().clone())?;
+        storage.close()?;
+    }
     for log_count in [30_000, 100_000, 440_000, 1_750_000] {
-        hub.grow_to(log_count - MISSED_LOG_COUNT, directory.path())?;
+        hub.grow_to(log_count - MISSED_LOG_COUNT, directories)?;
         let old_chain = hub.graph.chain().clone();
-        hub.grow_to(log_count, directory.path())?;
+        hub.grow_to(log_count, directories)?;
         let mut durations = Vec::new();
         for _ in 0..TIMED_WRITE_COUNT {
             let start = Instant::now();
@@ -161,17 +176,20 @@ fn main() -> Result {
         }
         durations.sort();
         let median = durations[TIMED_WRITE_COUNT / 2];
-        let (start, mut storage) = (Instant::now(), None);
-        let heap = allocation_counter::measure(|| storage = Some(open_storage(directory.path())));
-        let (open_duration, heap_bytes, peak_bytes) =
-            (start.elapsed(), heap.bytes_current, heap.bytes_max);
-        storage.transpose()?;
+        println!("{log_count} logs: {median:.2?} per confirmed write");
+        for (name, directory) in ["device", "hub"].into_iter().zip(directories) {
+            let (start, mut storage) = (Instant::now(), None);
+            let heap = allocation_counter::measure(|| storage = Some(open_storage(directory)));
+            let (open_duration, heap_bytes, peak_bytes) =
+                (start.elapsed(), heap.bytes_current, heap.bytes_max);
+            storage.transpose()?;
+            println!(
+                "  a {name} opens its storage in {open_duration:.2?}, with {heap_bytes} bytes of heap and a peak of {peak_bytes}"
+            );
+        }
         let [join_bytes, truck_bytes] =
             [&first_chain, &old_chain].map(|old| count_fetched_bytes(old, hub.graph.chain()));
-        println!("{log_count} logs: {median:.2?} per confirmed write");
-        println!(
-            "  a device opens its storage in {open_duration:.2?}, with {heap_bytes} bytes of heap and a peak of {peak_bytes}"
-        );
+
         println!(
             "  it downloads {join_bytes} bytes of chain state to join, and {truck_bytes} after 4 days"
         );

@@ -334,6 +334,9 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         .filter_map(|storage| storage.chain())
         .filter(|chain| chain.logs_known_from() > 0)
         .count();
+    let archive_count = (storages.clone().filter_map(|storage| storage.chain()))
+        .flat_map(|chain| chain.iter_archive_ids())
+        .count();
     let pruned_count = storages
         .filter(|storage| storage.history().get_first_index() > 0)
         .count();
@@ -350,6 +353,7 @@ fn summarize_run(cluster: Cluster) -> Statistics {
                 .count() as u64,
         ),
         ("node without all retired logs", incomplete_count as u64),
+        ("archive of retired logs", archive_count as u64),
         (
             "confirmed rules raise",
             u64::from(chain.rules_version() > chain.genesis().rules_version),
@@ -363,7 +367,12 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         ),
         (
             "closed log",
-            chain.logs().values().filter(|log| log.is_closed).count() as u64,
+            chain
+                .logs()
+                .resident()
+                .values()
+                .filter(|log| log.is_closed)
+                .count() as u64,
         ),
         (
             "write lost with its only copy or a fork",

@@ -85,11 +85,11 @@ impl WriterSearch {
         }
         let limit = self.limit.min(MAX_PAGE_LIMIT);
         let mut positions = Vec::new();
-        for (&log, state) in reader.chain().logs() {
-            if self.start < end && self.keys.contains(&state.header.writer) {
-                let first = self.find_first_index(reader, log, state.length)?;
+        for (log, length) in self.iter_logs(reader) {
+            if self.start < end {
+                let first = self.find_first_index(reader, log, length)?;
                 let outcomes =
-                    reader.read_outcomes(log, first..state.length.min(first + limit as u64 + 1))?;
+                    reader.read_outcomes(log, first..length.min(first + limit as u64 + 1))?;
                 positions.extend(
                     outcomes
                         .iter()
@@ -101,6 +101,12 @@ impl WriterSearch {
             }
         }
         format_entries(reader, positions, limit)
+    }
+
+    fn iter_logs(&self, reader: &ViewReader) -> impl Iterator<Item = (LogId, u64)> {
+        let keys = std::collections::BTreeSet::from_iter(&self.keys).into_iter();
+        keys.flat_map(|key| reader.chain().logs().iter_writer_logs(*key))
+            .map(|(log, state)| (log, state.length))
     }
 
     /// Continues `page` with the unconfirmed entries.
@@ -134,13 +140,11 @@ impl WriterSearch {
         let limit = self.limit.min(MAX_PAGE_LIMIT);
         let mut positions = Vec::new();
         if is_confirmed {
-            for (&log, state) in reader.chain().logs() {
-                if self.keys.contains(&state.header.writer) {
-                    let end = self.find_first_index(reader, log, state.length)?;
-                    let outcomes =
-                        reader.read_outcomes(log, end.saturating_sub(limit as u64 + 1)..end)?;
-                    positions.extend(outcomes.iter().map(|outcome| outcome.position));
-                }
+            for (log, length) in self.iter_logs(reader) {
+                let end = self.find_first_index(reader, log, length)?;
+                let outcomes =
+                    reader.read_outcomes(log, end.saturating_sub(limit as u64 + 1)..end)?;
+                positions.extend(outcomes.iter().map(|outcome| outcome.position));
             }
         } else {
             let mut tail = reader.confirmed_length()..self.start.min(reader.length());

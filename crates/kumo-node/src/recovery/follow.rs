@@ -249,7 +249,7 @@ impl Follower {
             .iter()
             .filter(|(_, state)| !is_shared(raise_count.max(state.checkpoint_index + 1)));
         Ok(logs
-            .map(|(log, state)| state.length.saturating_sub(chosen.get_log_length(log)))
+            .map(|(log, state)| state.length.saturating_sub(chosen.get_log_length(&log)))
             .sum())
     }
 
@@ -575,7 +575,7 @@ async fn export_lost_chain(
             let state = chosen.logs().get(&slice.log);
             let writer = writers
                 .get(&slice.log)
-                .or(state.map(|state| &state.header.writer));
+                .or(state.as_ref().map(|state| &state.header.writer));
             if write_count > 0 && writer == Some(&own_key) {
                 counts.own_lengths.insert(slice.log, slice.end());
             } else if write_count > 0 {

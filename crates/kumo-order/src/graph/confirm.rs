@@ -91,7 +91,7 @@ impl Graph {
             if hash.is_some_and(|hash| hash != state.hash) && !tail.runs.is_empty() {
                 losing_branches.push(load_branch(tail)?);
             }
-            states.push((tail.id, tail.slot, *state));
+            states.push((tail.id, tail.slot, state));
         }
 
         // Only the state of waits, anchors and waivers depends on the skipped checkpoints.

@@ -9,8 +9,8 @@ use super::MARKER_PREFIX;
 
 /// The indexes of the recovery checkpoints of `chain`.
 pub(super) fn list_marker_indexes(chain: &ChainState) -> BTreeSet<u64> {
-    let markers =
-        (chain.logs().values()).filter(|state| state.header.nonce.starts_with(MARKER_PREFIX));
+    let markers = (chain.logs().resident().values())
+        .filter(|state| state.header.nonce.starts_with(MARKER_PREFIX));
     markers.map(|state| state.checkpoint_index).collect()
 }
 

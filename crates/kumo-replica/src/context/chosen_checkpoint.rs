@@ -44,7 +44,7 @@ impl ChosenCheckpoint {
                     break;
                 }
                 let chain = storage.chain();
-                if (chain.logs().get(&update.log)).is_some_and(|log| is_hub_log(chain, log)) {
+                if (chain.logs().get(&update.log)).is_some_and(|log| is_hub_log(chain, &log)) {
                     first_hub_update.get_or_insert((update_index, update));
                 }
             }
@@ -84,7 +84,7 @@ impl ChosenCheckpoint {
         let has_other_hub_logs =
             |(index, update): &(u64, LogUpdate)| match *index < chain.checkpoint_count() {
                 true => !chain.can_follow_update(*index, update),
-                false => (chain.logs().values()).any(|log| {
+                false => chain.logs().iter().any(|(_, ref log)| {
                     log.checkpoint_index >= self.index() && !log.is_closed && is_hub_log(chain, log)
                 }),
             };

@@ -24,7 +24,11 @@ pub(crate) fn compare_recovered_runs(
         if has_range && storage.get_record(&evidence_key).is_some() {
             continue;
         }
-        let state = storage.chain().logs()[&log];
+        let state = storage
+            .chain()
+            .logs()
+            .get(&log)
+            .expect("the log is confirmed");
         let find_confirmed_hash = |length| {
             if length == state.length {
                 return Some(state.hash);

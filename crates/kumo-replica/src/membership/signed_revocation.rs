@@ -71,10 +71,8 @@ impl SignedRevocation {
                 (confirmers.find_index(&self.signer).is_some()
                     || last_proof.is_some_and(|proof| proof.epoch() >= confirmers.epoch))
                     && chain.checkpoint_count() < self.revocation.checkpoint_count
-                    && !chain.logs().iter().any(|(log, state)| {
-                        state.header.writer == self.revocation.writer
-                            && self.is_exceeded_by(log, state.length)
-                    })
+                    && !(chain.logs().iter_writer_logs(self.revocation.writer))
+                        .any(|(log, state)| self.is_exceeded_by(&log, state.length))
             })
     }
 
@@ -141,11 +139,11 @@ pub(super) fn build_statement(
 ) -> Option<Statement> {
     let mut chain = history.load_chain(checkpoint_count).ok()?;
     add_writer_logs(&mut chain, writer, reader.chain(), history)?;
-    let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
+    let logs = chain.logs().iter_writer_logs(writer);
     let mut revocation = Revocation {
         writer,
         checkpoint_count,
-        confirmed_lengths: logs.map(|(id, log)| (*id, log.length)).collect(),
+        confirmed_lengths: logs.map(|(id, log)| (id, log.length)).collect(),
         rejections: BTreeMap::new(),
         first_known_indexes: BTreeMap::new(),
     };

@@ -74,7 +74,8 @@ fn get_position(chain: &ChainState) -> ChainPosition {
 }
 
 fn compute_rewrite_interval(chain: &ChainState) -> Duration {
-    REWRITE_INTERVAL_PER_LOG * (chain.logs().len() + chain.known_logs().older_log_count) as u32
+    REWRITE_INTERVAL_PER_LOG
+        * (chain.logs().resident().len() + chain.known_logs().older_log_count) as u32
 }
 
 fn start_job(env: &mut Environment, work: impl FnOnce() -> RetiredLogsJobOutput + Send + 'static) {
@@ -326,16 +327,7 @@ impl RetiredLogs {
         self.is_scanning = true;
         let (history, end) = (storage.history().clone(), storage.checkpoint_count());
         start_job(env, move || {
-            let (mut scan, gaps) = (LogScan::default(), history.list_gaps());
-            let starts = [0].into_iter().chain(gaps.iter().map(|gap| gap.end));
-            let ranges = starts.zip(gaps.iter().map(|gap| gap.start).chain([end]));
-            for (checkpoint, _) in ranges
-                .flat_map(|(start, end)| start..end)
-                .flat_map(|index| history.read_header(index))
-            {
-                scan.add_checkpoint(&checkpoint);
-            }
-            RetiredLogsJobOutput::Scan(scan)
+            RetiredLogsJobOutput::Scan(history.scan_logs(end))
         });
     }
 
@@ -453,12 +445,13 @@ pub(crate) fn add_writer_logs(
     later: &ChainState,
     history: &kumo_store::HistoryReader,
 ) -> Option<()> {
-    let logs = later.logs().iter().filter(|(log, state)| {
-        state.header.writer == writer && !chain.is_log_known(log, get_birth_count(&state.header))
-    });
+    let logs = later
+        .logs()
+        .iter_writer_logs(writer)
+        .filter(|(log, state)| !chain.is_log_known(log, get_birth_count(&state.header)));
     let request = LogRequest {
         position: get_position(chain),
-        logs: logs.map(|(log, _)| (*log, None)).collect(),
+        logs: logs.map(|(log, _)| (log, None)).collect(),
         includes_own_logs: false,
     };
     if !request.logs.is_empty() {

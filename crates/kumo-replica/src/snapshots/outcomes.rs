@@ -140,11 +140,8 @@ impl OutcomeRepair {
         chain: &ChainState,
     ) {
         let view = self.view.read(ViewKind::Confirmed);
-        let own_logs = chain
-            .logs()
-            .iter()
-            .filter(|(_, state)| state.header.writer == env.key());
-        let ranges = own_logs.map(|(log, state)| {
+        let own_logs = chain.logs().iter_writer_logs(env.key());
+        let ranges = own_logs.map(|(ref log, state)| {
             let applied_length = view.as_ref().map_or(0, |view| view.get_log_length(log));
             let start = applied_length.max(storage.chain().get_log_length(log));
             LogRange {
@@ -452,7 +449,7 @@ fn find_recent_start(
     let index = last_old_index.unwrap_or(0).max(history.get_first_index());
     let chain = history.load_chain(index).ok()?;
     let mut lengths =
-        BTreeMap::from_iter(chain.logs().iter().map(|(log, state)| (*log, state.length)));
+        BTreeMap::from_iter(chain.logs().iter().map(|(log, state)| (log, state.length)));
     let old_count = position.saturating_sub(chain.confirmed_length());
     if old_count > 0 {
         let (checkpoint, slices) = history.load_checkpoint(index).ok()?;
@@ -476,8 +473,8 @@ fn find_missing_pages(
     recent_start: Option<&BTreeMap<LogId, u64>>,
     cursor: EntryId,
 ) -> (Vec<LogRange>, Option<EntryId>) {
-    let logs = view.chain().logs().range(cursor.log..);
-    let mut pages = logs.flat_map(|(&log, state)| {
+    let logs = view.chain().logs().iter_from(cursor.log);
+    let mut pages = logs.flat_map(|(log, state)| {
         let lacks_outcome = |index| {
             matches!(
                 view.read_outcomes(log, index..index + 1),

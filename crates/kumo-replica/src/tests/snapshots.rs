@@ -109,7 +109,14 @@ fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
             context.storage.chain().last_hash(),
         );
         let ranges = vec![LogRange {
-            log: *context.storage.chain().logs().keys().next().unwrap(),
+            log: *context
+                .storage
+                .chain()
+                .logs()
+                .resident()
+                .keys()
+                .next()
+                .unwrap(),
             indexes: 0..1,
         }];
         let position = kumo_order::recovery::ChainPosition {

@@ -267,7 +267,8 @@ impl Checker {
             "a view applies {revocation:?}, which the chain contradicts"
         );
         let chain = &self.models[count as usize].chain;
-        let own_logs = (chain.logs().iter()).filter(|(_, state)| state.header.writer == key);
+        let own_logs =
+            (chain.logs().resident().iter()).filter(|(_, state)| state.header.writer == key);
         // No entry of a losing branch counts as confirmed.
         let expected_lengths = Lengths::from_iter(own_logs.map(|(log, state)| {
             let own_length = view.chain().get_log_length(log);
@@ -353,7 +354,7 @@ impl Checker {
         }
         let mut entries = Vec::new();
         for slice in pack::decode(&record.pack).map_err(|error| fail(&error))? {
-            let writer = chain.logs()[&slice.log].header.writer;
+            let writer = chain.logs().get(&slice.log).unwrap().header.writer;
             entries.extend(
                 slice
                     .entries
@@ -408,10 +409,10 @@ impl Checker {
 
 /// What `chain` has of each log is a prefix of that log in the complete state `expected`, and all of it if it is known.
 fn check_retired_logs(chain: &ChainState, expected: &ChainState) -> Result<(), Violation> {
-    for (log, state) in expected.logs() {
+    for (log, state) in expected.logs().resident() {
         let actual = chain.logs().get(log);
         let is_valid = match chain.is_log_known(log, kumo_chain::get_birth_count(&state.header)) {
-            true => actual == Some(state),
+            true => actual == Some(*state),
             false => chain.get_log_length(log) <= state.length,
         };
         ensure!(
@@ -423,8 +424,8 @@ fn check_retired_logs(chain: &ChainState, expected: &ChainState) -> Result<(), V
     ensure!(
         chain
             .logs()
-            .keys()
-            .all(|log| expected.logs().contains_key(log)),
+            .iter()
+            .all(|(log, _)| expected.logs().contains_key(&log)),
         StablePrefix,
         "a chain has a log that is not confirmed"
     );

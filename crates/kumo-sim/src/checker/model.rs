@@ -48,7 +48,7 @@ impl Model {
 
     pub fn get_lengths(&self) -> Lengths {
         let logs = self.chain.logs().iter();
-        logs.map(|(log, state)| (*log, state.length)).collect()
+        logs.map(|(log, state)| (log, state.length)).collect()
     }
 
     /// Orders the entries that follow this state: by `cuts`, then by anchors, then the rest.

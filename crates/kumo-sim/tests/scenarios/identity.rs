@@ -81,6 +81,7 @@ fn a_forked_writer_is_removed_and_writes_that_depend_on_either_branch_stay() -> 
         cluster
             .chain()
             .logs()
+            .resident()
             .values()
             .filter(|log| log.is_closed)
             .count(),
@@ -205,7 +206,7 @@ fn a_cloned_process_skips_the_incarnation_that_its_twin_has_opened() -> TestResu
     let mut fork = LogWriter::new(
         keypair,
         *chain.database(),
-        chain.logs()[&id.log].header.nonce,
+        chain.logs().get(&id.log).unwrap().header.nonce,
     );
     cluster.isolate_nodes(&[1]);
     assert_eq!(
@@ -302,7 +303,15 @@ fn a_fork_proof_that_waits_behind_the_losing_branch_is_appended_again() -> TestR
     cluster.reset_links(0);
     finish_scenario(&mut cluster)?;
     run_seconds(&mut cluster, 10)?;
-    assert!(cluster.chain().logs()[&winning.head().log].is_closed && !cluster.is_member(3));
+    assert!(
+        cluster
+            .chain()
+            .logs()
+            .get(&winning.head().log)
+            .unwrap()
+            .is_closed
+            && !cluster.is_member(3)
+    );
     assert_eq!(get_status(&cluster, 0).staged_entry_count, 0);
     Ok(())
 }
@@ -448,7 +457,12 @@ fn a_report_of_the_confirmed_branch_or_of_a_forged_one_removes_no_writer() -> Te
         );
         cluster.inject_message(2, &request.into_message());
         run_seconds(&mut cluster, 3)?;
-        let is_closed = cluster.chain().logs()[&head.head.log].is_closed;
+        let is_closed = cluster
+            .chain()
+            .logs()
+            .get(&head.head.log)
+            .unwrap()
+            .is_closed;
         assert_eq!(is_closed, head == losing_head, "{head:?}");
     }
     Ok(())

@@ -24,7 +24,7 @@ fn build_checkpoint(cluster: &mut Cluster, changes: Vec<Change>) -> Result<Messa
     item.certificate = None;
     item.checkpoint.effects.push(Effect {
         entry: EntryId {
-            log: *cluster.chain().logs().keys().next().unwrap(),
+            log: *cluster.chain().logs().resident().keys().next().unwrap(),
             index: 0,
         },
         changes,

@@ -77,12 +77,16 @@ fn the_logs_of_a_device_and_of_a_snapshot_do_not_grow_with_restarts() -> TestRes
     }
     write_history(cluster, 80)?;
     finish_scenario(cluster)?;
-    assert!(get_chain(cluster, HUB).logs().len() > RESTART_COUNT);
+    assert!(get_chain(cluster, HUB).logs().iter().count() > RESTART_COUNT);
     for chain in [
         get_chain(cluster, RELAY),
         &cluster.chain().without_retired_logs(),
     ] {
-        assert!(chain.logs().len() < 10, "{} logs", chain.logs().len());
+        assert!(
+            chain.logs().iter().count() < 10,
+            "{} logs",
+            chain.logs().iter().count()
+        );
     }
     Ok(())
 }
@@ -178,7 +182,10 @@ fn wiped_hubs_resolve_the_receipts_and_catch_a_fork_of_a_retired_log() -> TestRe
     assert_eq!(cluster.import_batch(HUB, &branches[1])?, Ok(()));
     cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(LATE))?;
     finish_scenario(cluster)?;
-    let state = get_chain(cluster, RELAY).logs()[&log.head().log];
+    let state = get_chain(cluster, RELAY)
+        .logs()
+        .get(&log.head().log)
+        .unwrap();
     assert_eq!((state.is_closed, state.length), (true, 1));
     Ok(())
 }

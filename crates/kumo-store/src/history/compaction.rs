@@ -4,9 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use kumo_log::{Slice, codec, pack};
+use kumo_chain::{ChainState, KnownLogs};
+use kumo_log::{Slice, pack};
 
 use super::block::encode_block;
+use super::log_archives::{NewArchive, write_archive};
 use super::segment::{self, BLOCK_FRAME, STATE_FRAME, SegmentInfo, SegmentKind};
 use super::{History, HistoryReader, HistoryRecord};
 use crate::blob::write_frames_atomically;
@@ -26,33 +28,63 @@ const CERTIFICATE_INTERVAL_BYTES: usize = 128 << 10;
 /// A chain state is kept once the segments since the previous one are this many times as large.
 const HISTORY_TO_STATE_RATIO: u64 = 8;
 
-/// Writes one compacted segment, on any thread.
+/// Writes one compacted segment or one archive of retired logs, on any thread.
 #[must_use = "pass the job's result to Storage::finish_history_compaction"]
-pub struct CompactionJob {
+pub struct CompactionJob(Task);
+
+enum Task {
+    Segments(SegmentCompaction),
+    RetiredLogs {
+        reader: HistoryReader,
+        chain: Box<ChainState>,
+        min_log_count: u64,
+    },
+}
+
+struct SegmentCompaction {
     reader: HistoryReader,
     sources: Vec<SegmentInfo>,
 }
 
 /// The result of a [`CompactionJob`].
-pub struct CompactionResult {
-    sources: Vec<SegmentInfo>,
-    output: Result<SegmentInfo, StoreError>,
+pub struct CompactionResult(Result<Output, StoreError>);
+
+enum Output {
+    Segment {
+        info: SegmentInfo,
+        sources: Vec<SegmentInfo>,
+    },
+    Archive(NewArchive),
+    /// The chain with this horizon and these known logs has too few logs to archive.
+    NoArchive((u64, KnownLogs)),
 }
 
 impl CompactionJob {
     /// Reads the sources, and durably writes their replacement.
     pub fn run(self) -> CompactionResult {
-        CompactionResult {
-            output: self.write_segment(),
-            sources: self.sources,
-        }
+        CompactionResult(match self.0 {
+            Task::Segments(task) => task.write_segment().map(|info| Output::Segment {
+                info,
+                sources: task.sources,
+            }),
+            Task::RetiredLogs {
+                reader,
+                chain,
+                min_log_count,
+            } => {
+                let no_archive = Output::NoArchive((chain.horizon(), chain.known_logs()));
+                write_archive(&reader, &chain, min_log_count)
+                    .map(|archive| archive.map_or(no_archive, Output::Archive))
+            }
+        })
     }
+}
 
+impl SegmentCompaction {
     fn write_segment(&self) -> Result<SegmentInfo, StoreError> {
         let (first, last) = (&self.sources[0], &self.sources[self.sources.len() - 1]);
         let (mut frames, mut builder) = (FrameBuffer::new(0), BlockBuilder::default());
-        let state =
-            segment::read_state(&self.open_file(first)?)?.map(|chain| codec::encode(&chain));
+        let state = segment::read_encoded_state(&self.open_file(first)?)?;
         let max_state_bytes = self.count_bytes_since_state() / HISTORY_TO_STATE_RATIO;
         if let Some(state) = state.filter(|state| state.len() as u64 <= max_state_bytes) {
             frames.push_frame(STATE_FRAME, &[&state])?;
@@ -80,7 +112,7 @@ impl CompactionJob {
             (start, byte_count) = (info.indexes.start, byte_count + info.byte_count);
             if matches!(
                 self.open_file(&info)
-                    .and_then(|file| segment::read_state(&file)),
+                    .and_then(|file| segment::read_encoded_state(&file)),
                 Ok(Some(_))
             ) {
                 return byte_count;
@@ -154,11 +186,28 @@ fn drop_redundant_signatures(records: &mut [HistoryRecord]) {
 }
 
 impl History {
-    /// Returns a job for the oldest segments that are due, unless one is outstanding.
+    /// Returns a job for newly retired logs or the oldest segments that are due, unless one is outstanding.
     pub fn begin_compaction(&mut self) -> Option<CompactionJob> {
         if self.is_compacting {
             return None;
         }
+        let task = self
+            .select_archive_task()
+            .or_else(|| self.select_segment_task())?;
+        self.is_compacting = true;
+        Some(CompactionJob(task))
+    }
+
+    fn select_archive_task(&self) -> Option<Task> {
+        let chain = self.chain.as_ref()?;
+        self.is_archive_due().then(|| Task::RetiredLogs {
+            reader: self.reader.clone(),
+            chain: Box::new(chain.clone()),
+            min_log_count: self.limits.checkpoint_count,
+        })
+    }
+
+    fn select_segment_task(&self) -> Option<Task> {
         let catalog = self.reader.catalog.lock();
         // The newest durable chain state stays, and so does the one before it, in case of damage.
         let is_old = |info: &&SegmentInfo| {
@@ -177,11 +226,10 @@ impl History {
             .checkpoint_count
             .saturating_mul(ENTRIES_PER_SEGMENT_CHECKPOINT);
         let sources = select_sources(&segments, min_entry_count, is_intact)?;
-        self.is_compacting = true;
-        Some(CompactionJob {
+        Some(Task::Segments(SegmentCompaction {
             reader: self.reader.clone(),
             sources: segments[sources].to_vec(),
-        })
+        }))
     }
 
     /// Replaces the sources of a job by its output, and removes their files.
@@ -189,10 +237,22 @@ impl History {
         &mut self,
         compaction: CompactionResult,
     ) -> Result<RemovedFiles, StoreError> {
-        let CompactionResult { sources, output } = compaction;
         self.is_compacting = false;
+        match compaction.0? {
+            Output::Segment { info, sources } => return self.replace_segments(&sources, info),
+            Output::Archive(archive) => self.add_archive(archive),
+            Output::NoArchive(state) => self.archived_state = state,
+        }
+        Ok(RemovedFiles::default())
+    }
+
+    fn replace_segments(
+        &mut self,
+        sources: &[SegmentInfo],
+        output: SegmentInfo,
+    ) -> Result<RemovedFiles, StoreError> {
         let mut catalog = self.reader.catalog.lock();
-        catalog.segments.push(output?);
+        catalog.segments.push(output);
         catalog.segments.sort_by_key(SegmentInfo::get_sort_key);
         let paths: Vec<_> = sources.iter().map(SegmentInfo::format_path).collect();
         catalog.segments.retain(|info| !sources.contains(info));

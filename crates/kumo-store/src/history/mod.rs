@@ -5,6 +5,8 @@
 
 mod block;
 mod compaction;
+mod log_archive;
+mod log_archives;
 mod reader;
 mod rebuild;
 mod recovery;
@@ -12,8 +14,8 @@ mod segment;
 
 use std::sync::Arc;
 
-use kumo_chain::ChainState;
-use kumo_log::{Hash, codec, pack};
+use kumo_chain::{ChainState, KnownLogs};
+use kumo_log::{Hash, pack};
 
 use crate::blob::{TEMPORARY_SUFFIX, write_frames_atomically};
 use crate::error::{IoContext, StoreError};
@@ -51,6 +53,10 @@ pub(crate) struct History {
     /// Whether a job is writing a segment, possibly under the name of one that pruning would remove.
     is_backfilling: bool,
     is_compacting: bool,
+    /// The horizon and the known logs of the last chain that had too few retired logs in memory for an archive.
+    archived_state: (u64, KnownLogs),
+    /// Whether the chain reads an archive whose logs are still in the active segment's state.
+    has_new_archive: bool,
     /// The last hash of the chain state that [`Self::prepare_restart`] wrote, its file and its length.
     prepared_segment: Option<(Hash, FrameFile, u64)>,
 }
@@ -341,7 +347,8 @@ impl History {
         let has_ended_generation = (self.chain.as_ref()).is_some_and(|chain| {
             chain.logs_known_from() > 0 && chain.generation_start() > info.indexes.start
         });
-        if is_full || (has_ended_generation && is_durable) {
+        let has_archived_logs = self.has_new_archive && !self.is_archive_due();
+        if is_full || ((has_ended_generation || has_archived_logs) && is_durable) {
             self.seal_active()?;
         }
         Ok(())
@@ -411,7 +418,7 @@ impl History {
     fn write_state(&self, path: &str, chain: &ChainState) -> Result<(FrameFile, u64), StoreError> {
         let file = FrameFile::create(&*self.reader.file_system, path)?;
         let mut frames = FrameBuffer::new(0);
-        frames.push_frame(STATE_FRAME, &[&codec::encode(chain)])?;
+        frames.push_frame(STATE_FRAME, &[&log_archives::encode_state(chain)])?;
         let byte_count = file.append(&frames)?;
         Ok((file, byte_count))
     }
@@ -437,6 +444,7 @@ impl History {
         catalog.active = Some(Arc::clone(&active));
         self.has_unsynced_records = true;
         self.has_unsynced_directory = true;
+        self.has_new_archive = false;
         Ok((info, active))
     }
 }

@@ -8,6 +8,7 @@ use kumo_chain::ChainState;
 use kumo_log::Hash;
 use parking_lot::Mutex;
 
+use super::log_archives::LogArchives;
 use super::segment::{
     self, CertifiedHeader, HistoryRecord, IndexRow, OpenSegment, SegmentInfo, SegmentKind,
 };
@@ -45,6 +46,7 @@ pub(super) struct Catalog {
     pub durable_checkpoint_count: u64,
     /// The number of finished compactions.
     pub compaction_count: u64,
+    pub log_archives: LogArchives,
     /// The last chain state that was read within a segment that stores none. A replay reads ascending ones.
     replayed_state: Option<ChainState>,
 }
@@ -267,7 +269,8 @@ impl HistoryReader {
                     file => file?,
                 },
             };
-            let chain = segment::read_state(&file)?;
+            let archives = self.catalog.lock().log_archives.clone();
+            let chain = segment::read_state(&file, &archives)?;
             if let Some(chain) = chain.filter(|c| c.checkpoint_count() <= checkpoint_count) {
                 return Ok(chain);
             }

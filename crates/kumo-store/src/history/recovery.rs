@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kumo_chain::ChainState;
 use parking_lot::Mutex;
 
+use super::log_archives::LogArchives;
 use super::reader::Catalog;
 use super::segment::{
     self, BODY_FRAME, DIRECTORY, IndexRow, OpenSegment, SegmentInfo, SegmentKind,
@@ -27,7 +28,8 @@ impl History {
     ) -> Result<Self, StoreError> {
         let mut segments = list_segments(&*file_system)?;
         let has_files = !segments.is_empty();
-        let base = find_newest_state(&*file_system, &segments)?;
+        let mut log_archives = LogArchives::open(&file_system)?;
+        let base = find_newest_state(&*file_system, &segments, &log_archives)?;
         let has_base = base.is_some();
         let (base_index, chain) = match base {
             Some((base_index, chain)) => (base_index, Some(chain)),
@@ -54,6 +56,8 @@ impl History {
         }
         let checkpoint_count = recovery.get_checkpoint_count();
         let (mut catalog, chain) = (recovery.catalog, recovery.chain);
+        log_archives.remove_unused(&*file_system, chain.as_ref())?;
+        catalog.log_archives = log_archives;
         catalog.checkpoint_count = checkpoint_count;
         catalog.durable_checkpoint_count = checkpoint_count;
         catalog.segments.sort_by_key(SegmentInfo::get_sort_key);
@@ -78,6 +82,8 @@ impl History {
             has_unsynced_directory: false,
             is_backfilling: false,
             is_compacting: false,
+            archived_state: Default::default(),
+            has_new_archive: false,
             prepared_segment: None,
         })
     }
@@ -146,7 +152,7 @@ impl Recovery<'_> {
         self.catalog.damaged_indexes.extend(&replay.damaged_indexes);
         self.chain = Some(replay.chain);
 
-        let has_state = is_base || segment::read_state(&file)?.is_some();
+        let has_state = is_base || segment::read_encoded_state(&file)?.is_some();
         if info.indexes.is_empty() && !has_state {
             // Sealing it could replace an equally named segment that has the only chain state.
             return self.quarantine_file(file.get_path(), is_active);
@@ -270,10 +276,11 @@ fn remove_compacted_sources(
 fn find_newest_state(
     file_system: &dyn FileSystem,
     segments: &[SegmentInfo],
+    log_archives: &LogArchives,
 ) -> Result<Option<(usize, ChainState)>, StoreError> {
     for (segment_index, info) in segments.iter().enumerate().rev() {
         let file = FrameFile::open(file_system, &info.format_path())?;
-        if let Some(chain) = segment::read_state(&file)? {
+        if let Some(chain) = segment::read_state(&file, log_archives)? {
             return Ok(Some((segment_index, chain)));
         }
     }

@@ -9,6 +9,7 @@ use kumo_log::{SignedHead, codec};
 use parking_lot::{Mutex, RwLock};
 
 use super::block::{Block, list_lengths};
+use super::log_archives::LogArchives;
 use crate::error::StoreError;
 use crate::frame::{FrameBuffer, FrameFile, FrameScanner, Scanned};
 
@@ -210,18 +211,23 @@ fn read_record(file: &FrameFile, offset: u64) -> Result<HistoryRecord, StoreErro
 }
 
 /// Reads the chain state at the start of a segment, or `None` if it is torn or damaged.
-pub(super) fn read_state(file: &FrameFile) -> Result<Option<ChainState>, StoreError> {
+pub(super) fn read_state(
+    file: &FrameFile,
+    archives: &LogArchives,
+) -> Result<Option<ChainState>, StoreError> {
+    Ok(read_encoded_state(file)?.and_then(|bytes| archives.decode_state(&bytes)))
+}
+
+/// Like [`read_state`], without decoding it.
+pub(super) fn read_encoded_state(file: &FrameFile) -> Result<Option<Bytes>, StoreError> {
     let payload = file.read_header(0).and_then(|frame| {
         (frame.kind == STATE_FRAME)
             .then(|| file.read_payload(&frame))
             .transpose()
     });
     match payload {
-        Ok(Some(payload)) => {
-            Ok(codec::decode_within("chain state", &payload, codec::MemoryLimit::Unlimited).ok())
-        }
-        Ok(None) | Err(StoreError::Damaged { .. }) => Ok(None),
-        Err(error) => Err(error),
+        Err(StoreError::Damaged { .. }) => Ok(None),
+        result => result,
     }
 }
 

@@ -55,7 +55,7 @@ impl Storage {
     /// Durably replaces the chain by the result of `add_logs`, which makes retired logs known.
     pub fn learn_logs(&mut self, add_logs: impl FnOnce(&mut ChainState)) -> Result<(), StoreError> {
         self.change_tail(|tail, _, history| {
-            let mut chain = tail.graph.chain().clone();
+            let mut chain = history.chain().ok_or(StoreError::NoGenesis)?.clone();
             add_logs(&mut chain);
             history.store_larger_chain(chain.clone())?;
             Ok(tail.graph.reset(&chain).map(drop)?)

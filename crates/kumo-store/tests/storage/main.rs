@@ -8,6 +8,7 @@ mod failed_sync;
 mod files;
 mod fixture;
 mod history;
+mod log_archives;
 mod mirror;
 mod snapshot;
 mod synced_end;

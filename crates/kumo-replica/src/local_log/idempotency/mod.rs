@@ -222,9 +222,7 @@ impl ClientKey {
 
 /// The held entries of each log of `member`.
 pub(super) fn list_member_logs(tail: &TailSnapshot, member: PublicKey) -> Vec<LogRange> {
-    let confirmed_logs = (tail.chain().logs().iter())
-        .filter(|(_, state)| state.header.writer == member)
-        .map(|(log, _)| *log);
+    let confirmed_logs = (tail.chain().logs().iter_writer_logs(member)).map(|(log, _)| log);
     let logs = tail
         .iter_writer_ends(member)
         .map(|end| end.log)

@@ -92,11 +92,8 @@ pub(super) fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage,
             }
         }
     }
-    let logs = chain
-        .logs()
-        .values()
-        .filter(|log| log.header.writer == member);
-    page.next_end_index = logs.map(|log| log.checkpoint_index + 1).fold(
+    let logs = chain.logs().iter_writer_logs(member);
+    page.next_end_index = logs.map(|(_, state)| state.checkpoint_index + 1).fold(
         chain.logs_known_from().min(chain.checkpoint_count()),
         u64::max,
     );

@@ -59,7 +59,11 @@ fn build_conflict_error(index: u64) -> RequestError {
 /// The ends of the logs that changed last, each with the index of its checkpoint.
 pub(crate) fn list_log_ends(chain: &ChainState) -> Vec<(u64, LogUpdate)> {
     const MAX_LOG_END_COUNT: usize = 64;
-    let logs = chain.logs().iter().filter(|(_, state)| !state.is_closed);
+    let logs = chain
+        .logs()
+        .resident()
+        .iter()
+        .filter(|(_, state)| !state.is_closed);
     let mut ends = Vec::from_iter(logs.map(|(log, state)| {
         let update = LogUpdate {
             log: *log,

@@ -54,9 +54,12 @@ impl LogRequest {
             .filter(|(log, birth_count)| chain.is_log_known(log, birth_count.unwrap_or(0)));
         let mut logs = BTreeSet::from_iter(logs.map(|(log, _)| *log));
         if self.includes_own_logs {
-            let mut own_logs = Vec::from_iter(chain.logs().iter().filter(|(log, state)| {
-                state.header.writer == sender && chain.is_log_known(log, 0)
-            }));
+            let mut own_logs = Vec::from_iter(
+                chain
+                    .logs()
+                    .iter_writer_logs(sender)
+                    .filter(|(log, _)| chain.is_log_known(log, 0)),
+            );
             own_logs.sort_by_key(|(_, state)| std::cmp::Reverse(state.checkpoint_index));
             logs.extend(own_logs.into_iter().take(MAX_OWN_LOGS).map(|(log, _)| log));
         }
@@ -68,7 +71,7 @@ impl LogRequest {
         };
         let mut states = Vec::from_iter(
             logs.extract_if(.., is_unchanged)
-                .map(|log| (log, chain.logs().get(&log).copied())),
+                .map(|log| (log, chain.logs().get(&log))),
         );
         // The first change of a log that is not active either restores it, or is the first in the chain.
         for index in (count..chain.checkpoint_count()).take(MAX_SEARCHED_CHECKPOINTS) {
