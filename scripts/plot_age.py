@@ -20,7 +20,7 @@ PANELS = [
     ),
     ("A hub's disk, GB", 1e9, {"History and index": "hub_disk_bytes"}),
     (
-        "Peak RSS of a restart, MiB",
+        "RSS after a restart, MiB",
         2**20,
         {"Device": "restarted_device_rss_bytes", "Hub": "restarted_hub_rss_bytes"},
     ),

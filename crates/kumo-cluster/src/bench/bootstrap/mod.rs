@@ -29,7 +29,7 @@ use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::tasks::map_concurrently;
-use crate::verify::{SavedOperations, compare_digests, verify_cluster};
+use crate::verify::{SavedOperations, compare_digests, verify_history};
 use crate::workload::{DataKind, OperationLines, StandardWorkload, WorkloadArgs};
 
 const WRITE_RATE: u32 = 28;
@@ -37,6 +37,8 @@ const WRITE_RATE: u32 = 28;
 const FOUR_DAY_OPERATIONS: usize = 9_360_000;
 /// How long confirmation latency is measured before the devices join, for comparison.
 const WARMUP_DURATION: Duration = Duration::from_secs(3);
+/// Covers the background work that follows a start, and the return of its memory.
+const SETTLE_DURATION: Duration = Duration::from_secs(8);
 
 /// The options of `kumo bench bootstrap`.
 #[derive(Debug, clap::Args)]
@@ -221,9 +223,11 @@ impl Benchmark<'_> {
             operation_count = self.args.operations_per_run;
         }
         print_step("verifying");
-        match self.args.digests_only {
-            true => drop(compare_digests(&self.cluster).await?),
-            false => drop(verify_cluster(&self.cluster, &self.saved).await?),
+        let digest = compare_digests(&self.cluster).await?;
+        if !self.args.digests_only {
+            // The wiped hub may still be fetching old outcomes.
+            let sources = 0..(self.args.confirmers - 1).max(1);
+            verify_history(&self.cluster, sources, digest, &self.saved).await?;
         }
         Ok(BootstrapReport {
             verified: true,
@@ -274,8 +278,7 @@ impl Benchmark<'_> {
         let device_restart_seconds = self.measure_restart(resident, length).await?;
         let hub = cluster.list_hubs().end - 1;
         let hub_restart_seconds = self.measure_restart(hub, length).await?;
-        // The peak memory includes the background work that follows a start.
-        sleep(WARMUP_DURATION).await;
+        sleep(SETTLE_DURATION).await;
         let restarted = cluster.fetch_statuses([resident, hub]).await?;
         let (resident_disk_bytes, hub_disk_bytes) =
             (self.measure_disk(resident), self.measure_disk(0));
@@ -288,8 +291,10 @@ impl Benchmark<'_> {
         Ok(RunReport {
             history_length,
             process_start_count,
-            restarted_device_rss_bytes: restarted[0].peak_rss_bytes,
-            restarted_hub_rss_bytes: restarted[1].peak_rss_bytes,
+            restarted_device_rss_bytes: restarted[0].rss_bytes,
+            restarted_hub_rss_bytes: restarted[1].rss_bytes,
+            restarted_device_peak_rss_bytes: restarted[0].peak_rss_bytes,
+            restarted_hub_peak_rss_bytes: restarted[1].peak_rss_bytes,
             wiped_hub_seconds,
             is_shaped,
             truck,

@@ -35,9 +35,11 @@ pub struct RunReport {
     /// The resident anonymous memory of the last camp's resident and of the first hub, before the joins.
     pub resident_private_bytes: Option<u64>,
     pub hub_private_bytes: Option<u64>,
-    /// The peak memory of the restarted processes.
+    /// The memory of the restarted processes a few seconds later, and its peak until then.
     pub restarted_device_rss_bytes: u64,
     pub restarted_hub_rss_bytes: u64,
+    pub restarted_device_peak_rss_bytes: u64,
+    pub restarted_hub_peak_rss_bytes: u64,
     /// From the start of an empty hub until it serves the view, and until it votes. `None` without a majority of other hubs.
     pub wiped_hub_seconds: Option<[f64; 2]>,
 }
