@@ -435,7 +435,7 @@ fn limit_ranges(ranges: &[LogRange]) -> Vec<LogRange> {
         .collect()
 }
 
-/// The length of each log before the stored entries that are among the last `entry_count`.
+/// The index of the first stored entry of each log that has one among the last `entry_count`.
 fn find_recent_start(
     view: &ViewReader,
     history: &HistoryReader,
@@ -447,16 +447,12 @@ fn find_recent_start(
         None => None,
     };
     let index = last_old_index.unwrap_or(0).max(history.get_first_index());
-    let chain = history.load_chain(index).ok()?;
-    let mut lengths =
-        BTreeMap::from_iter(chain.logs().iter().map(|(log, state)| (log, state.length)));
-    let old_count = position.saturating_sub(chain.confirmed_length());
-    if old_count > 0 {
+    let mut lengths = history.find_first_entries(index..view.chain().checkpoint_count());
+    if last_old_index == Some(index) {
         let (checkpoint, slices) = history.load_checkpoint(index).ok()?;
-        for location in order_checkpoint(&checkpoint, &slices)
-            .iter()
-            .take(old_count as usize)
-        {
+        let recent_count = (checkpoint.confirmed_length - position) as usize;
+        let order = order_checkpoint(&checkpoint, &slices);
+        for location in order.iter().rev().skip(recent_count) {
             *lengths
                 .entry(slices[location.slice as usize].log)
                 .or_default() += 1;
@@ -481,8 +477,7 @@ fn find_missing_pages(
                 Err(ViewError::Pruned(_))
             )
         };
-        let needed_index = match recent_start.map(|lengths| lengths.get(&log).copied().unwrap_or(0))
-        {
+        let needed_index = match recent_start.and_then(|lengths| lengths.get(&log).copied()) {
             _ if writer.is_none_or(|writer| writer == state.header.writer) => 0,
             // A repair discards the outcomes of a prefix.
             Some(index) if index < state.length && lacks_outcome(index) => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kumo_chain::{ChainState, LogArchive, LogState};
+use kumo_chain::{ChainState, LogArchive, LogScan, LogState};
 use kumo_log::{LogId, codec};
 
 use super::log_archive::{ArchiveFile, DIRECTORY, format_path};

@@ -1,11 +1,11 @@
 //! Thread-safe reads of the history.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use kumo_chain::ChainState;
-use kumo_log::Hash;
+use kumo_log::{Hash, LogId, pack};
 use parking_lot::Mutex;
 
 use super::log_archives::LogArchives;
@@ -169,6 +169,22 @@ impl HistoryReader {
             .any(lacks_state)
             .then(|| chain.clone());
         Ok(chain)
+    }
+
+    /// Returns the index of each log's first entry in the intact checkpoints among `indexes`. Unlike
+    /// [`read_chain_state`](Self::read_chain_state), it takes no memory for the other logs.
+    pub fn find_first_entries(&self, indexes: Range<u64>) -> BTreeMap<LogId, u64> {
+        let mut first_indexes = BTreeMap::new();
+        for record in indexes.flat_map(|index| self.read_record(index)) {
+            if !(record.checkpoint.logs.iter())
+                .all(|update| first_indexes.contains_key(&update.log))
+            {
+                for slice in pack::decode(&record.pack).unwrap_or_default() {
+                    first_indexes.entry(slice.log).or_insert(slice.start);
+                }
+            }
+        }
+        first_indexes
     }
 
     /// Estimates the bytes that the checkpoints in `indexes` take on disk before compaction. It interpolates within
