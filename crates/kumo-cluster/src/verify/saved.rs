@@ -1,6 +1,6 @@
 //! The record of every operation that a node acknowledged.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -14,6 +14,8 @@ use crate::workload::{OperationLines, is_relative_reversal, resolve_reversal};
 
 /// A batch ends at this size, so that large values stay below the API's limit on a body.
 const MAX_BATCH_BYTES: usize = 4 << 20;
+/// Without a limit, writers get millions of entries ahead of the hubs. See `journal/aging-benchmark.md`.
+const MAX_UNCONFIRMED_BATCHES: usize = 3;
 
 pub(super) type FingerprintsByLog = HashMap<LogId, Vec<Option<Fingerprint>>>;
 
@@ -89,7 +91,9 @@ impl SavedOperations {
         client: &NodeClient,
         lines: OperationLines,
     ) -> anyhow::Result<u64> {
-        let (operation_count, last_id) = self.write_lines(client, lines).await?;
+        let (operation_count, last_id) = self
+            .write_lines(client, lines, MAX_UNCONFIRMED_BATCHES)
+            .await?;
         if let Some(id) = last_id {
             client.wait_for_confirmation(&id.to_string()).await?;
         }
@@ -102,6 +106,7 @@ impl SavedOperations {
         &self,
         client: &NodeClient,
         mut lines: OperationLines,
+        max_unconfirmed_batches: usize,
     ) -> anyhow::Result<(u64, Option<EntryId>)> {
         let (sender, mut batches) = tokio::sync::mpsc::channel(1);
         let reader = tokio::task::spawn_blocking(move || {
@@ -111,7 +116,13 @@ impl SavedOperations {
             anyhow::Ok(())
         });
         let (mut operation_count, mut previous_id, mut last_id) = (0, None, None);
+        let mut unconfirmed_ids = VecDeque::<EntryId>::new();
         while let Some(batch) = batches.recv().await {
+            if unconfirmed_ids.len() >= max_unconfirmed_batches
+                && let Some(id) = unconfirmed_ids.pop_front()
+            {
+                client.wait_for_confirmation(&id.to_string()).await?;
+            }
             operation_count += batch.len() as u64;
             let (mut operations, mut reversals) = (Vec::new(), Vec::new());
             for line in batch {
@@ -131,6 +142,7 @@ impl SavedOperations {
                 .await?
                 .pop()
                 .or(previous_id);
+            unconfirmed_ids.extend(last_id);
         }
         reader.await??;
         Ok((operation_count, last_id))

@@ -24,7 +24,7 @@ impl Benchmark<'_> {
         cluster.wait_until_disconnected().await?;
         let (_, last_id) = self
             .saved
-            .write_lines(client, take_lines(stream, self.args.backlog))
+            .write_lines(client, take_lines(stream, self.args.backlog), usize::MAX)
             .await?;
         Ok(last_id.context("the backlog is empty")?.to_string())
     }
