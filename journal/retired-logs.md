@@ -87,7 +87,7 @@ process start of 1,200 devices, and measures one device's storage, without its v
 
 ## Limits
 
-- A hub still has every log in memory, and at the start of each history segment. Its table should become a file.
+- A hub keeps every log, the retired ones [in files](log-archives.md).
 - A device keeps its own logs, about 1,500 a year, for its receipts.
 - Two devices of which one has missed a whole generation exchange its old logs only with a hub's answer.
 - If no hub has the history of a log any more, nobody can decide its late entries. They stay on their device. A merge of its bundle could repeat confirmed ones, and was not tested.
