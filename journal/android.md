@@ -11,7 +11,7 @@ moves logic to where it can be tested: into Rust first, then into Java classes t
 | A JNI library | Needs the NDK, and `File::try_lock` is unsupported on Rust's Android target. It is the fallback if Android kills child processes too often. |
 | A replica in the browser | A prototype ran, but a page cannot listen or use mDNS, and the browser may evict its storage. |
 
-Bundled SQLite cross-built without a change. A cold build took 19 to 22 CPU minutes, in two runs.
+Bundled SQLite cross-built without a change. A cold build took 19 to 22 CPU minutes, in three runs. The APK has 13.9 MB.
 
 ## Erasure
 
@@ -28,6 +28,9 @@ a named node, so the device asks a majority of the hubs through that, about the 
 An inventory of a running node would race with its writes. So the inventory is read only from the stopped and locked directory. If the hubs
 refuse it, the node starts again, and repeats the same query until they accept; only then does it stop again. The decision is one rename, and every
 later start completes the deletion.
+
+Four conditions were disabled in turn: the removal, the chain's hash, the entries and the majority. Each failed exactly one test. No test
+yet covers a hub with a gap in its history, or a device with a forked or retired log.
 
 Overwriting the files was rejected: flash storage remaps writes.
 
