@@ -177,21 +177,18 @@ impl Replica {
                 let target_count = self
                     .snapshots
                     .get_fast_forward_target_count(&context.storage);
-                (self.replicator).commit_early_checkpoints(context, target_count)
+                let checkpoint_count = context.storage.checkpoint_count();
+                (self.replicator).commit_early_checkpoints(context, target_count, |link| {
+                    self.snapshots.find_awaited_count(link, checkpoint_count)
+                })
             }
             Step::SupplySnapshots => {
                 let links = self.snapshots.supply_snapshots(
                     context,
-                    self.replicator.subscriptions(),
+                    (self.replicator.subscriptions(), self.replicator.exchange()),
                     &self.member_updates,
                 );
                 self.replicator.set_paused_subscribers(links);
-                while let Some((link, checkpoint_count)) = self
-                    .snapshots
-                    .poll_sent_snapshot(&context.storage, self.replicator.exchange())
-                {
-                    self.replicator.skip_checkpoints(link, checkpoint_count);
-                }
             }
             Step::RepairOutcomes => self.snapshots.repair_outcomes(context),
             Step::SupplyCheckpoints => self

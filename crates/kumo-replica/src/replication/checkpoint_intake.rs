@@ -1,11 +1,11 @@
 //! Verifying and committing the certified checkpoints that peers send.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, CertificateError, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
-use kumo_log::{DecodeError, pack};
+use kumo_log::{DecodeError, LogId, Slice, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::StoreError;
 use kumo_sync::{
@@ -22,7 +22,6 @@ use crate::{
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
         early_checkpoints::EarlyCheckpoints,
-        message_jobs::{ReplicationJobOutput, prepare_pack_completion},
         uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
     },
 };
@@ -36,7 +35,8 @@ pub(crate) struct CheckpointIntake {
     coded_stream: FanoutIntake,
     pub merged_stream: FanoutIntake,
     decoder_loads: BTreeMap<LinkId, DecoderLoad>,
-    early: EarlyCheckpoints,
+    pub early: EarlyCheckpoints,
+    is_fast_forwarding: bool,
     streams: BTreeMap<Option<LinkId>, Stream>,
     suspended: SuspendedChains,
 }
@@ -104,68 +104,38 @@ impl CheckpointIntake {
         self.coded_stream.store_decoder(decoder);
     }
 
-    /// Whether `items` from `link` will wait for a fast-forward.
-    pub fn is_early(&self, link: LinkId, items: &[CheckpointItem]) -> bool {
-        self.early.is_early(link, items)
+    /// Whether `message` from `link` waits in `early`.
+    pub fn is_early(&self, storage: &ChainStorage, link: LinkId, message: &Message) -> bool {
+        let next_index = storage.checkpoint_count() + self.count_uncertified(link) as u64;
+        self.early.is_early(link, message, next_index)
+    }
+
+    /// Takes the next early message, unless it follows the fast-forward to the checkpoint count that
+    /// `find_awaited_count` gives for its link.
+    pub fn pop_early_message(
+        &mut self,
+        find_awaited_count: impl Fn(LinkId) -> Option<u64>,
+    ) -> Option<(LinkId, Message)> {
+        let is_waiting = |link, index| find_awaited_count(link).is_some_and(|count| index >= count);
+        let (link, message) = self.early.pop_message(is_waiting)?;
+        // It has not waited for the decoder.
+        self.decoder_loads.remove(&link);
+        Some((link, message))
+    }
+
+    /// An interrupted stream ignores gaps, so it may drop early checkpoints. It restarts when a fast-forward ends.
+    pub fn set_fast_forwarding(&mut self, env: &mut Environment, is_fast_forwarding: bool) {
+        if std::mem::replace(&mut self.is_fast_forwarding, is_fast_forwarding)
+            && !is_fast_forwarding
+        {
+            let streams = self.streams.values_mut();
+            (streams.filter(|stream| stream.is_interrupted))
+                .for_each(|stream| stream.restart_at = Some(env.now()));
+            env.wake_now();
+        }
     }
 
     pub fn handle_checkpoints(
-        &mut self,
-        context: &mut Context,
-        subscriptions: &mut Subscriptions,
-        link: LinkId,
-        items: Vec<CheckpointItem>,
-    ) {
-        if subscriptions.is_source(link)
-            && let Some(items) = self.early.defer_message(link, items)
-        {
-            self.commit_message(context, subscriptions, link, items);
-        }
-    }
-
-    /// Commits one message that has waited for a fast-forward, or starts its job. `target_count` is the checkpoint
-    /// count of the fast-forward in progress.
-    pub fn commit_early_message(
-        &mut self,
-        context: &mut Context,
-        subscriptions: &mut Subscriptions,
-        target_count: Option<u64>,
-    ) {
-        if self.early.set_target_count(target_count) {
-            // An interrupted stream ignores gaps, so it may have dropped early checkpoints.
-            let streams = self.streams.values_mut();
-            (streams.filter(|stream| stream.is_interrupted))
-                .for_each(|stream| stream.restart_at = Some(context.env.now()));
-            context.env.wake_now();
-        }
-        let Some((link, items)) = self.early.pop_message() else {
-            return;
-        };
-        let is_known = (context.peers.get(link)).is_some_and(|peer| peer.access != Access::Unknown);
-        match prepare_pack_completion(&context.storage, self, &context.env, link, &items)
-            .filter(|_| is_known)
-        {
-            Some(complete_packs) => context.env.start_urgent_job(move || {
-                let items = complete_packs(items);
-                ReplicationJobOutput::CompletedEarlyPacks { link, items }.into()
-            }),
-            None => self.finish_early_message(context, subscriptions, link, items),
-        }
-    }
-
-    pub fn finish_early_message(
-        &mut self,
-        context: &mut Context,
-        subscriptions: &mut Subscriptions,
-        link: LinkId,
-        items: Vec<CheckpointItem>,
-    ) {
-        self.early.finish_message();
-        self.commit_message(context, subscriptions, link, items);
-        context.env.wake_now();
-    }
-
-    fn commit_message(
         &mut self,
         context: &mut Context,
         subscriptions: &mut Subscriptions,
@@ -502,6 +472,17 @@ fn verify_certificate(
     Ok(())
 }
 
+/// Loads the entries of `log` at `indexes`, unless they are not stored, or are known to exceed a pack.
+pub(crate) fn load_bounded_slice(
+    tail: &TailSnapshot,
+    log: &LogId,
+    indexes: Range<u64>,
+) -> Option<Slice> {
+    let is_bounded = indexes.end.checked_sub(indexes.start)? <= pack::MAX_PACK_ENTRIES as u64
+        && tail.count_inner_bytes(log, indexes.clone()) <= pack::MAX_PACK_BYTES;
+    is_bounded.then(|| tail.load_slice(log, indexes).ok()?)?
+}
+
 /// Adds the stored entries of the logs that `partial_pack` omits.
 ///
 /// `earlier` has the checkpoints between the chain of `tail` and `checkpoint`.
@@ -522,10 +503,7 @@ pub(crate) fn complete_pack<'a>(
                     .rev()
                     .find_map(|other| other.find_log(&update.log));
                 let start = previous.map_or(tail.chain().get_log_length(&update.log), |p| p.length);
-                let is_bounded = update.length.checked_sub(start)? <= pack::MAX_PACK_ENTRIES as u64
-                    && tail.count_inner_bytes(&update.log, start..update.length)
-                        <= pack::MAX_PACK_BYTES;
-                is_bounded.then(|| tail.load_slice(&update.log, start..update.length).ok()?)?
+                load_bounded_slice(tail, &update.log, start..update.length)
             });
         let slice = slice.filter(|slice| !slice.entries.is_empty());
         let slice = slice.ok_or(IntakeError::Incomplete(checkpoint.index))?;

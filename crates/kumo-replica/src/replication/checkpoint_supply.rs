@@ -1,10 +1,6 @@
 //! Streaming certified checkpoints to subscribers.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::ChainState;
@@ -34,6 +30,8 @@ use crate::{
 pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
 /// The same for the first message on a link.
 const FIRST_MESSAGE_BYTES: usize = 4 << 10;
+/// The most checkpoints that are searched for the first certificate of a merged message.
+const MAX_UNCERTIFIED_MERGED_COUNT: usize = 256;
 /// The smallest pack from which it pays to remove the entries that the subscriber stores.
 const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
 /// The fewest entries that a subscriber must store for packs to be decoded in search of them.
@@ -64,6 +62,10 @@ const PACK_PREFERENCE_DURATIONS: Range<Duration> = Duration::from_secs(1)..Durat
 /// Converts the bytes in a send queue to entries.
 const TYPICAL_ENTRY_BYTES: usize = 8;
 
+/// The subscribers that get a snapshot instead of their next checkpoints. While a link waits for no chunk, it has the
+/// snapshot's checkpoint count, from which it gets checkpoints meanwhile.
+pub(crate) type PausedLinks = BTreeMap<LinkId, Option<u64>>;
+
 #[derive(Default)]
 pub(crate) struct CheckpointSupply {
     fanout: CodedFanout,
@@ -72,8 +74,7 @@ pub(crate) struct CheckpointSupply {
     next_index: u64,
     congested_until: Duration,
     rate_excess: RateExcess,
-    /// The subscribers that get a snapshot instead of their next checkpoints.
-    paused_links: BTreeSet<LinkId>,
+    paused_links: PausedLinks,
     /// The last period in which each of these subscribers gets no coded checkpoints.
     pack_periods: BTreeMap<LinkId, Range<Duration>>,
     /// See [`Self::has_other_backlog`].
@@ -188,7 +189,7 @@ impl CheckpointSupply {
             && (self.pack_periods.get(&link)).is_none_or(|period| now >= period.end)
     }
 
-    pub fn set_paused_links(&mut self, links: BTreeSet<LinkId>) {
+    pub fn set_paused_links(&mut self, links: PausedLinks) {
         self.paused_links = links;
     }
 
@@ -199,7 +200,7 @@ impl CheckpointSupply {
         subscriptions: &mut Subscriptions,
         exchange: &mut EntryExchange,
     ) {
-        subscriptions.cancel_skips(&context.peers, |link| self.paused_links.contains(link));
+        subscriptions.update_skips(&context.peers, |link| self.paused_links.get(link).copied());
         self.select_coded_checkpoints(role, context, subscriptions);
         self.advance_coded_fanout(&mut context.peers, &mut context.env);
         // Most subscribers need the same message, which is read and encoded once.
@@ -255,8 +256,9 @@ impl CheckpointSupply {
             subscriber.next_index,
         );
         let is_early = subscriber.is_ahead_of_fast_forward(peer);
-        if (self.paused_links.contains(&link) && !is_early) || self.merged_streams.is_encoding(link)
-        {
+        let is_paused =
+            (self.paused_links.get(&link)).is_some_and(|count| count.is_none() || !is_early);
+        if is_paused || self.merged_streams.is_encoding(link) {
             return Delivery::Later;
         }
         if let Some(message) = self.merged_streams.take_message(link, first_index) {
@@ -267,8 +269,7 @@ impl CheckpointSupply {
         let may_omit =
             subscriber.allows_partial_packs && context.storage.is_confirmer(&context.env.key());
         let is_uploader = may_omit && awaited_count >= MIN_UPLOADER_ENTRIES;
-        let is_merged =
-            may_omit && !is_uploader && !is_early && self.merged_streams.is_preferred(link, peer);
+        let is_merged = may_omit && self.merged_streams.is_preferred(link, peer, is_early);
         let pacing = match awaited_count {
             0 => compute_pacing(peer, chain, subscriber, is_merged),
             _ => Duration::ZERO,
@@ -294,13 +295,22 @@ impl CheckpointSupply {
                     });
                 }
             };
+        // The subscriber computes merged checkpoints from its chain, which must have all earlier ones.
+        let follows_chain = || {
+            self.paused_links.get(&link) == Some(&Some(first_index))
+                || (first_index.checked_sub(1))
+                    .is_some_and(|index| has_certificate(&context.storage, index))
+        };
         if is_merged
+            && follows_chain()
             && let Some(items) =
                 read_certified_items(&context.storage, exchange, first_index..end_index)
         {
-            self.merged_streams.start_job(&mut context.env, link, items);
+            self.merged_streams
+                .start_job(&mut context.env, exchange, link, items);
             return Delivery::Later;
         }
+        self.merged_streams.remove_link(link);
         Delivery::Packs {
             end_index,
             is_partial: may_omit && awaited_count >= MIN_OMITTED_ENTRIES,
@@ -346,7 +356,7 @@ impl CheckpointSupply {
         let (mut lags, mut fast_count) = (Vec::new(), 0);
         for (link, peer) in peers.iter().filter(|(_, peer)| peer.kind != LinkKind::Mesh) {
             let sent_length = subscriptions.get_sent_length(link);
-            if sent_length == 0 || self.paused_links.contains(&link) {
+            if sent_length == 0 || self.paused_links.contains_key(&link) {
                 continue;
             }
             let queued_count = (peer.count_queued_bytes() / TYPICAL_ENTRY_BYTES) as u64;
@@ -498,19 +508,25 @@ fn encode_checkpoints(
     EncodedCheckpoints::new(items, Message::Checkpoints)
 }
 
-/// Reads one message of the checkpoints at `indexes` that follows a certificate and ends with one.
+fn has_certificate(storage: &ChainStorage, index: u64) -> bool {
+    (storage.history().read_header(index)).is_ok_and(|(_, certificate)| certificate.is_some())
+}
+
+/// Reads one message of the checkpoints at `indexes` that ends with a certificate.
 fn read_certified_items(
     storage: &ChainStorage,
     exchange: &EntryExchange,
     indexes: Range<u64>,
 ) -> Option<Vec<CheckpointItem>> {
-    storage
-        .history()
-        .read_header(indexes.start.checked_sub(1)?)
-        .ok()?
-        .1?;
-    let mut items =
-        read_checkpoint_items(storage, exchange, indexes, None, MESSAGE_BYTES / 2).ok()?;
+    let certified_index = (indexes.clone().take(MAX_UNCERTIFIED_MERGED_COUNT))
+        .find(|index| has_certificate(storage, *index))?;
+    let read_items = |indexes, max_bytes| {
+        read_checkpoint_items(storage, exchange, indexes, None, max_bytes).ok()
+    };
+    let mut items = read_items(indexes.clone(), MESSAGE_BYTES / 2)?;
+    if items.last()?.checkpoint.index < certified_index {
+        items = read_items(indexes.start..certified_index + 1, 4 * MESSAGE_BYTES)?;
+    }
     items.truncate(items.iter().rposition(|item| item.certificate.is_some())? + 1);
     Some(items)
 }

@@ -10,9 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use kumo_chain::ChainState;
 use kumo_compress::{EntryDecoder, EntryEncoder};
 use kumo_log::{DatabaseId, DecodeError, pack};
+use kumo_order::TailSnapshot;
 use kumo_sync::{
     replication::{CheckpointItem, MergedCheckpoints, Message},
     topology::LinkId,
@@ -247,13 +247,13 @@ impl FanoutDecoder {
     /// See [`merged_checkpoints::decode_items`].
     pub fn decode_merged(
         &mut self,
-        chain: &ChainState,
+        tail: &TailSnapshot,
         message: &MergedCheckpoints,
     ) -> Result<Vec<CheckpointItem>, DecodeError> {
-        let decoder =
-            (self.decoder).get_or_insert_with(|| Box::new(EntryDecoder::new(*chain.database())));
+        let decoder = (self.decoder)
+            .get_or_insert_with(|| Box::new(EntryDecoder::new(*tail.chain().database())));
         self.next_index += 1;
-        merged_checkpoints::decode_items(decoder, chain, message)
+        merged_checkpoints::decode_items(decoder, tail, message)
     }
 }
 

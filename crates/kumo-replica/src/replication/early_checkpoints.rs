@@ -1,78 +1,82 @@
 //! Checkpoints that follow a snapshot, and arrive before the chain has fast-forwarded to it.
 //!
-//! A supplier sends them right after the snapshot's last chunk, so that a slow link is not idle while this node
-//! commits the snapshot and reports that.
+//! A supplier sends them whenever a slow link would be idle: before this node requests the snapshot, and while it
+//! installs that.
 
 use std::collections::VecDeque;
 
-use kumo_sync::{replication::CheckpointItem, topology::LinkId};
+use kumo_sync::{
+    replication::{CheckpointItem, Message},
+    topology::LinkId,
+};
 
 /// The most memory of the messages that wait. A further one is a gap, which restarts the subscription.
 const MAX_MEMORY_BYTES: usize = 16 << 20;
 
-/// The waiting messages of one link.
+/// The waiting messages of one link. They are decoded only when they are due.
 #[derive(Default)]
 pub(crate) struct EarlyCheckpoints {
-    /// The checkpoint count of the snapshot that the chain is to fast-forward to.
-    target_count: Option<u64>,
     link: Option<LinkId>,
-    messages: VecDeque<Vec<CheckpointItem>>,
+    messages: VecDeque<Message>,
     memory_bytes: usize,
-    /// Whether the message before `messages` is taken, and not committed yet.
-    is_message_taken: bool,
+    /// The link whose message before `messages` has a running job.
+    pub job_link: Option<LinkId>,
 }
 
 impl EarlyCheckpoints {
-    /// Returns whether a fast-forward has just been finished or abandoned.
-    pub fn set_target_count(&mut self, target_count: Option<u64>) -> bool {
-        std::mem::replace(&mut self.target_count, target_count).is_some() && target_count.is_none()
-    }
-
-    pub fn finish_message(&mut self) {
-        self.is_message_taken = false;
-    }
-
     pub fn remove_link(&mut self, link: LinkId) {
-        if self.link.take_if(|other| *other == link).is_some() {
-            (self.messages, self.memory_bytes) = Default::default();
+        if self.link == Some(link) {
+            *self = Self::default();
         }
     }
 
-    /// Whether `items` from `link` follow the snapshot, or a message that still waits.
-    pub fn is_early(&self, link: LinkId, items: &[CheckpointItem]) -> bool {
-        if self.is_message_taken || !self.messages.is_empty() {
-            return self.link == Some(link) && !items.is_empty();
-        }
-        (self.target_count.zip(items.first()))
-            .is_some_and(|(count, item)| item.checkpoint.index >= count)
+    /// Whether `message` from `link` has checkpoints that start past `next_index`, or follow a message that still waits.
+    pub fn is_early(&self, link: LinkId, message: &Message, next_index: u64) -> bool {
+        get_first_index(message).is_some_and(|index| {
+            match self.job_link.is_some() || !self.messages.is_empty() {
+                true => self.link == Some(link),
+                false => index > next_index,
+            }
+        })
     }
 
-    /// Queues `items` if they are early and there is room. Returns them otherwise.
-    pub fn defer_message(
-        &mut self,
-        link: LinkId,
-        items: Vec<CheckpointItem>,
-    ) -> Option<Vec<CheckpointItem>> {
-        let memory_bytes = self.memory_bytes + estimate_memory_bytes(&items);
-        if !self.is_early(link, &items) || memory_bytes > MAX_MEMORY_BYTES {
-            return Some(items);
+    /// Queues the early `message`, or returns it if there is no room.
+    pub fn push_message(&mut self, link: LinkId, message: Message) -> Option<Message> {
+        let memory_bytes = self.memory_bytes + estimate_memory_bytes(&message);
+        if memory_bytes > MAX_MEMORY_BYTES {
+            return Some(message);
         }
         (self.link, self.memory_bytes) = (Some(link), memory_bytes);
-        self.messages.push_back(items);
+        self.messages.push_back(message);
         None
     }
 
-    /// Takes the oldest message, unless it waits for the fast-forward or for [`Self::finish_message`].
-    pub fn pop_message(&mut self) -> Option<(LinkId, Vec<CheckpointItem>)> {
-        let is_due = self.target_count.is_none() && !self.is_message_taken;
-        let items = self.messages.pop_front_if(|_| is_due)?;
-        self.memory_bytes -= estimate_memory_bytes(&items);
-        self.is_message_taken = true;
-        Some((self.link.expect("a message has a link"), items))
+    /// Takes the oldest message, unless a job runs, or `is_waiting` holds for its link and its first checkpoint index.
+    pub fn pop_message(
+        &mut self,
+        is_waiting: impl Fn(LinkId, u64) -> bool,
+    ) -> Option<(LinkId, Message)> {
+        let link = self.link.filter(|_| self.job_link.is_none())?;
+        let is_due =
+            |message: &mut Message| !is_waiting(link, get_first_index(message).unwrap_or(0));
+        let message = self.messages.pop_front_if(is_due)?;
+        self.memory_bytes -= estimate_memory_bytes(&message);
+        Some((link, message))
     }
 }
 
-fn estimate_memory_bytes(items: &[CheckpointItem]) -> usize {
+/// The first checkpoint index of a subscription's `message`, or 0 if it has no checkpoint.
+fn get_first_index(message: &Message) -> Option<u64> {
+    let item = match message {
+        Message::Checkpoints(items) => items.first(),
+        Message::CodedCheckpoint { item, .. } => item.as_deref(),
+        Message::MergedCheckpoints(merged) => return Some(merged.first_index),
+        _ => return None,
+    };
+    Some(item.map_or(0, |item| item.checkpoint.index))
+}
+
+fn estimate_memory_bytes(message: &Message) -> usize {
     let estimate_item = |item: &CheckpointItem| {
         let signatures = item.certificate.iter();
         let signature_bytes =
@@ -82,5 +86,13 @@ fn estimate_memory_bytes(items: &[CheckpointItem]) -> usize {
             + item.checkpoint.estimate_memory_bytes()
             + signature_bytes.sum::<usize>()
     };
-    items.iter().map(estimate_item).sum()
+    size_of_val(message)
+        + match message {
+            Message::Checkpoints(items) => items.iter().map(estimate_item).sum(),
+            Message::CodedCheckpoint {
+                item: Some(item), ..
+            } => estimate_item(item),
+            Message::MergedCheckpoints(merged) => merged.layout.len() + merged.entries.len(),
+            _ => 0,
+        }
 }

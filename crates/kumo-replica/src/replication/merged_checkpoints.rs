@@ -1,21 +1,23 @@
 //! Codes consecutive checkpoints as one list of entries, for a link that is too slow for their headers.
 //!
 //! At the fleet's usual rate, hashes and log ids are nine tenths of a checkpoint. The receiver computes them from its
-//! chain, and the last certificate verifies the result. See `journal/thin-links.md`.
+//! chain, adds the entries that it stores, and verifies the result with the last certificate. See `journal/thin-links.md`.
 
 pub(crate) mod streams;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_chain::{Certificate, ChainState, Checkpoint, Cut, Effect, LogUpdate};
+use kumo_chain::{Certificate, ChainState, Change, Checkpoint, Cut, Effect, LogUpdate};
 use kumo_compress::{EntryDecoder, EntryEncoder};
 use kumo_log::{DecodeError, Entries, Hash, LogHeader, LogId, Slice, codec, extend_chain, pack};
+use kumo_order::TailSnapshot;
 use kumo_sync::replication::{CheckpointItem, MergedCheckpoints};
 use serde::{Deserialize, Serialize};
 
-/// The limits of one message, which bound the time of decoding it.
-const MAX_ENTRY_BYTES: usize = 5 << 20;
-const MAX_ENTRY_COUNT: usize = 65_536;
+use crate::replication::checkpoint_intake::load_bounded_slice;
+
+/// The limits of one message, which bound the time of decoding it. With the omitted entries, those of a pack apply.
+const MAX_CODED_ENTRY_BYTES: usize = 5 << 20;
 const MAX_CHECKPOINT_COUNT: usize = 4096;
 const MAX_LAYOUT_BYTES: usize = 256 << 10;
 const COMPRESSION_LEVEL: i32 = 3;
@@ -26,16 +28,19 @@ const INVALID_LAYOUT: DecodeError = DecodeError::Invalid("layout of merged check
 struct Layout {
     /// For each entry, by log, the checkpoints since the log's previous entry, or since the first checkpoint.
     checkpoint_steps: Vec<u16>,
+    /// The entry count of each log that is omitted, and therefore coded as an empty slice.
+    omitted_counts: Vec<u32>,
     /// The header of each log that starts here.
     headers: Vec<LogHeader>,
     checkpoints: Vec<(Vec<Cut>, Vec<Effect>, Option<Certificate>)>,
 }
 
-/// Encodes `items` as message `stream_index`. Returns `None`, with `encoder` unchanged, if they exceed a limit.
+/// Encodes `items` as message `stream_index`, without the entries of `omitted_logs`. Returns `None` if they exceed a limit.
 fn encode_items(
     encoder: &mut EntryEncoder,
     stream_index: u64,
     items: &[CheckpointItem],
+    omitted_logs: &BTreeSet<LogId>,
 ) -> Option<MergedCheckpoints> {
     let (mut layout, mut logs) = (Layout::default(), BTreeMap::<LogId, Vec<_>>::new());
     for (offset, item) in (0..).zip(items) {
@@ -74,13 +79,15 @@ fn encode_items(
             ..parts[0].1
         });
     }
+    let total_bytes = count_entry_bytes(&slices);
+    for slice in (slices.iter_mut()).filter(|slice| omitted_logs.contains(&slice.log)) {
+        layout.omitted_counts.push(slice.entries.len() as u32);
+        *slice = slice.intersect(0..0);
+    }
     let (first, layout_bytes) = (&items.first()?.checkpoint, codec::encode(&layout));
-    if slices
-        .iter()
-        .map(|slice| slice.entries.byte_count())
-        .sum::<usize>()
-        > MAX_ENTRY_BYTES
-        || layout.checkpoint_steps.len() > MAX_ENTRY_COUNT
+    if count_entry_bytes(&slices) > MAX_CODED_ENTRY_BYTES
+        || total_bytes > pack::MAX_PACK_BYTES
+        || layout.checkpoint_steps.len() > pack::MAX_PACK_ENTRIES
         || items.len() > MAX_CHECKPOINT_COUNT
         || layout_bytes.len() > MAX_LAYOUT_BYTES
     {
@@ -97,21 +104,28 @@ fn encode_items(
     })
 }
 
-/// Returns the checkpoints of `message` that follow `chain`, or a [placeholder](create_placeholder) unless they lead
+fn count_entry_bytes(slices: &[Slice]) -> usize {
+    slices.iter().map(|slice| slice.entries.byte_count()).sum()
+}
+
+/// Returns the checkpoints of `message` that follow the chain of `tail`, or a [placeholder](create_placeholder) unless they lead
 /// to the hash in its last certificate. The caller verifies the certificates.
 pub(crate) fn decode_items(
     decoder: &mut EntryDecoder,
-    chain: &ChainState,
+    tail: &TailSnapshot,
     message: &MergedCheckpoints,
 ) -> Result<Vec<CheckpointItem>, DecodeError> {
     let layout =
         zstd::bulk::decompress(&message.layout, MAX_LAYOUT_BYTES).map_err(|_| INVALID_LAYOUT)?;
     let layout: Layout = codec::decode("layout of merged checkpoints", &layout)?;
-    let slices = split_slices(
-        &layout,
-        decoder.decode_slices(&message.entries, MAX_ENTRY_BYTES)?,
-    )
-    .ok_or(INVALID_LAYOUT)?;
+    let mut slices = decoder.decode_slices(&message.entries, MAX_CODED_ENTRY_BYTES)?;
+    if load_omitted_entries(tail, &layout, &mut slices).is_none() {
+        return Ok(vec![create_placeholder(message)]);
+    }
+    let (chain, slices) = (
+        tail.chain(),
+        split_slices(&layout, slices).ok_or(INVALID_LAYOUT)?,
+    );
     let items =
         (chain.checkpoint_count().checked_sub(message.first_index)).and_then(|stored_count| {
             restore_items(chain, layout, slices, stored_count.try_into().ok()?)
@@ -137,10 +151,22 @@ pub(crate) fn create_placeholder(message: &MergedCheckpoints) -> CheckpointItem 
     }
 }
 
+/// Fills each empty slice from `tail`. Fails if that lacks the entries, or if `slices` then exceed the bytes of a pack.
+fn load_omitted_entries(tail: &TailSnapshot, layout: &Layout, slices: &mut [Slice]) -> Option<()> {
+    let mut byte_count = count_entry_bytes(slices);
+    let omitted = slices.iter_mut().filter(|slice| slice.entries.is_empty());
+    (omitted.zip(&layout.omitted_counts)).try_for_each(|(slice, &count)| {
+        let end = slice.start.checked_add(count.into())?;
+        *slice = load_bounded_slice(tail, &slice.log, slice.start..end)?;
+        byte_count += slice.entries.byte_count();
+        (byte_count <= pack::MAX_PACK_BYTES).then_some(())
+    })
+}
+
 /// Returns the slices of each checkpoint.
 fn split_slices(layout: &Layout, slices: Vec<Slice>) -> Option<Vec<Vec<Slice>>> {
     if layout.checkpoints.len() > MAX_CHECKPOINT_COUNT
-        || layout.checkpoint_steps.len() > MAX_ENTRY_COUNT
+        || layout.checkpoint_steps.len() > pack::MAX_PACK_ENTRIES
     {
         return None;
     }
@@ -180,6 +206,16 @@ fn restore_items(
         .zip(layout.checkpoints)
         .skip(stored_count)
     {
+        for change in effects.iter().flat_map(|effect| &effect.changes) {
+            if let Change::RestoreLogs(states) = change {
+                let database = chain.database();
+                log_hashes.extend(
+                    states
+                        .iter()
+                        .map(|state| (state.header.log_id(database), state.hash)),
+                );
+            }
+        }
         let mut logs = Vec::new();
         for slice in &slices {
             let header = headers

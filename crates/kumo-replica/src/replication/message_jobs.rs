@@ -69,10 +69,8 @@ pub(crate) enum ReplicationJobOutput {
         link: LinkId,
         items: Vec<CheckpointItem>,
     },
-    CompletedEarlyPacks {
-        link: LinkId,
-        items: Vec<CheckpointItem>,
-    },
+    /// The result of the job of a message that has waited for a fast-forward.
+    EarlyMessage(LinkId, JobResult),
     DecodedBatch {
         link: LinkId,
         index: u64,
@@ -169,9 +167,9 @@ pub(crate) fn prepare_merged_checkpoints(
     message: MergedCheckpoints,
 ) -> Option<Job> {
     let mut decoder = (checkpoint_intake.merged_stream).take_decoder(link, message.stream_index)?;
-    let chain = storage.chain().clone();
+    let tail = storage.graph().snapshot();
     Some(create_job(link, move || {
-        let items = decoder.decode_merged(&chain, &message)?;
+        let items = decoder.decode_merged(&tail, &message)?;
         Ok(ReplicationJobOutput::DecodedMerged {
             link,
             decoder,
@@ -180,32 +178,15 @@ pub(crate) fn prepare_merged_checkpoints(
     }))
 }
 
+/// Returns a job that completes the partial packs of `items`, if they are large. A pack that cannot be completed stays
+/// partial, and fails when handled.
 pub(crate) fn prepare_checkpoints(
     storage: &ChainStorage,
     checkpoint_intake: &CheckpointIntake,
     env: &Environment,
     link: LinkId,
-    items: Vec<CheckpointItem>,
+    mut items: Vec<CheckpointItem>,
 ) -> Option<Job> {
-    if checkpoint_intake.is_early(link, &items) {
-        return None;
-    }
-    let complete_packs = prepare_pack_completion(storage, checkpoint_intake, env, link, &items)?;
-    Some(Job::new(move || {
-        let items = complete_packs(items);
-        ReplicationJobOutput::CompletedPacks { link, items }.into()
-    }))
-}
-
-/// Returns a function that completes the partial packs of `items`, if that is worth a job. A pack that cannot
-/// be completed stays partial, and fails when handled.
-pub(crate) fn prepare_pack_completion(
-    storage: &ChainStorage,
-    checkpoint_intake: &CheckpointIntake,
-    env: &Environment,
-    link: LinkId,
-    items: &[CheckpointItem],
-) -> Option<impl FnOnce(Vec<CheckpointItem>) -> Vec<CheckpointItem> + use<>> {
     let graph = storage.graph();
     let end = items
         .iter()
@@ -217,7 +198,7 @@ pub(crate) fn prepare_pack_completion(
     }
     let tail = graph.snapshot();
     let uncertified = checkpoint_intake.list_uncertified(link);
-    Some(move |mut items: Vec<CheckpointItem>| {
+    Some(Job::new(move || {
         let mut byte_count = 0;
         for index in 0..items.len() {
             let (earlier, [item, ..]) = items.split_at_mut(index) else {
@@ -237,8 +218,8 @@ pub(crate) fn prepare_pack_completion(
                 break;
             }
         }
-        items
-    })
+        ReplicationJobOutput::CompletedPacks { link, items }.into()
+    }))
 }
 
 fn create_job(

@@ -20,7 +20,7 @@ pub(crate) mod removed_upload;
 pub(crate) mod retired_logs;
 mod uncertified_chain;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_log::{
@@ -42,13 +42,14 @@ use kumo_view::{ViewHandle, ViewKind};
 use crate::{
     MessageJob, RequestError,
     context::{
-        Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
+        Context, confirmers::ConfirmerRole, environment::Environment, jobs::JobOutput,
+        storage::ChainStorage,
     },
     local_log::writer::LocalWriter,
     replication::{
         bundle::{convert_store_error, to_invalid_record},
         checkpoint_intake::{CheckpointIntake, IntakeError},
-        checkpoint_supply::CheckpointSupply,
+        checkpoint_supply::{CheckpointSupply, PausedLinks},
         entry_receiver::{EntryReceiver, ReceivedBatch, is_stored, refuse_batch},
         fork_search::ForkSearch,
         forks::Forks,
@@ -113,14 +114,8 @@ impl Replicator {
         self.exchange.set_confirmer(is_confirmer);
     }
 
-    /// Sends no checkpoints on `links`, whose peers get a snapshot instead.
-    pub fn set_paused_subscribers(&mut self, links: BTreeSet<LinkId>) {
+    pub fn set_paused_subscribers(&mut self, links: PausedLinks) {
         self.checkpoint_supply.set_paused_links(links);
-    }
-
-    /// See [`Subscriptions::skip_checkpoints`].
-    pub fn skip_checkpoints(&mut self, link: LinkId, checkpoint_count: u64) {
-        self.subscriptions.skip_checkpoints(link, checkpoint_count);
     }
 
     pub fn handle_uncertified_end(
@@ -251,9 +246,60 @@ impl Replicator {
             .advance(peers, &mut self.subscriptions, env, checkpoint_count);
     }
 
-    pub fn commit_early_checkpoints(&mut self, context: &mut Context, target_count: Option<u64>) {
+    /// Handles one message that has waited for a fast-forward, or starts its job. `target_count` is the checkpoint count of
+    /// the fast-forward in progress, and `find_recommended_count` gives that of the one which a link's peer recommends.
+    pub fn commit_early_checkpoints(
+        &mut self,
+        context: &mut Context,
+        target_count: Option<u64>,
+        find_recommended_count: impl Fn(LinkId) -> Option<u64>,
+    ) {
+        let intake = &mut self.checkpoint_intake;
+        intake.set_fast_forwarding(&mut context.env, target_count.is_some());
+        let find_awaited_count = |link| target_count.or_else(|| find_recommended_count(link));
+        let Some((link, message)) = intake.pop_early_message(find_awaited_count) else {
+            return;
+        };
+        context.env.wake_now();
+        match self.prepare_job(context, link, message.clone(), true) {
+            Some(job) => {
+                self.checkpoint_intake.early.job_link = Some(link);
+                (context.env).start_urgent_job(move || {
+                    ReplicationJobOutput::EarlyMessage(link, job.run()).into()
+                });
+            }
+            None => drop(self.handle_checkpoint_message(context, link, message)),
+        }
+    }
+
+    /// Handles the `message` of a subscription without a job. Returns any other.
+    fn handle_checkpoint_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: Message,
+    ) -> Option<Message> {
         let (intake, subscriptions) = (&mut self.checkpoint_intake, &mut self.subscriptions);
-        intake.commit_early_message(context, subscriptions, target_count);
+        match message {
+            Message::Checkpoints(items) => match check_message_limits(&items) {
+                Ok(()) => {
+                    intake.merged_stream.remove_link(link);
+                    intake.handle_checkpoints(context, subscriptions, link, items)
+                }
+                Err(error) => context.env.close_link(link, &error),
+            },
+            Message::MergedCheckpoints(message) => intake.handle_checkpoints(
+                context,
+                subscriptions,
+                link,
+                vec![create_placeholder(&message)],
+            ),
+            Message::CodedCheckpoint { item, .. } => {
+                intake.discard_coded_checkpoint(context, subscriptions, link, item)
+            }
+            message => return Some(message),
+        }
+        None
     }
 
     pub fn reattach_entries(&mut self, context: &mut Context) {
@@ -278,33 +324,24 @@ impl Replicator {
         writer: &LocalWriter,
         (link, message): (LinkId, Message),
     ) {
+        let intake = &mut self.checkpoint_intake;
+        let message = match self.subscriptions.is_source(link)
+            && intake.is_early(&context.storage, link, &message)
+        {
+            true => intake.early.push_message(link, message),
+            false => Some(message),
+        };
+        let Some(message) =
+            message.and_then(|message| self.handle_checkpoint_message(context, link, message))
+        else {
+            return;
+        };
         let is_member = context
             .peers
             .get(link)
             .is_some_and(|peer| peer.access == Access::Member);
         let logs = StoredLogs::new(context.storage.graph_mut(), writer.durable_lengths());
         match message {
-            Message::Checkpoints(items) => match check_message_limits(&items) {
-                Ok(()) => self.checkpoint_intake.handle_checkpoints(
-                    context,
-                    &mut self.subscriptions,
-                    link,
-                    items,
-                ),
-                Err(error) => context.env.close_link(link, &error),
-            },
-            Message::MergedCheckpoints(message) => {
-                let items = vec![create_placeholder(&message)];
-                (self.checkpoint_intake).handle_checkpoints(
-                    context,
-                    &mut self.subscriptions,
-                    link,
-                    items,
-                )
-            }
-            Message::CodedCheckpoint { item, .. } => self
-                .checkpoint_intake
-                .discard_coded_checkpoint(context, &mut self.subscriptions, link, item),
             Message::Batch(bytes) => self.handle_batch(
                 role,
                 context,
@@ -430,10 +467,11 @@ impl Replicator {
                 link,
                 items,
             ),
-            CompletedEarlyPacks { link, items } => {
-                let (intake, subscriptions) =
-                    (&mut self.checkpoint_intake, &mut self.subscriptions);
-                intake.finish_early_message(context, subscriptions, link, items)
+            EarlyMessage(link, result) => {
+                (self.checkpoint_intake.early.job_link).take_if(|other| *other == link);
+                if let JobOutput::Replication(output) = *result.0 {
+                    self.finish_job(role, context, output.into_inner());
+                }
             }
             DecodedBatch { link, .. } | DecodedCheckpoint { link, .. }
                 if context.peers.get(link).is_none() => {}
@@ -555,11 +593,24 @@ impl Replicator {
         bytes: &[u8],
         is_next: bool,
     ) -> Option<MessageJob> {
+        let is_member = context.peers.get(link)?.access == Access::Member;
+        let message = is_member.then(|| Message::decode(bytes))?.ok()?;
+        let is_early = (self.checkpoint_intake).is_early(&context.storage, link, &message);
+        (!is_early).then(|| self.prepare_job(context, link, message, is_next))?
+    }
+
+    fn prepare_job(
+        &self,
+        context: &Context,
+        link: LinkId,
+        message: Message,
+        is_next: bool,
+    ) -> Option<MessageJob> {
         context
             .peers
             .get(link)
             .filter(|peer| peer.access == Access::Member)?;
-        match Message::decode(bytes).ok()? {
+        match message {
             Message::Batch(bytes) => {
                 prepare_batch(&context.storage, &context.env, link, bytes, is_next)
                     .map(MessageJob::Urgent)

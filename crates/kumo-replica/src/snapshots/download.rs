@@ -65,6 +65,11 @@ impl Downloader {
         self.downloads.target()
     }
 
+    pub fn find_recommended_count(&self, link: LinkId, checkpoint_count: u64) -> Option<u64> {
+        self.downloads
+            .find_recommended_count(link, checkpoint_count)
+    }
+
     pub fn is_unfinished(&self) -> bool {
         self.downloads.is_unfinished()
     }

@@ -18,7 +18,7 @@ pub(crate) mod outcomes;
 pub(crate) mod pruning;
 pub(crate) mod upload;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_store::{Storage, StoreError};
@@ -41,7 +41,10 @@ use crate::{
         jobs::{ComponentOutput, JobOutput},
         storage::{ChainStorage, RETAINED_ENTRY_COUNT},
     },
-    replication::{divergence::refuse_epoch_proofs, history_repair::HistoryRepair},
+    replication::{
+        checkpoint_supply::PausedLinks, divergence::refuse_epoch_proofs,
+        history_repair::HistoryRepair,
+    },
     rpc::Call,
     snapshots::{
         building::{BuildStep, Builder, Demand, continue_build},
@@ -211,14 +214,10 @@ impl SnapshotManager {
         self.installation.next_chain()
     }
 
-    /// See [`Uploader::poll_sent_snapshot`].
-    pub fn poll_sent_snapshot(
-        &mut self,
-        storage: &ChainStorage,
-        exchange: &EntryExchange,
-    ) -> Option<(LinkId, u64)> {
-        self.uploader
-            .poll_sent_snapshot(storage, exchange, &self.catalog)
+    /// The checkpoint count of the snapshot that the peer of `link` recommends, if that is past `checkpoint_count`.
+    pub fn find_awaited_count(&self, link: LinkId, checkpoint_count: u64) -> Option<u64> {
+        self.downloader
+            .find_recommended_count(link, checkpoint_count)
     }
 
     /// The number of times that this process skipped checkpoints.
@@ -301,9 +300,9 @@ impl SnapshotManager {
     pub fn supply_snapshots(
         &mut self,
         context: &mut Context,
-        subscriptions: &Subscriptions,
+        (subscriptions, exchange): (&Subscriptions, &EntryExchange),
         member_updates: &MemberUpdates,
-    ) -> BTreeSet<LinkId> {
+    ) -> PausedLinks {
         let awaits_snapshot = self
             .downloader
             .get_fast_forward_target(&context.storage, &self.catalog)
@@ -337,7 +336,16 @@ impl SnapshotManager {
                     .migration
                     .blocks_checkpoints(context, &self.catalog, peer)
         });
-        paused.map(|(link, _)| link).collect()
+        let mut paused = PausedLinks::from_iter(paused.map(|(link, _)| (link, None)));
+        for (link, index) in &mut paused {
+            *index = (self.uploader).select_early_index(
+                context,
+                (subscriptions, exchange),
+                &self.catalog,
+                *link,
+            );
+        }
+        paused
     }
 
     pub fn repair_outcomes(&mut self, context: &mut Context) {

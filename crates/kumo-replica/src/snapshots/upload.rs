@@ -12,8 +12,8 @@ use kumo_store::StoreError;
 use kumo_sync::{
     replication::{Access, EntryExchange, Message, Peer, Peers, Subscriptions},
     snapshot::{
-        BaseReport, Bases, Inventory, MAX_REQUESTED_CHUNKS, ReplayLimits, RowPiece, RowRequest,
-        SharedSnapshot, SnapshotMessage, Uploads,
+        BaseReport, Bases, Inventory, ReplayLimits, RowPiece, RowRequest, SharedSnapshot,
+        SnapshotMessage, Uploads,
         rows::{EncodingJob, IdleLink, RowSender},
         send_message,
     },
@@ -41,9 +41,7 @@ pub(crate) struct Uploader {
     uploads: Uploads,
     row_sender: RowSender,
     bases: Bases,
-    /// For each slow link with an open `RowRequest`, its snapshot.
-    requested_snapshots: BTreeMap<LinkId, SharedSnapshot>,
-    /// The confirmed length of the first such snapshot that each link has been sent.
+    /// The confirmed length of the first snapshot that was recommended on each slow link.
     first_snapshot_lengths: BTreeMap<LinkId, u64>,
 }
 
@@ -58,7 +56,6 @@ impl Uploader {
             uploads: Uploads::default(),
             row_sender: RowSender::default(),
             bases: bases.unwrap_or_default(),
-            requested_snapshots: BTreeMap::new(),
             first_snapshot_lengths: BTreeMap::new(),
         }
     }
@@ -75,38 +72,32 @@ impl Uploader {
         self.uploads.remove_link(link);
         self.first_snapshot_lengths.remove(&link);
         self.row_sender.stop_stream(link);
-        self.requested_snapshots.remove(&link);
     }
 
-    /// Takes a slow link whose requested chunks have all been queued, with their snapshot's checkpoint count, unless
-    /// its peer gets a newer snapshot instead of the checkpoints from there.
-    pub fn poll_sent_snapshot(
+    /// The checkpoint count of the snapshot that is recommended on `link`, if that is slow and waits for no chunk, unless its
+    /// peer gets a newer snapshot instead of the checkpoints from there.
+    pub fn select_early_index(
         &mut self,
-        storage: &ChainStorage,
-        exchange: &EntryExchange,
+        context: &Context,
+        (subscriptions, exchange): (&Subscriptions, &EntryExchange),
         catalog: &Catalog,
-    ) -> Option<(LinkId, u64)> {
-        loop {
-            let is_sent = |link: &LinkId, _: &mut SharedSnapshot| {
-                !self.uploads.has_request(*link) && !self.row_sender.has_stream(*link)
-            };
-            let (link, sent) = self.requested_snapshots.extract_if(.., is_sent).next()?;
-            if !self.uploads.is_replay_paused(link) {
-                continue;
-            }
-            let first_length =
-                (self.first_snapshot_lengths.entry(link)).or_insert(sent.manifest.confirmed_length);
-            let missing_share = estimate_missing_share(storage, exchange, link, *first_length);
-            let has_next_snapshot = catalog.get_intact().is_some_and(|newer| {
-                let indexes = get_count(&sent)..get_count(newer);
-                let history_bytes = storage.history().estimate_byte_count(indexes);
-                let replay_bytes = (history_bytes as f64 * missing_share) as u64;
-                (self.uploads).recommend_next_snapshot(link, newer, replay_bytes, self.limits)
-            });
-            if !has_next_snapshot {
-                return Some((link, get_count(&sent)));
-            }
-        }
+        link: LinkId,
+    ) -> Option<u64> {
+        let peer = (context.peers.get(link))
+            .filter(|peer| is_slow_link(peer) && !self.row_sender.has_stream(link))?;
+        let offered = self.uploads.find_idle_recommendation(link, peer)?.clone();
+        let first_length =
+            *(self.first_snapshot_lengths.entry(link)).or_insert(offered.manifest.confirmed_length);
+        let has_next_snapshot = catalog.get_intact().is_some_and(|newer| {
+            let next_index = get_count(&offered).max(subscriptions.get_next_index(link));
+            let indexes = next_index.min(get_count(newer))..get_count(newer);
+            let history_bytes = context.storage.history().estimate_byte_count(indexes);
+            let missing_share =
+                estimate_missing_share(&context.storage, exchange, link, first_length);
+            let replay_bytes = (history_bytes as f64 * missing_share) as u64;
+            (self.uploads).recommend_next_snapshot(link, newer, replay_bytes, self.limits)
+        });
+        (!has_next_snapshot).then(|| get_count(&offered))
     }
 
     /// Keeps a replaced snapshot for the peers that still download it.
@@ -231,7 +222,6 @@ impl Uploader {
         disclosable: &[SharedSnapshot],
     ) -> bool {
         self.row_sender.stop_stream(link);
-        self.requested_snapshots.remove(&link);
         let chunks: BTreeSet<_> = disclosable
             .iter()
             .flat_map(|snapshot| snapshot.manifest.iter_chunks())
@@ -260,13 +250,8 @@ impl Uploader {
         request: RowRequest,
         disclosable: &[SharedSnapshot],
     ) {
-        // Hubs are far apart but usually have fast links, so their round trip shows nothing.
-        let is_slow = peers.get(link).is_some_and(|peer| {
-            peer.estimate.is_slow()
-                && (peer.kind != LinkKind::Mesh || peer.estimate.send_rate().is_some())
-        });
         if !self.handle_chunk_request(peers, env, link, request.hashes.clone(), disclosable)
-            || !is_slow
+            || !peers.get(link).is_some_and(is_slow_link)
         {
             return;
         }
@@ -280,9 +265,6 @@ impl Uploader {
         let Some(snapshot) = snapshot.cloned() else {
             return;
         };
-        if request.hashes.len() < MAX_REQUESTED_CHUNKS {
-            self.requested_snapshots.insert(link, snapshot.clone());
-        }
         let base = (self.bases.retained().iter())
             .chain(disclosable)
             .find(|base| is_stored_at(base, request.base_count))
@@ -380,6 +362,11 @@ impl Uploader {
             member_updates.get_access(chain, key) == Access::Member
         });
     }
+}
+
+/// Hubs are far apart but usually have fast links, so their round trip shows nothing.
+fn is_slow_link(peer: &Peer) -> bool {
+    peer.estimate.is_slow() && (peer.kind != LinkKind::Mesh || peer.estimate.send_rate().is_some())
 }
 
 /// The share of the confirmed entries from `first_position` on that the peer of `link` has not uploaded.

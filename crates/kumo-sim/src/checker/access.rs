@@ -63,6 +63,7 @@ impl AccessChecker {
                 ("a checkpoint", items.last()?.checkpoint.index)
             }
             Message::CodedCheckpoint { item, .. } => ("a checkpoint", item?.checkpoint.index),
+            Message::MergedCheckpoints(merged) => ("a checkpoint", merged.first_index),
             Message::CodedBatch { bytes, .. } if !bytes.is_empty() => ("a coded batch", 0),
             Message::Batch(bytes) => {
                 let batch = Batch::decode(bytes).ok()?;

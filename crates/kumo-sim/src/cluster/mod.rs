@@ -52,6 +52,8 @@ pub struct Statistics {
     pub message_bytes: u64,
     /// The bytes of those on the bulk lane.
     pub bulk_message_bytes: u64,
+    /// The bytes of those that are merged checkpoints.
+    pub merged_checkpoint_bytes: u64,
     /// A hash of every message and its time, which is equal in equal runs.
     pub trace_hash: u64,
     /// How often each fault was injected and each notable state was reached.
@@ -73,6 +75,7 @@ impl Statistics {
         match message {
             Ok(Message::CodedBatch { .. }) => self.count_event("coded batch"),
             Ok(Message::CodedCheckpoint { .. }) => self.count_event("coded checkpoint"),
+            Ok(Message::MergedCheckpoints(_)) => self.merged_checkpoint_bytes += bytes.len() as u64,
             Ok(Message::StreamRefused) => self.count_event("stream refused"),
             _ => {}
         }

@@ -174,3 +174,39 @@ fn a_burst_of_writes_during_a_download_arrives_as_a_second_snapshot() -> TestRes
     cluster.set_lane_rate(None);
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn merged_checkpoints_precede_the_request_of_a_snapshot_and_omit_the_devices_entries() -> TestResult
+{
+    let (mut config, delay) = (create_config(1), Duration::from_millis(300));
+    (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
+    (config.snapshots.interval, config.camp_count) = (ROW_COUNT, std::num::NonZero::new(1));
+    let mut cluster = start_cluster_with(config)?;
+    write_history(&mut cluster, 1)?;
+    disconnect_device(&mut cluster);
+    replace_rows(&mut cluster)?;
+    write_history(&mut cluster, 3)?;
+    let puts = (0..100).map(|key| format_large_put(key, key));
+    let backlog = save_operations(&mut cluster, DEVICE, &Vec::from_iter(puts))?;
+    run_seconds(&mut cluster, 10)?;
+    let count_merged_bytes = |cluster: &Cluster| cluster.statistics().merged_checkpoint_bytes;
+    let start_bytes = count_merged_bytes(&cluster);
+    cluster.set_lane_rate(Some(250_000));
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, DEVICE).snapshot_download.is_some()
+    })?;
+    cluster.run_for(delay / 2)?;
+    let early_bytes = count_merged_bytes(&cluster);
+    assert!(early_bytes > start_bytes);
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, DEVICE).checkpoint_count == cluster.chain().checkpoint_count()
+    })?;
+    assert_eq!(get_status(&cluster, DEVICE).unconfirmed_entry_count, 0);
+    let byte_count = count_merged_bytes(&cluster) - early_bytes;
+    assert!((1..2_000).contains(&byte_count), "{byte_count} bytes");
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
+    wait_until_confirmed(&mut cluster, backlog)?;
+    cluster.set_lane_rate(None);
+    finish_scenario(&mut cluster)
+}

@@ -6,6 +6,10 @@ use std::time::Duration;
 const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Below this many bytes per second, a model-based codec saves more transfer time than it costs.
 pub const MAX_SLOW_RATE: u64 = 1 << 20;
+/// Below this, a tablet decodes a coded stream faster than it arrives.
+const MIN_CODEC_RATE: u64 = 300_000;
+/// A link with a shorter round trip is no geostationary one, and is assumed to have that rate until it is measured.
+const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Below this, the fleet's usual checkpoints would take a sixth of the link or more.
 const MAX_THIN_RATE: u64 = 40_000;
 /// A handshake takes this long on such a link, and so does a round trip over BGAN.
@@ -52,10 +56,22 @@ impl LinkEstimate {
             .is_some_and(|round_trip| round_trip < MAX_LOCAL_ROUND_TRIP)
     }
 
+    /// Whether the round trip may be that of a geostationary satellite.
+    pub fn is_long(&self) -> bool {
+        self.round_trip >= Some(MIN_LONG_ROUND_TRIP)
+    }
+
     /// Whether bytes cost more time than compressing them. The round trip decides until the rate is known.
     pub fn is_slow(&self) -> bool {
         self.send_rate()
             .map_or(!self.is_local(), |rate| rate < MAX_SLOW_RATE)
+    }
+
+    /// Whether the link, and not a codec, limits a coded stream. The round trip decides until the rate is known.
+    pub fn is_slower_than_codecs(&self) -> bool {
+        (self.send_rate()).map_or(self.round_trip.is_none() || self.is_long(), |rate| {
+            rate < MIN_CODEC_RATE
+        })
     }
 
     /// Whether the headers of small messages take much of the link. The round trip decides until the rate is known.

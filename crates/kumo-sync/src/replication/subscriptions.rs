@@ -128,29 +128,32 @@ impl Subscriptions {
         })
     }
 
-    /// Continues the subscription of `link` after the snapshot at `checkpoint_count`, which has been sent there.
-    pub fn skip_checkpoints(&mut self, link: LinkId, checkpoint_count: u64) {
-        let subscriber = self.subscribers.get_mut(&link);
-        if let Some(subscriber) = subscriber.filter(|other| other.next_index < checkpoint_count) {
-            subscriber.skipped_indexes = (subscriber.next_index, checkpoint_count);
-            subscriber.next_index = checkpoint_count;
+    /// Continues each subscription after the snapshot at the checkpoint count that `get_skip` gives for its link, or
+    /// leaves it unchanged for `Some(None)`. `None` reverses the skip of a peer that has yet to fast-forward: its download
+    /// may have failed, and it then waits for the skipped checkpoints.
+    pub fn update_skips(
+        &mut self,
+        peers: &Peers,
+        get_skip: impl Fn(&LinkId) -> Option<Option<u64>>,
+    ) {
+        for (link, subscriber) in &mut self.subscribers {
+            let (Some(peer), Some(count)) = (peers.get(*link), get_skip(link).unwrap_or(Some(0)))
+            else {
+                continue;
+            };
+            if subscriber.is_ahead_of_fast_forward(peer) && subscriber.skipped_indexes.1 != count {
+                subscriber.next_index = std::mem::take(&mut subscriber.skipped_indexes).0;
+            }
+            if subscriber.next_index < count {
+                subscriber.skipped_indexes = (subscriber.next_index, count);
+                subscriber.next_index = count;
+            }
         }
     }
 
-    /// Reverses [`Self::skip_checkpoints`] for each peer that has yet to fast-forward, and is no longer told to. Its
-    /// download may have failed, and it then waits for the skipped checkpoints.
-    pub fn cancel_skips(
-        &mut self,
-        peers: &Peers,
-        is_told_to_fast_forward: impl Fn(&LinkId) -> bool,
-    ) {
-        for (link, subscriber) in &mut self.subscribers {
-            if (peers.get(*link)).is_some_and(|peer| subscriber.is_ahead_of_fast_forward(peer))
-                && !is_told_to_fast_forward(link)
-            {
-                subscriber.next_index = std::mem::take(&mut subscriber.skipped_indexes).0;
-            }
-        }
+    /// The index of the next checkpoint to send on `link`, or 0.
+    pub fn get_next_index(&self, link: LinkId) -> u64 {
+        (self.subscribers.get(&link)).map_or(0, |subscriber| subscriber.next_index)
     }
 
     /// The confirmed length after the last checkpoint that was sent on `link`, or 0.
@@ -247,9 +250,10 @@ impl Subscriptions {
             self.end_auxiliary(peers);
             return Duration::MAX;
         }
-        let can_supply = |peer: &Peer| {
-            peer.status
-                .is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)
+        // On a long link, a subscription precedes the peer's first status, which saves a round trip.
+        let can_supply = |peer: &Peer| match peer.status {
+            Some(status) => status.first_checkpoint_index <= local.checkpoint_count,
+            None => peer.estimate.is_long(),
         };
         let upward = peers.iter().filter(|(link, peer)| {
             peers.is_upward(*link) && peer.kind != LinkKind::Mesh && can_supply(peer)

@@ -206,6 +206,12 @@ impl Downloads {
         })
     }
 
+    /// The checkpoint count of the snapshot that the peer of `link` recommends, if that is past `checkpoint_count`.
+    pub fn find_recommended_count(&self, link: LinkId, checkpoint_count: u64) -> Option<u64> {
+        let offer = (self.offers.get(&link)).filter(|offer| offer.supply == Supply::Recommended)?;
+        Some(get_count(&offer.snapshot)).filter(|count| *count > checkpoint_count)
+    }
+
     /// The newest offered snapshot with at least `min_count` checkpoints.
     pub fn find_offered(&self, now: Duration, min_count: u64) -> Option<&SharedSnapshot> {
         let offers = self.offers.values().filter(|offer| offer.retry_at <= now);

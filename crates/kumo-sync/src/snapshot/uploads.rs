@@ -83,6 +83,7 @@ struct Upload {
     /// Until the peer has this checkpoint count, it gets snapshots instead of checkpoints.
     min_replayed_count: u64,
     requested: Vec<Hash>,
+    has_ever_requested: bool,
 }
 
 impl Uploads {
@@ -105,7 +106,17 @@ impl Uploads {
         self.links.get(&link)?.offer.as_ref()
     }
 
-    /// Decides whether the peer of `link`, which has been sent a whole snapshot, gets `newer` next, with the first as
+    /// The snapshot that `peer` is told to download on `link`, unless it waits for a plain chunk. An empty device must have
+    /// requested some, since all devices of a new site are told until they have chosen a relay.
+    pub fn find_idle_recommendation(&self, link: LinkId, peer: &Peer) -> Option<&SharedSnapshot> {
+        let upload = self.links.get(&link)?;
+        let (snapshot, supply) = upload.offer.as_ref()?;
+        let is_downloader = upload.has_ever_requested || peer.checkpoint_count() > 0;
+        (*supply == Supply::Recommended && upload.requested.is_empty() && is_downloader)
+            .then_some(snapshot)
+    }
+
+    /// Decides whether the peer of `link` gets `newer` after the recommended snapshot, with that one as
     /// its base. Otherwise it gets the checkpoints between the two, which take `replay_bytes`.
     pub fn recommend_next_snapshot(
         &mut self,
@@ -115,12 +126,12 @@ impl Uploads {
         limits: ReplayLimits,
     ) -> bool {
         let min_bytes = (newer.byte_count / ROW_STREAM_DIVISOR).saturating_add(limits.margin_bytes);
-        let is_recommended = replay_bytes > min_bytes;
-        if is_recommended {
-            self.links.entry(link).or_default().min_replayed_count =
-                newer.manifest.checkpoint_count;
+        let upload = self.links.entry(link).or_default();
+        if replay_bytes > min_bytes {
+            upload.min_replayed_count = newer.manifest.checkpoint_count;
         }
-        is_recommended
+        (upload.offer.iter())
+            .any(|(offered, _)| offered.manifest.checkpoint_count < upload.min_replayed_count)
     }
 
     /// The snapshots that peers may be downloading.
@@ -180,6 +191,7 @@ impl Uploads {
             }
             upload.lease = Some(snapshot);
         }
+        upload.has_ever_requested |= !hashes.is_empty();
         upload.requested = hashes;
     }
 

@@ -1,10 +1,12 @@
-//! A confirmer's streams of merged checkpoints, one for each thin link.
+//! A confirmer's streams of merged checkpoints, one for each link that is thin, or slow and in a fast-forward.
+//!
+//! A message of packs ends the stream at both ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_compress::EntryEncoder;
 use kumo_sync::{
-    replication::{CheckpointItem, Message, Peer},
+    replication::{CheckpointItem, EntryExchange, Message, Peer},
     topology::{LinkId, LinkKind},
 };
 
@@ -42,11 +44,14 @@ pub(crate) struct MergedResult {
 
 impl MergedStreams {
     /// Whether `link` gets merged checkpoints. Those may never fill it, so a stream lasts until a rate is known.
-    pub fn is_preferred(&self, link: LinkId, peer: &Peer) -> bool {
+    /// `is_early` says whether they precede the peer's fast-forward.
+    pub fn is_preferred(&self, link: LinkId, peer: &Peer, is_early: bool) -> bool {
+        let is_useful =
+            peer.estimate.is_thin() || (is_early && peer.estimate.is_slower_than_codecs());
         peer.kind != LinkKind::Mesh
             && match self.streams.contains_key(&link) {
-                true => peer.estimate.is_thin() || peer.estimate.send_rate().is_none(),
-                false => peer.estimate.is_thin() && self.streams.len() < MAX_STREAMS,
+                true => is_useful || peer.estimate.send_rate().is_none(),
+                false => is_useful && self.streams.len() < MAX_STREAMS,
             }
     }
 
@@ -62,7 +67,20 @@ impl MergedStreams {
     }
 
     /// Starts encoding `items`, the last of which has a certificate.
-    pub fn start_job(&mut self, env: &mut Environment, link: LinkId, items: Vec<CheckpointItem>) {
+    pub fn start_job(
+        &mut self,
+        env: &mut Environment,
+        exchange: &EntryExchange,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        let mut omitted_logs = BTreeSet::new();
+        for update in items.iter().flat_map(|item| &item.checkpoint.logs) {
+            match exchange.get_known_length(link, &update.log) >= update.length {
+                true => omitted_logs.insert(update.log),
+                false => omitted_logs.remove(&update.log),
+            };
+        }
         self.job_count += 1;
         let (job_id, database) = (self.job_count, env.database());
         let running = Stream {
@@ -73,8 +91,11 @@ impl MergedStreams {
         env.start_urgent_job(move || {
             let encoder =
                 (stream.encoder).get_or_insert_with(|| Box::new(EntryEncoder::new(database)));
-            let merged = encode_items(encoder, stream.next_index, &items);
-            stream.next_index += u64::from(merged.is_some());
+            let merged = encode_items(encoder, stream.next_index, &items, &omitted_logs);
+            match merged {
+                Some(_) => stream.next_index += 1,
+                None => stream = Stream::default(),
+            }
             let first_index = items.first().map(|item| item.checkpoint.index);
             let create_message =
                 |items| merged.map_or(Message::Checkpoints(items), Message::MergedCheckpoints);
