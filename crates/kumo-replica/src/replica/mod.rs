@@ -295,6 +295,14 @@ impl Replica {
             if self.replicator.exchange().is_uplink(link) {
                 self.context.env.counters_mut().uplink_message_bytes += bytes.len() as u64;
             }
+            // The bytes after the format version select the message and its variant or topic.
+            let kind = &bytes[1..bytes.len().min(3)];
+            tracing::debug!(
+                link = link.0,
+                ?kind,
+                byte_count = bytes.len(),
+                "sending a message"
+            );
             Some(Output::Send { link, lane, bytes })
         })
     }
