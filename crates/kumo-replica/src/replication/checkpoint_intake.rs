@@ -82,8 +82,7 @@ impl CheckpointIntake {
         }
     }
 
-    /// Keeps `decoder`, which has restored `pack_bytes`, unless packs are faster. The coded checkpoints that
-    /// still arrive are then requested again.
+    /// Keeps `decoder`, which has restored `pack_bytes`, and requests packs if those would be faster.
     pub fn store_decoder(
         &mut self,
         peers: &mut Peers,
@@ -98,7 +97,8 @@ impl CheckpointIntake {
                 tracing::info!(
                     "decoding checkpoints is slower than the link, so packs are requested"
                 );
-                return peers.send(link, &Message::PacksPreferred);
+                peers.send(link, &Message::PacksPreferred);
+                self.decoder_loads.remove(&link);
             }
         }
         self.coded_stream.store_decoder(decoder);

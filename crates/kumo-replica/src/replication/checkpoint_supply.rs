@@ -32,6 +32,8 @@ pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
 const FIRST_MESSAGE_BYTES: usize = 4 << 10;
 /// The most checkpoints that are searched for the first certificate of a merged message.
 const MAX_UNCERTIFIED_MERGED_COUNT: usize = 256;
+/// A subscriber that lacks this many entries outside the shared coded stream gets them merged.
+const MIN_MERGED_REPLAY_ENTRIES: u64 = 16_384;
 /// The smallest pack from which it pays to remove the entries that the subscriber stores.
 const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
 /// The fewest entries that a subscriber must store for packs to be decoded in search of them.
@@ -281,7 +283,7 @@ impl CheckpointSupply {
             return Delivery::Later;
         }
         let accepts_coded = self.accepts_coded_checkpoints(now, link, peer)
-            && (self.has_other_backlog(context, link, first_index, awaited_count) || !is_uploader);
+            && (!is_uploader || self.has_other_backlog(context, link, first_index, awaited_count));
         let end_index =
             match accepts_coded.then(|| self.fanout.take_message(now, link, first_index)) {
                 None => u64::MAX,
@@ -301,10 +303,18 @@ impl CheckpointSupply {
                 || (first_index.checked_sub(1))
                     .is_some_and(|index| has_certificate(&context.storage, index))
         };
-        if is_merged
+        let is_replay = || {
+            may_omit
+                && self.accepts_coded_checkpoints(now, link, peer)
+                && self.merged_streams.is_preferred(link, peer, true)
+                && chain.confirmed_length() >= subscriber.sent_length + MIN_MERGED_REPLAY_ENTRIES
+                && count_entries(&context.storage, first_index..end_index)
+                    >= MIN_MERGED_REPLAY_ENTRIES
+        };
+        if (is_merged || is_replay())
             && follows_chain()
             && let Some(items) =
-                read_certified_items(&context.storage, exchange, first_index..end_index)
+                read_certified_items(&context.storage, exchange, first_index..end_index, peer)
         {
             self.merged_streams
                 .start_job(&mut context.env, exchange, link, items);
@@ -326,18 +336,11 @@ impl CheckpointSupply {
         first_index: u64,
         awaited_count: u64,
     ) -> bool {
-        let (now, length) = (
-            context.env.now(),
-            context.storage.chain().confirmed_length(),
-        );
+        let now = context.env.now();
         if now >= self.congested_until {
             return false;
         }
-        let header = context
-            .storage
-            .history()
-            .read_header(first_index.saturating_sub(1));
-        let unsent_count = header.map_or(0, |(checkpoint, _)| length - checkpoint.confirmed_length);
+        let unsent_count = count_entries(&context.storage, first_index..u64::MAX);
         let end = self.other_backlog_ends.entry(link).or_default();
         if unsent_count >= awaited_count + awaited_count.max(MIN_UPLOADER_ENTRIES) {
             *end = now + CONGESTION_DURATION;
@@ -508,6 +511,22 @@ fn encode_checkpoints(
     EncodedCheckpoints::new(items, Message::Checkpoints)
 }
 
+/// The entries of the checkpoints at `indexes`, or 0 if those cannot be read.
+fn count_entries(storage: &ChainStorage, indexes: Range<u64>) -> u64 {
+    let read_length = |count: u64| {
+        let index = count.min(storage.checkpoint_count()).saturating_sub(1);
+        Some(
+            storage
+                .history()
+                .read_header(index)
+                .ok()?
+                .0
+                .confirmed_length,
+        )
+    };
+    (read_length(indexes.end).zip(read_length(indexes.start))).map_or(0, |(end, start)| end - start)
+}
+
 fn has_certificate(storage: &ChainStorage, index: u64) -> bool {
     (storage.history().read_header(index)).is_ok_and(|(_, certificate)| certificate.is_some())
 }
@@ -517,13 +536,17 @@ fn read_certified_items(
     storage: &ChainStorage,
     exchange: &EntryExchange,
     indexes: Range<u64>,
+    peer: &Peer,
 ) -> Option<Vec<CheckpointItem>> {
     let certified_index = (indexes.clone().take(MAX_UNCERTIFIED_MERGED_COUNT))
         .find(|index| has_certificate(storage, *index))?;
     let read_items = |indexes, max_bytes| {
         read_checkpoint_items(storage, exchange, indexes, None, max_bytes).ok()
     };
-    let mut items = read_items(indexes.clone(), MESSAGE_BYTES / 2)?;
+    let mut items = read_items(
+        indexes.clone(),
+        (4 * compute_message_bytes(peer)).min(MESSAGE_BYTES / 2),
+    )?;
     if items.last()?.checkpoint.index < certified_index {
         items = read_items(indexes.start..certified_index + 1, 4 * MESSAGE_BYTES)?;
     }

@@ -180,13 +180,12 @@ fn merged_checkpoints_precede_the_request_of_a_snapshot_and_omit_the_devices_ent
 {
     let (mut config, delay) = (create_config(1), Duration::from_millis(300));
     (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
-    (config.snapshots.interval, config.camp_count) = (ROW_COUNT, std::num::NonZero::new(1));
+    (config.snapshots.interval, config.camp_count) = (128, std::num::NonZero::new(1));
     let mut cluster = start_cluster_with(config)?;
     write_history(&mut cluster, 1)?;
     disconnect_device(&mut cluster);
-    replace_rows(&mut cluster)?;
-    write_history(&mut cluster, 3)?;
-    let puts = (0..100).map(|key| format_large_put(key, key));
+    write_history(&mut cluster, 34)?;
+    let puts = (0..10).map(|key| format_large_put(key, key));
     let backlog = save_operations(&mut cluster, DEVICE, &Vec::from_iter(puts))?;
     run_seconds(&mut cluster, 10)?;
     let count_merged_bytes = |cluster: &Cluster| cluster.statistics().merged_checkpoint_bytes;

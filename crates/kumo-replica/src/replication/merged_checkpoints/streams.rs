@@ -1,4 +1,4 @@
-//! A confirmer's streams of merged checkpoints, one for each link that is thin, or slow and in a fast-forward.
+//! A confirmer's streams of merged checkpoints, one for each link that is thin, or slow and far behind.
 //!
 //! A message of packs ends the stream at both ends.
 
@@ -44,10 +44,10 @@ pub(crate) struct MergedResult {
 
 impl MergedStreams {
     /// Whether `link` gets merged checkpoints. Those may never fill it, so a stream lasts until a rate is known.
-    /// `is_early` says whether they precede the peer's fast-forward.
-    pub fn is_preferred(&self, link: LinkId, peer: &Peer, is_early: bool) -> bool {
+    /// `is_behind` says whether the peer fast-forwards, or lacks many entries.
+    pub fn is_preferred(&self, link: LinkId, peer: &Peer, is_behind: bool) -> bool {
         let is_useful =
-            peer.estimate.is_thin() || (is_early && peer.estimate.is_slower_than_codecs());
+            peer.estimate.is_thin() || (is_behind && peer.estimate.is_slower_than_codecs());
         peer.kind != LinkKind::Mesh
             && match self.streams.contains_key(&link) {
                 true => is_useful || peer.estimate.send_rate().is_none(),
