@@ -22,6 +22,10 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(10);
 /// The entry bytes that may follow an unsigned part before its signature. The receiver can neither store
 /// the part nor confirm what depends on it until then.
 const MAX_SIGNATURE_LAG_BYTES: usize = 1 << 20;
+/// The largest unsigned part that takes in the signed run before it.
+const MAX_DEFERRED_BYTES: usize = 256 << 10;
+/// This many batches at each end of a backlog have all their signatures, and in between every second one.
+const SIGNED_END_BATCH_COUNT: u64 = 3;
 /// The last batches of a backlog shrink to this many entries.
 const MIN_LAST_BATCH_ENTRIES: u64 = 1024;
 
@@ -89,6 +93,22 @@ fn count_entries(pending: &BTreeMap<LogId, Range<u64>>) -> u64 {
     counts.sum()
 }
 
+/// Joins each unsigned part with the run before it, whose signature the part's own then replaces. Entries with one
+/// checkpoint count have the same members and term, so they may share a run.
+fn defer_signatures(runs: &mut Vec<Run>) {
+    runs.dedup_by(|part, run| {
+        let [first, second] = [&run.slice, &part.slice];
+        let is_joined = part.is_unsigned()
+            && (first.log, first.end()) == (second.log, second.start)
+            && first.entries.get(0).checkpoint_count == second.entries.get(0).checkpoint_count
+            && first.entries.byte_count() + second.entries.byte_count() <= MAX_DEFERRED_BYTES;
+        if is_joined {
+            *run = Run::concatenate(&[run.clone(), part.clone()]);
+        }
+        is_joined
+    });
+}
+
 /// The sent entries of a log whose signature is still to come.
 struct UnsignedPart {
     start: u64,
@@ -143,13 +163,20 @@ impl CodedUpload {
         };
         let split_logs: Vec<_> = stream.unsigned_parts.keys().copied().collect();
         let max_bytes = max_bytes.min(stream.estimate_half_bytes(pending).unwrap_or(max_bytes));
-        let runs = local.take_causal_runs(pending, max_bytes, &split_logs, |log| {
+        let mut runs = local.take_causal_runs(pending, max_bytes, &split_logs, |log| {
             may_split && !stream.unsigned_parts.get(log).is_some_and(is_overdue)
         });
         if runs.is_empty() {
             return None;
         }
         let stream = self.stream.get_or_insert(new_stream);
+        let entry_count: u64 = runs.iter().map(|run| run.slice.entries.len() as u64).sum();
+        if stream.next_index >= SIGNED_END_BATCH_COUNT
+            && stream.next_index.is_multiple_of(2)
+            && count_entries(pending) >= SIGNED_END_BATCH_COUNT * entry_count
+        {
+            defer_signatures(&mut runs);
+        }
         let byte_counts = runs.iter().map(|run| run.slice.entries.byte_count());
         stream.entry_byte_count += byte_counts.sum::<usize>();
         self.load.record_start(now);
@@ -259,6 +286,38 @@ impl EntryExchange {
             };
             let ranges = local.list_logs().into_iter().map(describe).collect();
             peers.send(link, &Message::Have(ranges));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kumo_log::{EntriesBuilder, EntryFields, Keypair, LogWriter, Payload};
+
+    use super::*;
+
+    #[test]
+    fn a_later_signature_covers_a_deferred_run_with_the_same_checkpoint_count() {
+        let database = DatabaseId([1; 32]);
+        for (checkpoint_counts, expected_count) in [([0, 0], 1), ([0, 1], 2)] {
+            let mut writer = LogWriter::new(Keypair::from_seed([2; 32]), database, [3; 16]);
+            let [first, second] = checkpoint_counts.map(|checkpoint_count| {
+                let mut builder = EntriesBuilder::default();
+                for timestamp_ms in 0..2 {
+                    builder.push(&EntryFields {
+                        timestamp_ms,
+                        checkpoint_count,
+                        heads: &[],
+                        payload: Payload::Empty,
+                    });
+                }
+                writer.append(&builder.finish()).remove(0)
+            });
+            let mut runs = vec![first, second.split_unsigned(3).unwrap()];
+            defer_signatures(&mut runs);
+            assert_eq!(runs.len(), expected_count);
+            let parts = [runs.pop().unwrap(), second.trim_front(3).unwrap()];
+            Run::concatenate(&parts).verify(&database).unwrap();
         }
     }
 }
