@@ -83,7 +83,11 @@ fn snapshots_are_offered_and_served_to_members_only() {
                 .collect(),
         );
         snapshots.handle_message(context, &updates, link, request);
-        snapshots.supply_snapshots(context, &Subscriptions::default(), &updates);
+        snapshots.supply_snapshots(
+            context,
+            (&Subscriptions::default(), &Default::default()),
+            &updates,
+        );
         let messages = node.take_messages();
         let has_chunk = messages
             .iter()

@@ -14,6 +14,8 @@ const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(100);
 const MAX_THIN_RATE: u64 = 40_000;
 /// A handshake takes this long on such a link, and so does a round trip over BGAN.
 const MIN_THIN_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// On a thin link, each message raises the round trip for a moment. On another, only a lost packet does.
+const THIN_PEAK_WEIGHT: u8 = 8;
 /// A rate sample ends after this long and two round trips, or after [`SAMPLE_BYTES`].
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// More than the transport's first window, which leaves the queue at once on a link of any rate.
@@ -23,6 +25,8 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkEstimate {
     round_trip: Option<Duration>,
+    /// Grows by [`THIN_PEAK_WEIGHT`] when the round trip rises to that of a thin link, and falls by 1 with any other change.
+    thin_peak_score: u8,
     delivery_rate: Option<u64>,
     send_rate: Option<u64>,
     /// The round trip of the path that `send_rate` is measured on.
@@ -76,9 +80,9 @@ impl LinkEstimate {
 
     /// Whether the headers of small messages take much of the link. The round trip decides until the rate is known.
     pub fn is_thin(&self) -> bool {
-        (self.send_rate()).map_or(self.round_trip >= Some(MIN_THIN_ROUND_TRIP), |rate| {
-            rate < MAX_THIN_RATE
-        })
+        let has_thin_round_trip = self.thin_peak_score > 3 * THIN_PEAK_WEIGHT / 2
+            || self.round_trip >= Some(MIN_THIN_ROUND_TRIP);
+        (self.send_rate()).map_or(has_thin_round_trip, |rate| rate < MAX_THIN_RATE)
     }
 
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
@@ -87,6 +91,11 @@ impl LinkEstimate {
             // The connection has moved to another path.
             (self.send_rate, self.sample, self.rate_round_trip) = (None, None, round_trip);
         }
+        let has_risen = self.round_trip.is_some_and(|last| last < round_trip);
+        self.thin_peak_score = match has_risen && round_trip >= MIN_THIN_ROUND_TRIP {
+            true => (self.thin_peak_score + THIN_PEAK_WEIGHT).min(4 * THIN_PEAK_WEIGHT),
+            false => self.thin_peak_score.saturating_sub(1),
+        };
         self.round_trip = Some(round_trip);
     }
 
@@ -145,6 +154,22 @@ mod tests {
         for (round_trip_ms, is_slow) in [(2, false), (600, true)] {
             let estimate = measure_link(round_trip_ms, 500, 1);
             assert_eq!((estimate.send_rate(), estimate.is_slow()), (None, is_slow));
+        }
+    }
+
+    #[test]
+    fn frequent_peaks_of_the_round_trip_keep_a_link_thin_and_rare_ones_do_not() {
+        for (peak_interval, is_thin) in [(3, true), (20, false)] {
+            let mut estimate = LinkEstimate::default();
+            for index in 0..=61 {
+                let round_trip_ms = if index % peak_interval == 0 {
+                    1_000
+                } else {
+                    700
+                };
+                estimate.record_round_trip(Duration::from_millis(round_trip_ms));
+            }
+            assert_eq!(estimate.is_thin(), is_thin);
         }
     }
 
