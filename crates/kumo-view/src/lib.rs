@@ -64,7 +64,7 @@ pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
-pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, is_counted_request};
+pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET, is_counted_request};
 pub use revocation::{ReportedOutcomes, Revocation};
 pub use search::{HistorySearch, HistoryService, LocalIndexOwner, LocalIndexStep, SearchContext};
 pub use snapshot::{

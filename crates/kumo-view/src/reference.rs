@@ -123,7 +123,7 @@ impl<'a> Replay<'a> {
         let attempt = check.classify_attempt(context, &mut transaction);
         let resolved_keys = transaction.keys;
         let context = &Context {
-            may_be_duplicate: attempt == Attempt::Undecidable,
+            may_be_duplicate: attempt.may_be_duplicate(),
             checkpoint_count: requests::get_seen_checkpoint_count(context, request),
             ..*context
         };

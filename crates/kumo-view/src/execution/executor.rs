@@ -184,7 +184,7 @@ impl Executor {
         let attempt =
             (check.as_ref()).map(|check| check.classify_attempt(context, &mut transaction));
         let context = &Context {
-            may_be_duplicate: attempt == Some(Attempt::Undecidable),
+            may_be_duplicate: attempt.is_some_and(Attempt::may_be_duplicate),
             checkpoint_count: requests::get_seen_checkpoint_count(context, request),
             ..*context
         };

@@ -7,7 +7,7 @@ mod waived;
 
 use kumo_log::{LogId, PublicKey, Request, codec};
 
-pub use self::tagged::REQUEST_WINDOW_LENGTH;
+pub use self::tagged::{REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET};
 use self::{issued::IssuedRequest, tagged::TaggedRequest, waived::WaivedRequest};
 pub(crate) use self::{
     issued::is_block_expired,
@@ -51,11 +51,19 @@ pub(crate) enum Attempt {
     Duplicate,
     /// The view has no earlier attempt, but may have deleted the record of one.
     Undecidable,
+    /// The view has no earlier attempt, but the writer lacks entries of its member that may have no request.
+    PossiblyUntagged,
     /// A placeholder, or the first late copy of its operation.
     Waived,
 }
 
 impl Attempt {
+    /// The value of [`Context::may_be_duplicate`].
+    #[inline]
+    pub fn may_be_duplicate(self) -> bool {
+        matches!(self, Self::Undecidable | Self::PossiblyUntagged)
+    }
+
     /// The reason for which the engine rejects such an attempt of `operation`.
     #[inline]
     pub fn find_rejection(
@@ -68,6 +76,9 @@ impl Attempt {
             Self::First => None,
             Self::Undecidable => (!application
                 .tolerates_duplicate(operation, context.rules_version()))
+            .then_some(Reason::RETRY_UNDECIDABLE),
+            Self::PossiblyUntagged => (!application
+                .tolerates_untagged_duplicate(operation, context.rules_version()))
             .then_some(Reason::RETRY_UNDECIDABLE),
             Self::Duplicate => Some(Reason::DUPLICATE),
             Self::Waived => Some(Reason::WAIVED),

@@ -15,14 +15,13 @@ use kumo_log::{Hash, PublicKey, Request};
 use kumo_order::TailSnapshot;
 use kumo_store::RecordChange;
 use kumo_sync::replication::LogRange;
-use kumo_view::{Application, Fingerprint, Reason, RequestPart, ViewError, WriteGuard};
+use kumo_view::{
+    Application, Fingerprint, Reason, RequestPart, UNTAGGED_COUNT_OFFSET, ViewError, WriteGuard,
+};
 
 pub(super) use self::issued_key::IssuedKey;
 use super::writer::Write;
 use crate::{Idempotency, Reply, RequestError, context::storage::ChainStorage};
-
-/// Added to `observed_count`, it makes every view take the entry for a possible duplicate.
-const UNDECIDABLE_OFFSET: u64 = 1 << 40;
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -114,7 +113,7 @@ impl RequestEncoder {
                 )?;
                 // Attached requests need the tag too, since an attempt under earlier rules has only that.
                 let observed_count = guard.count_requests()? - key.unknown_count
-                    + u64::from(key.has_unknown_logs) * UNDECIDABLE_OFFSET;
+                    + u64::from(key.has_unknown_logs) * UNTAGGED_COUNT_OFFSET;
                 let request = Request::from_client_hash(
                     &key.request_hash,
                     index,
