@@ -46,7 +46,10 @@ The first design exempted the count's own writer. A device that counted 70 and t
 
 A larger outflow is included only together with an inflow, and that sets the flag. The row stores the shortage's bit length instead of
 the writer's hash. The price is a flag on a single device that moves goods just after a recount, or whose clock is unconfirmed.
-The goods model no longer makes a device record its work in order.
+The goods model no longer makes a device record its work in order. Stocktakes of shelves in use now flag 27% of the rows instead of 24%.
+
+`bench merge` leaves 11,273 rows flagged instead of 2,984. Its fleet devices write in turn, and up to an hour of work shares one timestamp, which the
+exemption had hidden. In `compression rows`, where each entry has its own time, the bytes of the flagged rows did not change.
 
 ## What remains undecidable
 
