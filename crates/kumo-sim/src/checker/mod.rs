@@ -2,6 +2,7 @@
 
 mod access;
 mod branches;
+mod logs;
 mod model;
 mod staged;
 mod writes;
@@ -106,8 +107,15 @@ impl Checker {
             );
             self.extend_chain(&record)?;
         }
-        let expected = &self.models[count as usize].chain;
-        check_retired_logs(chain, expected)?;
+        let Model {
+            chain: expected,
+            logs,
+            ..
+        } = &self.models[count as usize];
+        logs.check_chain(chain, expected, |log| {
+            (storage.graph())
+                .is_some_and(|graph| graph.get_stored_length(log) > chain.get_log_length(log))
+        })?;
         ensure!(
             chain.without_retired_logs() == expected.without_retired_logs(),
             StablePrefix,
@@ -126,7 +134,7 @@ impl Checker {
         allowance: &StagedAllowance<'_>,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
-        check_retired_logs(latest.chain(), &model.chain)?;
+        (model.logs).check_chain(latest.chain(), &model.chain, |_| false)?;
         check_rows(confirmed, &model)?;
         model.revocation = self.check_revocation(latest, allowance.key)?;
         self.check_rejections(latest, &mut model)?;
@@ -401,35 +409,13 @@ impl Checker {
             chain.checkpoint_count(),
             ordered.len() as u64,
         );
+        model
+            .logs
+            .add_checkpoint(checkpoint, chain.logs().resident().len() as u64);
         model.chain = chain;
         self.models.push(model);
         Ok(())
     }
-}
-
-/// What `chain` has of each log is a prefix of that log in the complete state `expected`, and all of it if it is known.
-fn check_retired_logs(chain: &ChainState, expected: &ChainState) -> Result<(), Violation> {
-    for (log, state) in expected.logs().resident() {
-        let actual = chain.logs().get(log);
-        let is_valid = match chain.is_log_known(log, kumo_chain::get_birth_count(&state.header)) {
-            true => actual == Some(*state),
-            false => chain.get_log_length(log) <= state.length,
-        };
-        ensure!(
-            is_valid,
-            StablePrefix,
-            "log {log} has the state {actual:?}, expected {state:?}"
-        );
-    }
-    ensure!(
-        chain
-            .logs()
-            .iter()
-            .all(|(log, _)| expected.logs().contains_key(&log)),
-        StablePrefix,
-        "a chain has a log that is not confirmed"
-    );
-    Ok(())
 }
 
 fn log_item(item: &HistoryItem) {

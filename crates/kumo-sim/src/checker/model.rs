@@ -28,6 +28,7 @@ impl ModelEntry {
 #[derive(Clone)]
 pub(crate) struct Model {
     pub chain: ChainState,
+    pub logs: super::logs::LogModel,
     pub replay: Replay<'static>,
     /// In a node's own view, the entries that wait for a dependency, each with the rank of its log.
     pub staged_ranks: BTreeMap<EntryId, u32>,
@@ -40,6 +41,7 @@ impl Model {
         let replay = Replay::new(application);
         Self {
             chain,
+            logs: Default::default(),
             replay,
             staged_ranks: BTreeMap::new(),
             revocation: None,

@@ -183,6 +183,12 @@ impl Cluster {
                 self.checker.ledger.writes[index].may_need_waiver = false;
             }
         }
+        // No convergence has waited for the fork proof that discards a write which was excused until now.
+        let ledger = &self.checker.ledger;
+        let unconfirmed = ledger.find_unconfirmed(|node| !self.is_member(node));
+        if unconfirmed.is_some_and(|write| ledger.get(write).is_forked) {
+            self.converge()?;
+        }
         self.check_writes_are_confirmed()
     }
 
