@@ -113,6 +113,16 @@ fn find_largest_file(node: &TestNode, name: &str) -> std::path::PathBuf {
         .unwrap()
 }
 
+/// The entries after the last membership change that devices have added, because they wrote before their first clock sample.
+fn collect_clock_entry_ids(node: &TestNode) -> std::collections::BTreeSet<String> {
+    let history = node.get_items("/v1/history?limit=10000");
+    (history.as_array().unwrap().iter().rev())
+        .take_while(|item| item["kind"] != "membership")
+        .filter(|item| item["operation"]["type"] == "clock.verify")
+        .map(|item| item["id"].to_string())
+        .collect()
+}
+
 fn start_hubs(hubs: &mut [TestNode; 3]) {
     let addresses = hubs.each_ref().map(|hub| hub.listen_address.clone());
     for (index, hub) in hubs.iter_mut().enumerate() {
@@ -186,6 +196,7 @@ fn hubs_that_confirmed_over_a_backup_merge_the_lost_chain_once() {
     }
     wait_for_problem(&tablet, "another confirmed chain");
 
+    let [tablet_ids, newcomer_ids] = [&tablet, &newcomer].map(collect_clock_entry_ids);
     let bundles = [export_bundle(&tablet), export_bundle(&newcomer)];
     let truncated = bundles[0].clone() + ".truncated";
     let bytes = fs::read(&bundles[0]).unwrap();
@@ -204,9 +215,14 @@ fn hubs_that_confirmed_over_a_backup_merge_the_lost_chain_once() {
     newcomer.assert_command_fails(
         &["recover", "follow", "--peer", &addresses[0], "--yes"],
         b"",
-        "lacks 3 writes",
+        &format!("lacks {} writes", 3 + newcomer_ids.len()),
     );
-    for (hub, (bundle, expected)) in hubs.iter().zip([(0, 3), (1, 1), (0, 0)]) {
+    let merges = [
+        (0, 3 + tablet_ids.len()),
+        (1, 1 + newcomer_ids.difference(&tablet_ids).count()),
+        (0, 0),
+    ];
+    for (hub, (bundle, expected)) in hubs.iter().zip(merges) {
         let summary = run_recovery(hub, &["choose-chain", &bundles[bundle]]);
         assert_eq!(
             summary,
