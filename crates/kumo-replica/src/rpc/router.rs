@@ -56,6 +56,8 @@ pub(crate) struct RpcRouter {
     pending: VecDeque<PendingCall>,
     /// Each link on which a request for the nearest confirmer was forwarded, with the link that it came from.
     used_routes: BTreeSet<(LinkId, LinkId)>,
+    /// The link through which a confirmer last answered this node. Without a quorum, no other route may be known.
+    answered_link: Option<LinkId>,
 }
 
 /// Whether `peer` is a member that can receive a request now.
@@ -157,7 +159,13 @@ impl RpcRouter {
         let is_acceptable = !context.peers.get(origin)?.is_diverged()
             && request.content.body.len() <= MAX_REQUEST_BYTES;
         if is_acceptable && !is_receiver(context, &request) {
-            let links = select_links(context, locator, &request, Some(origin));
+            let mut links = select_links(context, locator, &request, Some(origin));
+            if links.is_empty() && request.content.receiver.is_none() {
+                let is_usable = |link: &LinkId| {
+                    *link != origin && context.peers.get(*link).is_some_and(is_reachable)
+                };
+                links.extend(self.answered_link.filter(is_usable));
+            }
             if let Some(link) = links.first() {
                 forward_request(&mut context.peers, &links, &request, path);
                 self.used_routes.extend(
@@ -250,6 +258,9 @@ impl RpcRouter {
             };
             is_expected_signer && response.verify(&context.env.database(), request_hash)
         });
+        if let (Destination::ConfirmerBehind(link), Some(_)) = (&call.destination, &response) {
+            self.answered_link = Some(*link);
+        }
         // Such a request takes several routes, of which most fail, and reaches each copy of a cloned device.
         let is_for_device = matches!(call.destination, Destination::Member(key) if !context.storage.is_confirmer(&key));
         if !is_for_device || (client.is_some() && response.is_some()) {
