@@ -2,6 +2,7 @@
 
 pub(crate) mod anchors;
 mod chain_proofs;
+pub(crate) mod disk_trust;
 pub(crate) mod envelopes;
 mod header_transfers;
 mod host;

@@ -1,21 +1,17 @@
 //! Routes local requests.
 
-use kumo_confirm::{Confirmer, DiskState};
-use kumo_store::StoreError;
-
 use super::Replica;
 use crate::context::calls::RpcCommand;
 use crate::{
     Reply, Request, RequestError, RequestId,
-    context::{group_commit::Waiter, records::RecordKind},
+    confirmation::disk_trust::DiskTrust,
+    context::group_commit::Waiter,
     local_log::writer::Write,
     membership::ChangeRequest,
     replication::{
         bundle::{
-            BundleRecord, check_export, convert_store_error, export_records,
-            history::{
-                backfill_checkpoints, compare_checkpoints, compare_position, lacks_checkpoint,
-            },
+            BundleRecord, check_export, export_records,
+            import::{backfill_record, finish_import, import_record},
             to_invalid_record,
         },
         lag::get_known_checkpoint_count,
@@ -64,16 +60,21 @@ impl Replica {
                 self.readiness.begin_import();
                 Reply::Done
             }
-            Request::FinishImport {
-                has_checkpoints: false,
-            } => {
-                self.readiness.finish_entry_import();
+            Request::FinishImport { has_checkpoints } => {
+                finish_import(&mut context.storage, &mut self.readiness, has_checkpoints)?;
+                return Ok(Some(Reply::Done));
+            }
+            Request::TrustDisk { accepts_data_loss } => {
+                let request = DiskTrust {
+                    confirmation: &mut self.confirmation,
+                    divergence: &self.divergence,
+                    history_repair: &mut self.history_repair,
+                    quorum_reports: &self.quorum_reports,
+                    readiness: &mut self.readiness,
+                };
+                request.trust_disk(context, accepts_data_loss)?;
                 Reply::Done
             }
-            Request::TrustDisk { .. } if !has_chain && self.readiness.is_import_unfinished() => {
-                return Err(RequestError::ImportUnfinished);
-            }
-            Request::TrustDisk { .. } | Request::FinishImport { .. } if !has_chain => Reply::Done,
             Request::WaiveLogs(_) | Request::TrustHubs(_) if !has_chain => {
                 return Err(RequestError::NotAdmin);
             }
@@ -196,52 +197,8 @@ impl Replica {
                     .submit_operator_request(context, request)
                     .map(Some);
             }
-            Request::TrustDisk { accepts_data_loss } => {
-                let cause = match self.confirmation.machine() {
-                    Some(machine) if machine.is_halted() => self.quorum_reports.describe_quorum(
-                        &context.storage,
-                        &self.readiness,
-                        &self.confirmation,
-                        &context.env,
-                    ),
-                    Some(machine) if machine.is_current() && self.readiness.is_readable() => self
-                        .divergence
-                        .describe_fault(&context.storage)
-                        .map(|(_, cause)| cause),
-                    _ => None,
-                };
-                cause.map_or(Ok(()), |cause| Err(RequestError::TrustIneffective(cause)))?;
-                self.confirmation.trust_own_disk(
-                    context,
-                    &mut self.readiness,
-                    accepts_data_loss,
-                )?;
-                // After a reboot, the operator's word is about the votes only.
-                if self.confirmation.machine().map(Confirmer::disk_state)
-                    != Some(DiskState::Unverified)
-                {
-                    self.history_repair.waive_gap(&context.storage);
-                }
-                Reply::Done
-            }
             Request::BackfillRecord(record) => {
-                let limit = context.storage.chain().membership().get_memory_limit();
-                if let BundleRecord::Checkpoints(items) =
-                    BundleRecord::decode(&record, context.env.database(), limit)?
-                {
-                    backfill_checkpoints(&mut context.storage, &mut context.env, items)?;
-                }
-                return Ok(Some(Reply::Done));
-            }
-            Request::FinishImport { .. } => {
-                let count = context.storage.checkpoint_count();
-                self.readiness.finish_import(count);
-                if !self.readiness.has_view() {
-                    context.storage.put_record(
-                        &RecordKind::ImportedCount.build_key(&[]),
-                        kumo_log::codec::encode(&count),
-                    )?;
-                }
+                backfill_record(context, &record)?;
                 return Ok(Some(Reply::Done));
             }
         };
@@ -253,43 +210,19 @@ impl Replica {
     fn import_record(&mut self, record: &[u8]) -> Result<Reply, RequestError> {
         let record =
             BundleRecord::decode(record, self.context.env.database(), self.get_memory_limit())?;
-        let context = &mut self.context;
-        let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
-        let mut needs_backfill = false;
-        let has_chain = context.storage.has_chain();
-        match record {
-            BundleRecord::Genesis(genesis) => {
-                context.storage.start_chain(&mut context.env, genesis)?
-            }
-            _ if !has_chain => return Err(to_invalid_record(StoreError::NoGenesis)),
-            BundleRecord::Checkpoints(items) => {
-                self.readiness.record_imported_checkpoints();
-                compare_checkpoints(&context.storage, &mut context.env, &items)?;
-                self.replicator.import_checkpoints(context, items.clone())?;
-                needs_backfill = (items.iter())
-                    .any(|item| lacks_checkpoint(&context.storage, &context.env, &item.checkpoint));
-            }
-            BundleRecord::Position(position) => compare_position(&context.storage, position)?,
-            BundleRecord::Batch(bytes) => {
-                let bytes = context.storage.record_imported_copies(&context.env, bytes);
-                let result = self
-                    .replicator
-                    .import_batch(context, bytes.map_err(convert_store_error)?);
-                context.storage.save_late_copies(&mut context.env)?;
-                result?
-            }
-            BundleRecord::LegacyPage(bytes) => self
-                .snapshots
-                .migration
-                .import_page(&context.env, &bytes)
-                .map_err(to_invalid_record)?,
-        }
-
+        let reply = import_record(
+            &mut self.context,
+            (&mut self.replicator, &mut self.readiness),
+            |env, page| {
+                self.snapshots
+                    .migration
+                    .import_page(env, page)
+                    .map_err(to_invalid_record)
+            },
+            record,
+        )?;
         // The reply must also wait for the fork evidence that the events store.
         self.route_events();
-        Ok(Reply::Imported {
-            has_checkpoints,
-            needs_backfill,
-        })
+        Ok(reply)
     }
 }

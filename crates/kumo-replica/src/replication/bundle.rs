@@ -1,6 +1,7 @@
 //! Export and import of bundles: the messages of a sync, carried in a file.
 
 pub(crate) mod history;
+pub(crate) mod import;
 
 use std::{
     collections::{BTreeMap, VecDeque},

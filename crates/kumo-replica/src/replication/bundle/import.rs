@@ -1,0 +1,83 @@
+//! Applies the records of a bundle as a peer's messages would be applied.
+
+use kumo_log::codec;
+use kumo_store::StoreError;
+
+use super::{
+    BundleRecord, convert_store_error,
+    history::{backfill_checkpoints, compare_checkpoints, compare_position, lacks_checkpoint},
+    to_invalid_record,
+};
+use crate::{
+    Reply, RequestError,
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
+    local_log::readiness::Readiness,
+    replication::Replicator,
+};
+
+pub(crate) fn import_record(
+    context: &mut Context,
+    (replicator, readiness): (&mut Replicator, &mut Readiness),
+    import_legacy_page: impl FnOnce(&Environment, &[u8]) -> Result<(), RequestError>,
+    record: BundleRecord,
+) -> Result<Reply, RequestError> {
+    let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
+    let mut needs_backfill = false;
+    let has_chain = context.storage.has_chain();
+    match record {
+        BundleRecord::Genesis(genesis) => context.storage.start_chain(&mut context.env, genesis)?,
+        _ if !has_chain => return Err(to_invalid_record(StoreError::NoGenesis)),
+        BundleRecord::Checkpoints(items) => {
+            readiness.record_imported_checkpoints();
+            compare_checkpoints(&context.storage, &mut context.env, &items)?;
+            replicator.import_checkpoints(context, items.clone())?;
+            needs_backfill = (items.iter())
+                .any(|item| lacks_checkpoint(&context.storage, &context.env, &item.checkpoint));
+        }
+        BundleRecord::Position(position) => compare_position(&context.storage, position)?,
+        BundleRecord::Batch(bytes) => {
+            let bytes = context.storage.record_imported_copies(&context.env, bytes);
+            let result = replicator.import_batch(context, bytes.map_err(convert_store_error)?);
+            context.storage.save_late_copies(&mut context.env)?;
+            result?
+        }
+        BundleRecord::LegacyPage(bytes) => import_legacy_page(&context.env, &bytes)?,
+    }
+    Ok(Reply::Imported {
+        has_checkpoints,
+        needs_backfill,
+    })
+}
+
+/// Stores the checkpoints of `record` that the chain has passed, and the history lacks.
+pub(crate) fn backfill_record(
+    Context { storage, env, .. }: &mut Context,
+    record: &[u8],
+) -> Result<(), RequestError> {
+    let limit = storage.chain().membership().get_memory_limit();
+    match BundleRecord::decode(record, env.database(), limit)? {
+        BundleRecord::Checkpoints(items) => backfill_checkpoints(storage, env, items),
+        _ => Ok(()),
+    }
+}
+
+/// A whole bundle with checkpoints ends the catch-up, also if the process stops before its view has applied them.
+pub(crate) fn finish_import(
+    storage: &mut ChainStorage,
+    readiness: &mut Readiness,
+    has_checkpoints: bool,
+) -> Result<(), StoreError> {
+    if !has_checkpoints {
+        readiness.finish_entry_import();
+    } else if storage.has_chain() {
+        let count = storage.checkpoint_count();
+        readiness.finish_import(count);
+        if !readiness.has_view() {
+            storage.put_record(
+                &RecordKind::ImportedCount.build_key(&[]),
+                codec::encode(&count),
+            )?;
+        }
+    }
+    Ok(())
+}
