@@ -39,8 +39,18 @@ static CHOSEN_CHAIN: LazyLock<ChosenChain> = LazyLock::new(|| {
     }
 });
 
+/// Decodes `input` as a choice record, checks its round trip, and returns whether it contradicts `chain`.
+fn compare_choice_record(input: &[u8], chain: &kumo_chain::ChainState) -> Option<bool> {
+    let record = kumo_store::ChosenCheckpoint::decode_record(input)?;
+    assert_eq!(
+        kumo_store::ChosenCheckpoint::decode_record(&kumo_log::codec::encode(&record)),
+        Some(record.clone())
+    );
+    Some(record.contradicts_state(chain))
+}
+
 pub fn check_choice_record(input: &[u8]) {
-    kumo_replica::check_choice_record(input, &CHOSEN_CHAIN.state);
+    compare_choice_record(input, &CHOSEN_CHAIN.state);
 }
 
 /// Reads each step as a bundle record, as `recover follow` and `recover choose-chain` do.
@@ -123,7 +133,7 @@ pub(crate) fn generate_choice_records() -> Vec<Vec<u8>> {
         // Each zero byte is an absent optional field.
         let mut records = (0..3).map(|length| [&record[..], &vec![0; length]].concat());
         let is_valid = |record: &Vec<u8>| {
-            kumo_replica::check_choice_record(record, &CHOSEN_CHAIN.state) == Some(false)
+            compare_choice_record(record, &CHOSEN_CHAIN.state) == Some(false)
         };
         records.find(is_valid).unwrap()
     };

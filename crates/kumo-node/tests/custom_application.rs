@@ -282,3 +282,100 @@ async fn an_embedded_hub_answers_a_devices_request_for_the_missing_logs() {
     let logs = tokio::time::timeout(Duration::from_secs(60), list_logs).await;
     assert!(logs.expect("the hub never answers").is_empty());
 }
+
+/// Starts the only hub of `directory`, on the operator's word if its data was restored, and confirms one write.
+async fn start_and_write(directory: &DataDirectory, ids: &mut Vec<kumo_log::EntryId>) -> Node {
+    let timeout = Duration::from_secs(60);
+    let hub = Node::start(directory, VersionedApplication(2), Default::default()).unwrap();
+    hub.accept_data_loss().await.unwrap();
+    hub.wait_for_view(ViewKind::Latest, timeout, |_| true)
+        .await
+        .unwrap();
+    let written = hub
+        .write_operations(vec![b"write".to_vec()], Default::default())
+        .await;
+    ids.push(written.unwrap().first);
+    hub.wait_for_confirmation(ids[ids.len() - 1], timeout)
+        .await
+        .unwrap();
+    hub
+}
+
+#[tokio::test]
+async fn a_merge_of_two_chains_with_retired_logs_confirms_each_entry_once() {
+    let (root, mut hub, _) = start_versioned_hub().await;
+    let directory = create_directory(&root, "hub");
+    let [data_path, backup_path] = ["hub/data", "backup"].map(|name| root.path().join(name));
+    confirm_change(&hub, Change::SetGenerationLogCount(1)).await;
+    // Each chain retires this log, and then extends it: the lost one by two entries, and the chosen one by the first.
+    let keypair = directory.read_identity().unwrap().keypair;
+    let mut log = kumo_log::LogWriter::new(keypair, hub.database(), [1; 16]);
+    let batches = [(); 3].map(|()| {
+        kumo_log::batch::Batch::encode(vec![kumo_sync::test_support::append_run(
+            &mut log,
+            &[],
+            b"old",
+        )])
+    });
+    let mut ids = Vec::from_iter((0..3).map(|index| kumo_log::EntryId {
+        log: log.head().log,
+        index,
+    }));
+    let mut bundle = Vec::new();
+    for length in [1, 3, 2] {
+        for (batch, id) in batches.iter().zip(&ids).take(length) {
+            let input = kumo_node::encode_bundle(hub.database(), batch).await;
+            hub.import_bundle(&input[..]).await.unwrap();
+            hub.wait_for_confirmation(*id, Duration::from_secs(60))
+                .await
+                .unwrap();
+        }
+        for restart_index in 0..4 {
+            if (length, restart_index) == (3, 3) {
+                hub.export_bundle(None, &mut bundle).await.unwrap();
+            }
+            hub.shutdown().await.unwrap();
+            drop(hub);
+            if (length, restart_index) == (1, 3) {
+                let mut command = std::process::Command::new("cp");
+                assert!(
+                    command
+                        .arg("-R")
+                        .args([&data_path, &backup_path])
+                        .status()
+                        .unwrap()
+                        .success()
+                );
+            } else if (length, restart_index) == (3, 3) {
+                std::fs::remove_dir_all(&data_path).unwrap();
+                std::fs::rename(&backup_path, &data_path).unwrap();
+            }
+            hub = start_and_write(&directory, &mut ids).await;
+        }
+        let view = hub.read_view(ViewKind::Confirmed).unwrap();
+        assert_eq!(view.chain().get_log_length(&ids[0].log), length as u64);
+        assert_eq!(
+            view.chain()
+                .without_retired_logs()
+                .get_log_length(&ids[0].log),
+            0
+        );
+    }
+    for expected_count in [1 + 4, 0] {
+        let summary = hub.merge_lost_chain(&bundle[..]).await.unwrap();
+        assert_eq!(
+            (summary.merged_count, summary.invalid_count),
+            (expected_count, 0)
+        );
+    }
+    let view = hub.read_view(ViewKind::Confirmed).unwrap();
+    let history = (0..view.length()).map(|position| view.read_history(position, 1).unwrap()[0].id);
+    let confirmed_ids = Vec::from_iter(history);
+    for id in ids {
+        assert_eq!(
+            confirmed_ids.iter().filter(|other| **other == id).count(),
+            1,
+            "{id}"
+        );
+    }
+}

@@ -26,8 +26,6 @@ mod snapshots;
 mod tests;
 
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
-#[cfg(feature = "fuzzing")]
-pub use context::chosen_checkpoint::check_choice_record;
 pub use context::{
     jobs::{Job, JobResult},
     records::copy_idempotency_records,

@@ -5,6 +5,8 @@
 
 pub mod blob;
 mod boot_marker;
+mod branch_hash;
+mod chosen_checkpoint;
 mod error;
 mod frame;
 pub mod fs;
@@ -21,6 +23,8 @@ pub mod view_store;
 mod wal;
 
 pub use boot_marker::{BootMarker, FileBootMarker, MAX_MARKER_LENGTH, MemoryBootMarker};
+pub use branch_hash::compute_confirmed_hash;
+pub use chosen_checkpoint::ChosenCheckpoint;
 pub use error::StoreError;
 pub use frame::MAX_PAYLOAD_LENGTH;
 pub use fs::{DiskFileSystem, FileSystem, MemoryFileSystem};

@@ -9,11 +9,10 @@ use kumo_log::{
     codec::{self, MemoryLimit},
 };
 use kumo_sync::{
-    replication::{Envelope, Message, Peers},
+    replication::{Envelope, Message, Peers, header_transfers::HeaderTransfers},
     topology::{Lane, LinkId, LinkKind},
 };
 
-use super::header_transfers::HeaderTransfers;
 use crate::context::{Context, environment::Environment};
 
 /// A message for this node's state machine, whose sender is authenticated.

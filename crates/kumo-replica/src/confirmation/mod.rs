@@ -4,7 +4,6 @@ pub(crate) mod anchors;
 mod chain_proofs;
 pub(crate) mod disk_trust;
 pub(crate) mod envelopes;
-mod header_transfers;
 mod host;
 pub mod operator_requests;
 pub(crate) mod pack_jobs;

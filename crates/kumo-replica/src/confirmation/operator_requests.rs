@@ -13,7 +13,7 @@ use kumo_order::{
     Proposal,
     recovery::{Author, LostEntries, build_membership_checkpoint},
 };
-use kumo_store::StoreError;
+use kumo_store::{ChosenCheckpoint, StoreError};
 use kumo_sync::{
     replication::{Peers, Topic, TopicMessage},
     topology::{Lane, LinkId},
@@ -23,10 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::ConfirmationDriver;
 use crate::{
     Reply, RequestError,
-    context::{
-        Context, chosen_checkpoint::ChosenCheckpoint, environment::Environment,
-        records::RecordKind, storage::ChainStorage,
-    },
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
 };
 
 /// How long a hub's approval of a new admin waits for those of a majority.

@@ -1,7 +1,6 @@
 //! What every component works with: storage, peers, the environment, and plain event types.
 
 pub(crate) mod calls;
-pub(crate) mod chosen_checkpoint;
 pub(crate) mod confirmers;
 pub(crate) mod environment;
 pub(crate) mod event;

@@ -6,13 +6,13 @@ use std::{
 };
 
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Genesis, Roles};
-use kumo_log::{Hash, Head, LogId, PublicKey, SignedHead};
+use kumo_log::{Head, LogId, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
-use kumo_store::{HistoryRecord, Storage, StoreError};
+use kumo_store::{ChosenCheckpoint, HistoryRecord, Storage, StoreError};
 use kumo_sync::fetch::DownloadBackoff;
 use kumo_view::{DisplacedRange, Displacement};
 
-use crate::context::{chosen_checkpoint::ChosenCheckpoint, environment::Environment, event::Event};
+use crate::context::{environment::Environment, event::Event};
 
 /// The number of confirmed entries whose history a device keeps by default.
 pub(crate) const RETAINED_ENTRY_COUNT: u64 = 100_000;
@@ -103,14 +103,6 @@ impl ChainStorage {
 
     pub fn checkpoint_count(&self) -> u64 {
         self.chain().checkpoint_count()
-    }
-
-    /// The hash of the checkpoint at `index`, unless it is pruned, damaged or not certified.
-    pub fn find_checkpoint_hash(&self, index: u64) -> Option<Hash> {
-        if index.checked_add(1) == Some(self.checkpoint_count()) {
-            return Some(self.chain().last_hash());
-        }
-        Some(self.history().read_header(index).ok()?.0.compute_hash())
     }
 
     /// The chosen checkpoint, while the chain ends before it.

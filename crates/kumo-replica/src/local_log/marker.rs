@@ -4,10 +4,10 @@ use std::io;
 
 use kumo_confirm::{ChainSize, Marker};
 use kumo_log::codec;
-use kumo_store::{BootMarker, RecordChange, Storage, StorageStamp};
+use kumo_store::{BootMarker, ChosenCheckpoint, RecordChange, Storage, StorageStamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{context::chosen_checkpoint::ChosenCheckpoint, local_log::startup::get_chain_size};
+use crate::local_log::startup::get_chain_size;
 
 /// The storage on which the last process ran.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

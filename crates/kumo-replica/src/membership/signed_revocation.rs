@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kumo_chain::{ChainState, ConfirmerProof};
 use kumo_log::{Domain, EntryId, Hash, Head, LogId, PublicKey, Signature, codec};
-use kumo_store::{HistoryReader, Storage};
+use kumo_store::{HistoryReader, Storage, compute_confirmed_hash};
 use kumo_sync::replication::LogRange;
 use kumo_view::{
     CheckpointSource, DisplacedRange, Displacement, Revocation, ViewError, ViewReader,
@@ -20,7 +20,6 @@ use crate::{
         records::RecordKind,
         storage::ChainStorage,
     },
-    local_log::recovered_runs::compute_confirmed_hash,
     membership::removed_receipts::read_pages,
     replication::retired_logs::add_writer_logs,
     rpc::confirmer_proofs::{collect_confirmer_proofs, verify_confirmer},

@@ -27,8 +27,6 @@ use crate::{
     replication::checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
 };
 
-/// Starts a page in a bundle: the directory of a batch without runs, a tag and its version.
-pub(crate) const LEGACY_PAGE_PREFIX: &[u8] = b"\x01\x00legacy\x01";
 /// The entry bytes in one batch of a bundle. Larger batches compress better.
 const BATCH_BYTES: usize = 2 << 20;
 
@@ -75,7 +73,7 @@ impl BundleRecord {
                 check_message_limits(&items).map_err(to_invalid_record)?;
                 Ok(Self::Checkpoints(items))
             }
-            Message::Batch(bytes) if bytes.starts_with(LEGACY_PAGE_PREFIX) => {
+            Message::Batch(bytes) if kumo_view::legacy_pages::is_legacy_page(&bytes) => {
                 Ok(Self::LegacyPage(bytes))
             }
             Message::Batch(bytes) => Ok(ChainPosition::decode_with_log_ends(&bytes)

@@ -1,17 +1,21 @@
 //! Verifying and committing the certified checkpoints that peers send.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, CertificateError, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
-use kumo_log::{DecodeError, LogId, Slice, pack};
+use kumo_log::{DecodeError, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::StoreError;
 use kumo_sync::{
     replication::{
         Access, ChainRelation, CheckpointItem, Message, Peers, Subscriptions,
+        checkpoint_limits::load_bounded_slice,
+        coded_fanout::{FanoutDecoder, FanoutIntake},
         decoder_load::DecoderLoad,
+        early_checkpoints::EarlyCheckpoints,
+        uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
     },
     topology::LinkId,
 };
@@ -19,11 +23,6 @@ use kumo_sync::{
 use crate::{
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
     local_log::written_chain::find_lost_position,
-    replication::{
-        coded_fanout::{FanoutDecoder, FanoutIntake},
-        early_checkpoints::EarlyCheckpoints,
-        uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
-    },
 };
 
 /// The delay before checkpoints that storage refused are requested again.
@@ -472,17 +471,6 @@ fn verify_certificate(
     Ok(())
 }
 
-/// Loads the entries of `log` at `indexes`, unless they are not stored, or are known to exceed a pack.
-pub(crate) fn load_bounded_slice(
-    tail: &TailSnapshot,
-    log: &LogId,
-    indexes: Range<u64>,
-) -> Option<Slice> {
-    let is_bounded = indexes.end.checked_sub(indexes.start)? <= pack::MAX_PACK_ENTRIES as u64
-        && tail.count_inner_bytes(log, indexes.clone()) <= pack::MAX_PACK_BYTES;
-    is_bounded.then(|| tail.load_slice(log, indexes).ok()?)?
-}
-
 /// Adds the stored entries of the logs that `partial_pack` omits.
 ///
 /// `earlier` has the checkpoints between the chain of `tail` and `checkpoint`.
@@ -533,7 +521,7 @@ mod tests {
     use kumo_order::{BatchId, BatchLoader};
 
     use super::*;
-    use crate::replication::uncertified_chain::RECORD_OVERHEAD_BYTES;
+    use kumo_sync::replication::uncertified_chain::RECORD_OVERHEAD_BYTES;
     use kumo_sync::test_support::{STOLEN, append_run, create_graph, open_log};
 
     fn create_checkpoint(index: u64, logs: Vec<LogUpdate>) -> Checkpoint {

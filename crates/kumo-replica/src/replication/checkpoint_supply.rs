@@ -9,21 +9,20 @@ use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
     replication::{
         CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions,
-        checkpoint_limits::MessageCost, stored_logs::StoredLogs,
+        checkpoint_limits::MessageCost,
+        coded_fanout::{CodedFanout, FanoutResult, NextMessage},
+        stored_logs::StoredLogs,
+        uncertified_chain::UncertifiedEnd,
     },
     topology::{Lane, LinkId, LinkKind},
 };
 
+use super::merged_streams::MergedStreams;
 use crate::{
     context::{
         Context, confirmers::ConfirmerRole, environment::Environment, storage::ChainStorage,
     },
-    replication::{
-        coded_fanout::{CodedFanout, FanoutResult, NextMessage},
-        merged_checkpoints::streams::MergedStreams,
-        message_jobs::ReplicationJobOutput,
-        uncertified_chain::UncertifiedEnd,
-    },
+    replication::message_jobs::ReplicationJobOutput,
 };
 
 /// The bytes from which a message takes no further checkpoint.

@@ -7,11 +7,14 @@ use bytes::Bytes;
 use kumo_log::batch::{Batch, RunInfo, read_directory};
 use kumo_sync::{
     replication::{
-        BatchError, CheckpointItem, EncodedBatch, MergedCheckpoints, coded_intake::StreamDecoder,
+        BatchError, CheckpointItem, EncodedBatch, MergedCheckpoints,
+        coded_fanout::{FanoutDecoder, FanoutResult},
+        coded_intake::StreamDecoder,
     },
     topology::LinkId,
 };
 
+use super::merged_streams::MergedResult;
 use crate::{
     Job, JobResult,
     context::{
@@ -21,9 +24,7 @@ use crate::{
     },
     replication::{
         checkpoint_intake::{CheckpointIntake, complete_pack},
-        coded_fanout::{FanoutDecoder, FanoutResult},
         entry_receiver::{EntryReceiver, ReceivedBatch, verify_batch},
-        merged_checkpoints::streams::MergedResult,
     },
 };
 

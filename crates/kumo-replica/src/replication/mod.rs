@@ -5,20 +5,17 @@
 pub(crate) mod bundle;
 pub(crate) mod checkpoint_intake;
 pub(crate) mod checkpoint_supply;
-pub(crate) mod coded_fanout;
 pub(crate) mod divergence;
-pub(crate) mod early_checkpoints;
 pub(crate) mod entry_receiver;
 pub(crate) mod fork_search;
 pub(crate) mod forks;
 pub(crate) mod history_repair;
 pub(crate) mod lag;
-pub(crate) mod merged_checkpoints;
+pub(crate) mod merged_streams;
 pub(crate) mod message_jobs;
 pub(crate) mod missing_logs;
 pub(crate) mod removed_upload;
 pub(crate) mod retired_logs;
-mod uncertified_chain;
 
 use std::time::Duration;
 
@@ -33,6 +30,7 @@ use kumo_sync::{
         Access, BatchError, CheckpointItem, EntryExchange, Message, Peers, Subscriptions,
         admission::{Deferred, Load},
         checkpoint_limits::check_message_limits,
+        merged_checkpoints::create_placeholder,
         stored_logs::StoredLogs,
     },
     topology::LinkId,
@@ -53,7 +51,6 @@ use crate::{
         entry_receiver::{EntryReceiver, ReceivedBatch, is_stored, refuse_batch},
         fork_search::ForkSearch,
         forks::Forks,
-        merged_checkpoints::create_placeholder,
         message_jobs::{
             ReplicationJobOutput, prepare_batch, prepare_checkpoints, prepare_coded_batch,
             prepare_coded_checkpoint, prepare_merged_checkpoints,
@@ -122,7 +119,7 @@ impl Replicator {
         &mut self,
         storage: &ChainStorage,
         link: LinkId,
-        end: uncertified_chain::UncertifiedEnd,
+        end: kumo_sync::replication::uncertified_chain::UncertifiedEnd,
     ) {
         (self.checkpoint_supply).handle_uncertified_end(storage, link, end);
     }

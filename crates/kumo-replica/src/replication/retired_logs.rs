@@ -2,8 +2,6 @@
 //!
 //! No timer here decides whether an entry is stored: that needs its log to be known. See `journal/retired-logs.md`.
 
-pub(crate) mod lookup;
-
 use std::{collections::BTreeSet, time::Duration};
 
 use kumo_chain::{ChainState, LogScan, get_birth_count};
@@ -12,10 +10,12 @@ use kumo_order::{RunStatus, recovery::ChainPosition};
 use kumo_store::StoreError;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker},
-    replication::EntryExchange,
+    replication::{
+        EntryExchange,
+        log_lookup::{LogRequest, LogStates, MAX_REQUESTED_LOGS},
+    },
 };
 
-use self::lookup::{LogRequest, LogStates, MAX_REQUESTED_LOGS};
 use crate::{
     context::{
         Context,
@@ -26,7 +26,7 @@ use crate::{
         storage::ChainStorage,
     },
     replication::history_repair::HistoryRepair,
-    rpc::{Call, Responder, poll_confirmer_destination, send_request},
+    rpc::{Call, Method, Responder, RpcRequest, poll_confirmer_destination, send_request},
 };
 
 /// The time between two searches for unknown logs.
@@ -43,6 +43,11 @@ const REWRITE_BURST: u32 = 16;
 const MAX_KNOWN_LOGS: usize = 32_768;
 /// The most requests of peers that wait for a job.
 const MAX_PENDING_REPLIES: usize = 64;
+
+impl RpcRequest for LogRequest {
+    const METHOD: Method = Method::RETIRED_LOGS;
+    type Response = LogStates;
+}
 
 /// What a job of [`RetiredLogs`] computed.
 pub(crate) enum RetiredLogsJobOutput {

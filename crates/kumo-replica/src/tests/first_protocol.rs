@@ -2,13 +2,11 @@
 
 use kumo_chain::{ChainState, Checkpoint, LogUpdate, Parameters};
 use kumo_log::{EntriesBuilder, EntryFields, Hash, LogHeader, Payload, batch::Batch, codec};
+use kumo_store::ChosenCheckpoint;
 use kumo_sync::test_support::open_log;
 
 use super::{replication::exchange_messages, *};
-use crate::{
-    context::chosen_checkpoint::ChosenCheckpoint,
-    replication::{Replicator, divergence::DivergenceMonitor},
-};
+use crate::replication::{Replicator, divergence::DivergenceMonitor};
 
 const RELAY: u8 = 3;
 

@@ -1,14 +1,14 @@
 use kumo_chain::{ChainState, Change, Effect};
 use kumo_log::{LogId, LogWriter, batch::Batch, codec};
 use kumo_store::HistoryRecord;
-use kumo_sync::test_support::{append_run, open_log};
+use kumo_sync::{
+    replication::log_lookup::LogRequest,
+    test_support::{append_run, open_log},
+};
 use kumo_view::{ViewError, ViewKind};
 
 use super::*;
-use crate::{
-    context::calls::RpcCommand,
-    replication::retired_logs::{RetiredLogs, lookup::LogRequest},
-};
+use crate::{context::calls::RpcCommand, replication::retired_logs::RetiredLogs};
 
 /// Confirms one more entry of `log`, with generations of one log.
 fn confirm_entry(node: &mut Fixture, log: &mut LogWriter) -> ChainState {

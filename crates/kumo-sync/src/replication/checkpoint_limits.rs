@@ -3,8 +3,11 @@
 //! Its size bounds neither: a kilobyte can decompress to a whole pack, and a partial pack can name one. A
 //! sender ends a message where the receiver would refuse the next item.
 
+use std::ops::Range;
+
 use super::CheckpointItem;
-use kumo_log::pack;
+use kumo_log::{LogId, Slice, pack};
+use kumo_order::TailSnapshot;
 
 const MAX_ITEM_COUNT: usize = 4096;
 const MAX_PARTIAL_PACK_COUNT: usize = 4;
@@ -64,6 +67,13 @@ pub fn check_message_limits(items: &[CheckpointItem]) -> Result<(), MessageLimit
         }
     }
     Ok(())
+}
+
+/// Loads the entries of `log` at `indexes`, unless they are not stored, or are known to exceed a pack.
+pub fn load_bounded_slice(tail: &TailSnapshot, log: &LogId, indexes: Range<u64>) -> Option<Slice> {
+    let is_bounded = indexes.end.checked_sub(indexes.start)? <= pack::MAX_PACK_ENTRIES as u64
+        && tail.count_inner_bytes(log, indexes.clone()) <= pack::MAX_PACK_BYTES;
+    is_bounded.then(|| tail.load_slice(log, indexes).ok()?)?
 }
 
 #[cfg(test)]

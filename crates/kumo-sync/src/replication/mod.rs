@@ -9,11 +9,16 @@ pub mod admission;
 mod batch_error;
 mod bulk_queue;
 pub mod checkpoint_limits;
+pub mod coded_fanout;
 pub mod coded_intake;
 mod compact_checkpoints;
 pub mod decoder_load;
+pub mod early_checkpoints;
 mod entries;
+pub mod header_transfers;
 mod link_estimate;
+pub mod log_lookup;
+pub mod merged_checkpoints;
 mod message;
 mod peers;
 mod probes;
@@ -23,6 +28,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod topic;
+pub mod uncertified_chain;
 
 pub use batch_error::BatchError;
 pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};

@@ -6,7 +6,6 @@
 mod issued_key;
 pub(crate) mod records;
 pub(crate) mod reload;
-mod tag_scan;
 pub(crate) mod untagged;
 
 use std::{borrow::Cow, collections::BTreeSet};

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kumo_log::{EntryId, Hash, Head, codec};
 use kumo_store::{RecordChange, Storage, StoreError};
 use kumo_sync::replication::LogRange;
-use kumo_view::Fingerprint;
+use kumo_view::{Fingerprint, tag_scan::TagPage};
 use serde::{Deserialize, Serialize};
 
-use super::{tag_scan::TagPage, untagged};
+use super::untagged;
 use crate::{
     Idempotency, Reply, RequestError,
     context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},

@@ -5,11 +5,13 @@
 use std::time::Duration;
 
 use kumo_log::{Head, PublicKey};
-use kumo_view::{REQUEST_WINDOW_LENGTH, ViewHandle, ViewKind};
+use kumo_view::{
+    REQUEST_WINDOW_LENGTH, ViewHandle, ViewKind,
+    tag_scan::{TagPage, TagRequest, scan_history, scan_tail},
+};
 
 use super::{
     records::{self, IdempotencyRecords},
-    tag_scan::{TagPage, TagRequest, scan_history, scan_tail},
     untagged,
 };
 use crate::{
@@ -18,7 +20,7 @@ use crate::{
         Context,
         jobs::{ComponentOutput, JobOutput},
     },
-    rpc::{Call, Destination, Responder, send_request},
+    rpc::{Call, Destination, Method, Responder, RpcRequest, send_request},
 };
 
 /// How often the view is checked for unknown requests, besides before each write with a client's key.
@@ -37,6 +39,11 @@ const RELOADED_ENTRY_COUNT: u64 = 1 << 25;
 const MAX_RELOADED_REQUESTS: u64 = 500_000;
 /// The most requests of other members that wait for a job. Further ones fail, and are repeated.
 const MAX_PENDING_ANSWERS: usize = 8;
+
+impl RpcRequest for TagRequest {
+    const METHOD: Method = Method::REQUEST_TAGS;
+    type Response = TagPage;
+}
 
 pub(crate) struct KeyReload {
     view: ViewHandle,

@@ -7,12 +7,11 @@ use kumo_chain::ChainState;
 use kumo_log::{Head, LogId, PublicKey, codec};
 use kumo_order::TailSnapshot;
 use kumo_store::{RecordChange, Storage};
+use kumo_view::tag_scan::TAGGED_PROTOCOL_VERSION;
 
 use super::list_member_logs;
 use crate::context::{records::RecordKind, storage::ChainStorage};
 
-/// The protocol version from which every keyed entry has a request.
-pub(super) const TAGGED_PROTOCOL_VERSION: u32 = 2;
 /// The keys of earlier releases expire after this period. Periods count from the upgrade, whose raise may end the first.
 const LAST_PERIOD_INDEX: u64 = 2;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_log::ForkProof;
+use kumo_store::compute_confirmed_hash;
 use kumo_view::ViewHandle;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,6 @@ use crate::{
     context::{
         Context, environment::Environment, event::Event, jobs::JobOutput, storage::ChainStorage,
     },
-    local_log::recovered_runs::compute_confirmed_hash,
     rpc::{Call, Method, RpcRequest},
 };
 

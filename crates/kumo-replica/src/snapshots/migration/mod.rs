@@ -5,7 +5,6 @@
 //! final. Confirmers store them for later replays, and sign them for bundles and for other nodes.
 
 mod imports;
-mod pages;
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,19 +15,19 @@ use kumo_store::{PreviousRelease, Storage, StoreError};
 use kumo_sync::{fetch::Backoff, replication::Peer};
 use kumo_view::{
     LegacyInput, LegacyRows, LegacyTable, ViewError, ViewHandle, ViewKind, find_legacy_end,
+    legacy_pages::{
+        PageAssembly, Provenance, SignedPage, SignedRows, decode_batch, encode_batch, sign_rows,
+    },
 };
 use serde::{Deserialize, Serialize};
 
 use self::imports::Imports;
-pub use self::pages::is_legacy_page;
-use self::pages::{
-    PageAssembly, Provenance, SignedPage, SignedRows, decode_batch, encode_batch, sign_rows,
-};
 use super::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog, get_count};
 use crate::{
     context::{Context, environment::Environment, records::RecordKind},
     rpc::{Call, Destination, Method, RpcRequest, send_request},
 };
+pub use kumo_view::legacy_pages::is_legacy_page;
 
 /// The most checkpoints that one job scans, so that other jobs get their turn.
 const MAX_SCANNED_CHECKPOINTS: u64 = 256;
@@ -497,7 +496,12 @@ impl Migration {
     fn find_certified_pages(&self, context: &Context) -> Option<Vec<SignedPage>> {
         let known = self.get_certified_rows()?;
         match context.storage.is_confirmer(&context.env.key()) {
-            true => Some(sign_rows(&context.env, Provenance::CERTIFIED, &known.rows)),
+            true => Some(sign_rows(
+                context.env.keypair(),
+                &context.env.database(),
+                Provenance::CERTIFIED,
+                &known.rows,
+            )),
             false => Some(known.pages.clone()).filter(|pages| !pages.is_empty()),
         }
     }
@@ -534,7 +538,12 @@ impl Migration {
             let reader = self.view.read(ViewKind::Confirmed)?;
             let has_rows = (2..=LAST_RULES_VERSION).contains(&reader.chain().rules_version());
             let rows = has_rows.then(|| table.read_all_rows(&reader))?.ok()?;
-            Some(sign_rows(&context.env, Provenance::SHOWN, &rows))
+            Some(sign_rows(
+                context.env.keypair(),
+                &context.env.database(),
+                Provenance::SHOWN,
+                &rows,
+            ))
         });
         (pages.iter().flatten())
             .map(|page| encode_batch(legacy_end, page))

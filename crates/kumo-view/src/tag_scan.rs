@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use crate::{CheckpointSource, Fingerprint, ViewError, ViewReader};
 use kumo_log::{LogId, Payload, PublicKey, Slice};
 use kumo_store::HistoryReader;
-use kumo_view::{CheckpointSource, Fingerprint, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
-use super::untagged::TAGGED_PROTOCOL_VERSION;
-use crate::rpc::{Method, RpcRequest};
-
+/// The protocol version from which every keyed entry has a request.
+pub const TAGGED_PROTOCOL_VERSION: u32 = 2;
 /// A page ends after this many checkpoints, decoded entries or writes.
 const MAX_PAGE_CHECKPOINTS: usize = 16_384;
 const MAX_PAGE_ENTRIES: usize = 1 << 20;
@@ -17,22 +16,19 @@ const MAX_PAGE_REQUESTS: u64 = 4096;
 
 /// Asks for the sender's requests in the checkpoints before `end_index`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TagRequest {
+pub struct TagRequest {
+    /// The index after the newest checkpoint to read.
     pub end_index: u64,
     /// Checkpoints that end before this position are omitted.
     pub min_position: u64,
 }
 
-impl RpcRequest for TagRequest {
-    const METHOD: Method = Method::REQUEST_TAGS;
-    type Response = TagPage;
-}
-
+/// One member's requests in a range of checkpoints, or in the tail.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TagPage {
+pub struct TagPage {
     /// By log, the index and the fingerprint of each write's first entry.
     pub writes: Vec<(LogId, Vec<(u64, Fingerprint)>)>,
-    /// By log, the index and the hash of each [`untagged`](super::untagged) entry.
+    /// By log, the index and the hash of each untagged entry.
     pub untagged_entries: BTreeMap<LogId, Vec<(u64, u64)>>,
     /// The number of requests as the view counts them.
     pub request_count: u64,
@@ -65,7 +61,7 @@ impl TagPage {
                 }
                 continue;
             };
-            self.request_count += u64::from(kumo_view::is_counted_request(request));
+            self.request_count += u64::from(crate::is_counted_request(request));
             let Some(fingerprint) = Fingerprint::from_first_operation(application, request, bytes)
             else {
                 continue;
@@ -79,7 +75,7 @@ impl TagPage {
 }
 
 /// Returns the first page: the unconfirmed requests of `member` in `view`.
-pub(super) fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage, ViewError> {
+pub fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage, ViewError> {
     let (tail, chain, mut page) = (view.tail(), view.chain(), TagPage::default());
     for end in tail.iter_writer_ends(member) {
         for start in
@@ -100,7 +96,8 @@ pub(super) fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage,
     Ok(page)
 }
 
-pub(super) fn scan_history(
+/// Returns the page of `member` that `request` selects from the history.
+pub fn scan_history(
     view: &ViewReader,
     history: &HistoryReader,
     member: PublicKey,

@@ -13,12 +13,9 @@ use bytes::Bytes;
 use kumo_compress::{EntryDecoder, EntryEncoder};
 use kumo_log::{DatabaseId, DecodeError, pack};
 use kumo_order::TailSnapshot;
-use kumo_sync::{
-    replication::{CheckpointItem, MergedCheckpoints, Message},
-    topology::LinkId,
-};
 
-use crate::replication::merged_checkpoints;
+use super::{CheckpointItem, MergedCheckpoints, Message, merged_checkpoints};
+use crate::topology::LinkId;
 
 /// How long a stream waits for another checkpoint before both ends free their models.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,7 +30,7 @@ const MAX_ENTRY_BYTES: usize = 5 << 20;
 
 /// How the next checkpoint of a subscriber is sent.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum NextMessage {
+pub enum NextMessage {
     /// As this message, which leads to the given confirmed length.
     Coded(Bytes, u64),
     /// In a message that is not encoded yet.
@@ -44,7 +41,7 @@ pub(crate) enum NextMessage {
 
 /// The sending end.
 #[derive(Default)]
-pub(crate) struct CodedFanout {
+pub struct CodedFanout {
     /// `None` before the first task, and while one runs.
     encoder: Option<Box<EntryEncoder>>,
     is_encoding: bool,
@@ -69,16 +66,17 @@ struct CodedCheckpoint {
 }
 
 /// The work of encoding one checkpoint.
-pub(crate) struct FanoutTask {
+pub struct FanoutTask {
     encoder: Option<Box<EntryEncoder>>,
     stream_index: u64,
     item: CheckpointItem,
 }
 
 /// The encoder and the message, unless the checkpoint cannot be coded.
-pub(crate) type FanoutResult = Option<(Box<EntryEncoder>, Bytes)>;
+pub type FanoutResult = Option<(Box<EntryEncoder>, Bytes)>;
 
 impl FanoutTask {
+    /// Encodes the checkpoint.
     pub fn run(mut self, database: DatabaseId) -> FanoutResult {
         let slices = pack::decode(&self.item.pack).ok()?;
         let byte_counts = slices.iter().map(|slice| slice.entries.byte_count());
@@ -126,6 +124,7 @@ impl CodedFanout {
         }
     }
 
+    /// The next task. Pass its result to [`Self::finish_task`].
     pub fn poll_task(&mut self) -> Option<FanoutTask> {
         if self.is_encoding {
             return None;
@@ -196,6 +195,7 @@ impl CodedFanout {
         }
     }
 
+    /// Forgets the subscriber on `link`.
     pub fn remove_link(&mut self, link: LinkId) {
         self.sent_indexes.remove(&link);
         self.excluded_links.remove(&link);
@@ -217,9 +217,10 @@ impl CodedFanout {
 
 /// The receiving end. A node decodes one stream at a time.
 #[derive(Default)]
-pub(crate) struct FanoutIntake(Mutex<Option<FanoutDecoder>>);
+pub struct FanoutIntake(Mutex<Option<FanoutDecoder>>);
 
-pub(crate) struct FanoutDecoder {
+/// The model of the stream that a node receives.
+pub struct FanoutDecoder {
     link: LinkId,
     next_index: u64,
     /// Created by the first job.
@@ -270,10 +271,12 @@ impl FanoutIntake {
         (self.0.lock().ok()?).take_if(|decoder| (decoder.link, decoder.next_index) == (link, index))
     }
 
+    /// Keeps `decoder` for the stream's next message.
     pub fn store_decoder(&mut self, decoder: FanoutDecoder) {
         self.0 = Mutex::new(Some(decoder));
     }
 
+    /// Frees the decoder, if its stream is that of `link`.
     pub fn remove_link(&mut self, link: LinkId) {
         if let Ok(decoder) = self.0.get_mut() {
             decoder.take_if(|decoder| decoder.link == link);
@@ -286,7 +289,7 @@ mod tests {
     use kumo_chain::Checkpoint;
 
     use super::*;
-    use kumo_sync::test_support::{STOLEN, append_run, create_graph, open_log};
+    use crate::test_support::{STOLEN, append_run, create_graph, open_log};
 
     #[test]
     fn a_late_subscriber_gets_packs_until_a_new_stream_starts() {

@@ -5,13 +5,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use super::Peers;
+use crate::topology::{Lane, LinkId};
 use kumo_chain::Ballot;
 use kumo_confirm::Body;
 use kumo_log::{Hash, PublicKey};
-use kumo_sync::{
-    replication::Peers,
-    topology::{Lane, LinkId},
-};
 
 /// Copies of a smaller message cost little.
 const MIN_TRACKED_BYTES: usize = 2 << 10;
@@ -32,8 +30,9 @@ struct Transfer {
     expires_at: Duration,
 }
 
+/// The large confirmer messages that are still on their way.
 #[derive(Default)]
-pub(super) struct HeaderTransfers(BTreeMap<TransferKey, Transfer>);
+pub struct HeaderTransfers(BTreeMap<TransferKey, Transfer>);
 
 impl HeaderTransfers {
     /// Whether `recipient` is still being sent the checkpoints of `body`, or has had no time to answer.

@@ -5,17 +5,15 @@
 
 use std::collections::VecDeque;
 
-use kumo_sync::{
-    replication::{CheckpointItem, Message},
-    topology::LinkId,
-};
+use super::{CheckpointItem, Message};
+use crate::topology::LinkId;
 
 /// The most memory of the messages that wait. A further one is a gap, which restarts the subscription.
 const MAX_MEMORY_BYTES: usize = 16 << 20;
 
 /// The waiting messages of one link. They are decoded only when they are due.
 #[derive(Default)]
-pub(crate) struct EarlyCheckpoints {
+pub struct EarlyCheckpoints {
     link: Option<LinkId>,
     messages: VecDeque<Message>,
     memory_bytes: usize,
@@ -24,6 +22,7 @@ pub(crate) struct EarlyCheckpoints {
 }
 
 impl EarlyCheckpoints {
+    /// Discards the messages of `link`.
     pub fn remove_link(&mut self, link: LinkId) {
         if self.link == Some(link) {
             *self = Self::default();

@@ -6,15 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_compress::EntryEncoder;
 use kumo_sync::{
-    replication::{CheckpointItem, EntryExchange, Message, Peer},
+    replication::{CheckpointItem, EntryExchange, Message, Peer, merged_checkpoints::encode_items},
     topology::{LinkId, LinkKind},
 };
 
-use super::encode_items;
-use crate::{
-    context::environment::Environment,
-    replication::{checkpoint_supply::EncodedCheckpoints, message_jobs::ReplicationJobOutput},
-};
+use super::{checkpoint_supply::EncodedCheckpoints, message_jobs::ReplicationJobOutput};
+use crate::context::environment::Environment;
 
 /// Each stream keeps a model of several megabytes. Further thin links get packs.
 const MAX_STREAMS: usize = 32;

@@ -8,17 +8,16 @@ use kumo_order::recovery::ChainPosition;
 use kumo_store::HistoryReader;
 use serde::{Deserialize, Serialize};
 
-use crate::rpc::{Method, RpcRequest};
-
 /// The most logs in a request, and the most further ones of its sender in the response.
-pub(super) const MAX_REQUESTED_LOGS: usize = 2048;
+pub const MAX_REQUESTED_LOGS: usize = 2048;
 const MAX_OWN_LOGS: usize = 4096;
 /// The most headers that are read for one request.
 const MAX_SEARCHED_CHECKPOINTS: usize = 1 << 20;
 
 /// Logs that are not active at `position`.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct LogRequest {
+pub struct LogRequest {
+    /// The end of the sender's chain, or of the snapshot that it installs.
     pub position: ChainPosition,
     /// Each with its birth count, if the sender has its header.
     pub logs: BTreeMap<LogId, Option<u64>>,
@@ -27,16 +26,11 @@ pub(crate) struct LogRequest {
 }
 
 /// The state of each log, or `None` if it has no confirmed entry. A log that the confirmer does not know is omitted.
-pub(crate) type LogStates = Vec<(LogId, Option<LogState>)>;
-
-impl RpcRequest for LogRequest {
-    const METHOD: Method = Method::RETIRED_LOGS;
-    type Response = LogStates;
-}
+pub type LogStates = Vec<(LogId, Option<LogState>)>;
 
 impl LogRequest {
     /// Answers the request of `sender` from `chain`, if its `history` has the position.
-    pub(super) fn find_states(
+    pub fn find_states(
         &self,
         sender: PublicKey,
         chain: &ChainState,

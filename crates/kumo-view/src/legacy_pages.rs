@@ -1,19 +1,19 @@
 //! Legacy rows with a member's signature, as bundles, responses and the stored record have them.
 
+use crate::{AdditiveHash, LegacyRows};
 use bytes::Bytes;
 use kumo_log::{DatabaseId, DecodeError, Domain, LogId, PublicKey, Signature, codec};
-use kumo_view::{AdditiveHash, LegacyRows};
 use serde::{Deserialize, Serialize};
 
-use crate::{context::environment::Environment, replication::bundle::LEGACY_PAGE_PREFIX};
-
+/// Starts a page in a bundle: the directory of a batch without runs, a tag and its version.
+const LEGACY_PAGE_PREFIX: &[u8] = b"\x01\x00legacy\x01";
 const PAGE_BYTES: usize = 16 << 10;
 /// Starts the signed bytes of a page. The 1 is the format version.
 const PAGE_PREFIX: (LogId, u64, u64) = (LogId([0; 16]), 1, u64::MAX);
 
 /// What the signer states about the rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Provenance(u8);
+pub struct Provenance(u8);
 
 impl Provenance {
     /// A majority of confirmers has shown them.
@@ -24,22 +24,28 @@ impl Provenance {
 
 /// The prefix, the hash of all parts, an offset and one part of an encoded provenance and rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SignedPage {
+pub struct SignedPage {
     signer: PublicKey,
     bytes: Vec<u8>,
     signature: Signature,
 }
 
 /// Complete pages, and their content.
-pub(super) struct SignedRows {
+pub struct SignedRows {
+    /// The member that signed them.
     pub signer: PublicKey,
+    /// What it states about the rows.
     pub provenance: Provenance,
+    /// The rows.
     pub rows: LegacyRows,
+    /// The pages.
     pub pages: Vec<SignedPage>,
 }
 
-pub(super) fn sign_rows(
-    env: &Environment,
+/// Splits `rows` into pages, and signs each.
+pub fn sign_rows(
+    keypair: &kumo_log::Keypair,
+    database: &DatabaseId,
     provenance: Provenance,
     rows: &LegacyRows,
 ) -> Vec<SignedPage> {
@@ -47,11 +53,9 @@ pub(super) fn sign_rows(
     let hash = AdditiveHash::from_row(&[], &content);
     let sign_page = |(index, part): (usize, &[u8])| {
         let bytes = codec::encode(&(PAGE_PREFIX, hash, index * PAGE_BYTES, part));
-        let signature = env
-            .keypair()
-            .sign(Domain::LegacyRows, &env.database(), &bytes);
+        let signature = keypair.sign(Domain::LegacyRows, database, &bytes);
         SignedPage {
-            signer: env.key(),
+            signer: keypair.public_key(),
             bytes,
             signature,
         }
@@ -65,7 +69,7 @@ pub(super) fn sign_rows(
 
 /// Joins the consecutive pages of one signer.
 #[derive(Default)]
-pub(super) struct PageAssembly {
+pub struct PageAssembly {
     pages: Vec<SignedPage>,
     content: Vec<u8>,
 }
@@ -117,13 +121,14 @@ pub fn is_legacy_page(bytes: &[u8]) -> bool {
 }
 
 /// `legacy_end` is the checkpoint count at which the exporter's chain reached rules version 2.
-pub(super) fn encode_batch(legacy_end: u64, page: &SignedPage) -> Bytes {
+pub fn encode_batch(legacy_end: u64, page: &SignedPage) -> Bytes {
     [LEGACY_PAGE_PREFIX, &codec::encode(&(legacy_end, page))]
         .concat()
         .into()
 }
 
-pub(super) fn decode_batch(bytes: &[u8]) -> Result<(u64, SignedPage), DecodeError> {
+/// The inverse of [`encode_batch`].
+pub fn decode_batch(bytes: &[u8]) -> Result<(u64, SignedPage), DecodeError> {
     codec::decode(
         "legacy page",
         bytes.strip_prefix(LEGACY_PAGE_PREFIX).unwrap_or_default(),

@@ -3,18 +3,15 @@
 //! At the fleet's usual rate, hashes and log ids are nine tenths of a checkpoint. The receiver computes them from its
 //! chain, adds the entries that it stores, and verifies the result with the last certificate. See `journal/thin-links.md`.
 
-pub(crate) mod streams;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{Certificate, ChainState, Change, Checkpoint, Cut, Effect, LogUpdate};
 use kumo_compress::{EntryDecoder, EntryEncoder};
 use kumo_log::{DecodeError, Entries, Hash, LogHeader, LogId, Slice, codec, extend_chain, pack};
 use kumo_order::TailSnapshot;
-use kumo_sync::replication::{CheckpointItem, MergedCheckpoints};
 use serde::{Deserialize, Serialize};
 
-use crate::replication::checkpoint_intake::load_bounded_slice;
+use super::{CheckpointItem, MergedCheckpoints, checkpoint_limits::load_bounded_slice};
 
 /// The limits of one message, which bound the time of decoding it. With the omitted entries, those of a pack apply.
 const MAX_CODED_ENTRY_BYTES: usize = 5 << 20;
@@ -36,7 +33,7 @@ struct Layout {
 }
 
 /// Encodes `items` as message `stream_index`, without the entries of `omitted_logs`. Returns `None` if they exceed a limit.
-fn encode_items(
+pub fn encode_items(
     encoder: &mut EntryEncoder,
     stream_index: u64,
     items: &[CheckpointItem],
@@ -110,7 +107,7 @@ fn count_entry_bytes(slices: &[Slice]) -> usize {
 
 /// Returns the checkpoints of `message` that follow the chain of `tail`, or a [placeholder](create_placeholder) unless they lead
 /// to the hash in its last certificate. The caller verifies the certificates.
-pub(crate) fn decode_items(
+pub fn decode_items(
     decoder: &mut EntryDecoder,
     tail: &TailSnapshot,
     message: &MergedCheckpoints,
@@ -134,7 +131,7 @@ pub(crate) fn decode_items(
 }
 
 /// An item that no stored entries complete. Unless its checkpoint is stored, the receiver subscribes again.
-pub(crate) fn create_placeholder(message: &MergedCheckpoints) -> CheckpointItem {
+pub fn create_placeholder(message: &MergedCheckpoints) -> CheckpointItem {
     CheckpointItem {
         checkpoint: Checkpoint {
             index: message.first_index,

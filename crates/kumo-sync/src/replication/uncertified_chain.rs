@@ -2,23 +2,25 @@
 
 use std::{collections::VecDeque, ops::Range};
 
+use super::{Message, Topic, TopicMessage};
 use bytes::Bytes;
 use kumo_chain::{Certificate, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
 use kumo_log::Hash;
 use kumo_store::HistoryRecord;
-use kumo_sync::replication::{Message, Topic, TopicMessage};
 use serde::{Deserialize, Serialize};
 
 /// The pack and header bytes from one source that may wait for their certificate.
-pub(super) const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
+pub const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
 /// Counted for each such checkpoint, which also limits their number.
-pub(super) const RECORD_OVERHEAD_BYTES: usize = 4096;
+pub const RECORD_OVERHEAD_BYTES: usize = 4096;
 
 /// The last checkpoint that the sender holds without a certificate. It precedes a `Subscribe`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct UncertifiedEnd {
+pub struct UncertifiedEnd {
+    /// The number of checkpoints up to that end.
     pub index: u64,
+    /// The hash of the last one.
     pub hash: Hash,
 }
 
@@ -28,13 +30,15 @@ impl TopicMessage for UncertifiedEnd {
 
 /// Consecutive checkpoints that wait for a certificate.
 #[derive(Debug, Default)]
-pub(super) struct UncertifiedChain {
+pub struct UncertifiedChain {
     /// Each with its pack and the estimated memory of both.
     pub items: Vec<(HashedCheckpoint, Bytes, usize)>,
+    /// The memory that its checkpoints and packs take.
     pub memory_bytes: usize,
 }
 
 impl UncertifiedChain {
+    /// Its checkpoints, in order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &HashedCheckpoint> + Clone {
         self.items.iter().map(|(checkpoint, ..)| checkpoint)
     }
@@ -43,6 +47,7 @@ impl UncertifiedChain {
         self.iter().next_back()
     }
 
+    /// Appends `checkpoint` with its pack.
     pub fn push(&mut self, checkpoint: HashedCheckpoint, pack: Bytes) {
         let memory_bytes = pack.len() + checkpoint.estimate_memory_bytes() + RECORD_OVERHEAD_BYTES;
         self.memory_bytes += memory_bytes;
@@ -80,7 +85,7 @@ impl UncertifiedChain {
 
 /// The chains that no stream holds.
 #[derive(Debug, Default)]
-pub(super) struct SuspendedChains {
+pub struct SuspendedChains {
     /// The longest one from a subscription that has ended.
     downloaded: UncertifiedChain,
     /// One for each import that is in progress or was cut off, oldest first.
@@ -88,6 +93,7 @@ pub(super) struct SuspendedChains {
 }
 
 impl SuspendedChains {
+    /// Keeps the `chain` of a link that has closed.
     pub fn suspend_download(&mut self, chain: UncertifiedChain) {
         let get_last_index = |chain: &UncertifiedChain| chain.get_last().map(|last| last.index);
         if get_last_index(&chain) > get_last_index(&self.downloaded) {
@@ -101,6 +107,7 @@ impl SuspendedChains {
         has_parent.then(|| std::mem::take(&mut self.downloaded))
     }
 
+    /// Keeps `chain` until the next record of its bundle.
     pub fn suspend_import(&mut self, chain: UncertifiedChain) {
         if !chain.items.is_empty() {
             self.imported.push_back(chain);
