@@ -8,11 +8,13 @@ use kumo_log::{Hash, LogId};
 use crate::Violation;
 use crate::violation::ensure;
 
+/// Each length and hash that a log has had, with the index of that checkpoint.
+type LogEnds = Vec<(u64, (u64, Hash))>;
+
 /// The ends of the confirmed logs after some checkpoints.
 #[derive(Clone, Default)]
 pub(crate) struct LogModel {
-    /// Each length and hash that a log has had, with the index of that checkpoint.
-    ends: BTreeMap<LogId, Vec<(u64, (u64, Hash))>>,
+    ends: BTreeMap<LogId, LogEnds>,
     /// No run reaches the default.
     generation_log_count: Option<u64>,
     new_log_count: u64,

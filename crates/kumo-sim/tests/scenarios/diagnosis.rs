@@ -169,3 +169,18 @@ fn lost_checkpoints_are_listed_only_until_they_are_refetched() -> TestResult {
     assert_ne!(checked_count, 0, "no seed lost a checkpoint");
     Ok(())
 }
+
+#[test]
+fn a_hubs_report_reaches_a_device_whose_relay_has_only_a_lateral_link() -> TestResult {
+    let mut config = ClusterConfig::new(3, 3);
+    config.network.lateral_probability = 1.0;
+    let (mut cluster, [relay, neighbour, device]) = (start_cluster_with(config)?, [3, 4, 5]);
+    (1..3).for_each(|hub| cluster.stop_node(hub, false));
+    for (sender, receiver) in [(relay, HUB), (device, HUB), (device, neighbour)] {
+        cluster.block_direction(sender, receiver);
+    }
+    run_seconds(&mut cluster, 60)?;
+    let text = get_status(&cluster, device).confirmation_wait.unwrap();
+    assert!(text.contains("unreachable: node-1, node-2"), "{text}");
+    Ok(())
+}
