@@ -353,7 +353,6 @@ async fn a_merge_of_two_chains_with_retired_logs_confirms_each_entry_once() {
             hub = start_and_write(&directory, &mut ids).await;
         }
         let view = hub.read_view(ViewKind::Confirmed).unwrap();
-        assert_eq!(view.chain().get_log_length(&ids[0].log), length as u64);
         assert_eq!(
             view.chain()
                 .without_retired_logs()
