@@ -44,12 +44,13 @@ impl LogModel {
         }
     }
 
-    /// `chain` has an end that each log once had, or none. It has the last end, and says so, if the log has changed
-    /// within two generations or `has_unconfirmed_entries` on that node.
+    /// `chain` has an end that each log once had, or none. It has the last end if the log has changed within two
+    /// generations, or `has_unconfirmed_entries` on that node. It also says so, unless the `newest` chain retires the log.
     pub fn check_chain(
         &self,
         chain: &ChainState,
         complete_chain: &ChainState,
+        newest: &Self,
         has_unconfirmed_entries: impl Fn(&LogId) -> bool,
     ) -> Result<(), Violation> {
         let (horizon, expected_horizon) = (chain.horizon(), self.generation_starts[0]);
@@ -64,11 +65,15 @@ impl LogModel {
                 self.ends.get(log).map_or(&[][..], Vec::as_slice),
             );
             let is_claimed = chain.is_log_known(log, kumo_chain::get_birth_count(&expected.header));
-            let is_required = expected.is_closed
-                || has_unconfirmed_entries(log)
-                || ends.iter().any(|(index, _)| *index >= expected_horizon);
-            let is_valid = match is_required || is_claimed {
-                true => is_claimed && actual == Some(*expected),
+            let is_required = |model: &Self| {
+                expected.is_closed
+                    || has_unconfirmed_entries(log)
+                    || ends
+                        .iter()
+                        .any(|(index, _)| *index >= model.generation_starts[0])
+            };
+            let is_valid = match is_required(self) || is_claimed {
+                true => (is_claimed || !is_required(newest)) && actual == Some(*expected),
                 false => actual.is_none_or(|state| {
                     ends.contains(&(state.checkpoint_index, (state.length, state.hash)))
                 }),

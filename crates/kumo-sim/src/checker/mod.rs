@@ -75,6 +75,10 @@ impl Checker {
         &self.models[self.models.len() - 1].chain
     }
 
+    fn newest_logs(&self) -> &logs::LogModel {
+        &self.models[self.models.len() - 1].logs
+    }
+
     pub fn iter_chains(&self) -> impl Iterator<Item = &ChainState> {
         self.models.iter().map(|model| &model.chain)
     }
@@ -112,7 +116,7 @@ impl Checker {
             logs,
             ..
         } = &self.models[count as usize];
-        logs.check_chain(chain, expected, |log| {
+        logs.check_chain(chain, expected, self.newest_logs(), |log| {
             (storage.graph())
                 .is_some_and(|graph| graph.get_stored_length(log) > chain.get_log_length(log))
         })?;
@@ -134,7 +138,7 @@ impl Checker {
         allowance: &StagedAllowance<'_>,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
-        (model.logs).check_chain(latest.chain(), &model.chain, |_| false)?;
+        (model.logs).check_chain(latest.chain(), &model.chain, self.newest_logs(), |_| false)?;
         check_rows(confirmed, &model)?;
         model.revocation = self.check_revocation(latest, allowance.key)?;
         self.check_rejections(latest, &mut model)?;
