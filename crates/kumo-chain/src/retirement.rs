@@ -189,22 +189,22 @@ impl ChainState {
     #[must_use]
     pub fn with_restored_logs(&self, checkpoint: &Checkpoint) -> Self {
         let mut next = self.clone();
+        next.restore_logs(checkpoint);
+        next
+    }
+
+    pub(crate) fn restore_logs(&mut self, checkpoint: &Checkpoint) {
         let logs = (checkpoint.logs.iter().map(|update| update.log))
-            .chain(self.iter_ended_logs(checkpoint).map(|(log, _)| log));
-        for log in logs.take_while(|_| self.horizon() > 0) {
-            if self
-                .logs
-                .get(&log)
-                .is_some_and(|state| self.is_retired(&log, &state))
-            {
-                next.logs.remove(&log);
-            }
+            .chain(self.iter_ended_logs(checkpoint).map(|(log, _)| log))
+            .take_while(|_| self.horizon() > 0)
+            .filter(|log| (self.logs.get(log)).is_some_and(|state| self.is_retired(log, &state)));
+        for log in Vec::from_iter(logs) {
+            self.logs.remove(&log);
         }
         for state in checkpoint.restored_logs() {
-            next.logs
+            self.logs
                 .insert(state.header.log_id(self.database()), *state);
         }
-        next
     }
 
     /// Counts the new logs of the last `checkpoint`, and ends the generation if it is full.

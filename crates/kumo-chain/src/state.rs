@@ -197,6 +197,11 @@ impl ChainState {
 
     /// Returns the state after `checkpoint`. The caller checks its certificate and its pack.
     pub fn apply(&self, checkpoint: &Checkpoint) -> Result<Self, ChainError> {
+        self.clone().into_next(checkpoint)
+    }
+
+    /// Like [`Self::apply`], but copies only the parts of this state that a clone shares.
+    pub fn into_next(self, checkpoint: &Checkpoint) -> Result<Self, ChainError> {
         debug_assert!(
             checkpoint.is_well_formed(),
             "decoding would refuse {checkpoint:?}"
@@ -208,11 +213,12 @@ impl ChainState {
                 checkpoint_count: self.checkpoint_count,
             });
         }
-        let mut next = self.with_restored_logs(checkpoint);
+        let (previous_length, mut next) = (self.confirmed_length, self);
+        next.restore_logs(checkpoint);
         next.checkpoint_count += 1;
         next.last_hash = checkpoint.compute_hash();
         next.apply_log_updates(checkpoint)?;
-        (next.membership).update_periods(checkpoint, self.confirmed_length);
+        (next.membership).update_periods(checkpoint, previous_length);
         if next.confirmed_length != checkpoint.confirmed_length {
             return Err(ChainError::Cuts(index));
         }

@@ -2,10 +2,18 @@
 //!
 //! Each of 1,200 devices opens four logs a day, and writes one entry to each.
 
-use std::{collections::BTreeSet, error::Error, path::Path, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeSet,
+    error::Error,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
-use kumo_log::{EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, batch::Batch};
+use kumo_log::{
+    Entries, EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, Run, batch::Batch,
+};
 use kumo_order::{BatchId, Graph, OrderTracker, ProposalLimits};
 use kumo_store::{
     DiskFileSystem, HistoryRecord, Storage, StorageConfig,
@@ -17,6 +25,10 @@ use rand_chacha::ChaCha8Rng;
 const DEVICE_COUNT: u64 = 1200;
 const MISSED_LOG_COUNT: u64 = 4 * 4 * DEVICE_COUNT;
 const TIMED_WRITE_COUNT: usize = 51;
+/// Together they are two hours of checkpoints at 28 writes a second, which fill a history segment.
+const RESTART_COUNT: usize = 20;
+const CHECKPOINTS_PER_RESTART: usize = 2_000;
+const ENTRIES_PER_CHECKPOINT: usize = 5;
 /// The checkpoints that the device keeps.
 const RETAINED_CHECKPOINT_COUNT: u64 = 4;
 
@@ -61,28 +73,72 @@ impl Hub {
         })
     }
 
-    /// Orders and confirms the first entry of `count` new logs.
-    fn confirm_logs(&mut self, count: u64) -> Result {
-        let chain = self.graph.chain().clone();
+    fn open_log(&self, index: u64) -> LogWriter {
+        let (chain, keypair) = (
+            self.graph.chain(),
+            &self.keypairs[(index % DEVICE_COUNT) as usize],
+        );
+        let nonce = kumo_chain::set_birth_count(
+            ChaCha8Rng::seed_from_u64(index).random(),
+            chain.next_birth_count(),
+        );
+        LogWriter::new(keypair.clone(), *chain.database(), nonce)
+    }
+
+    fn build_entry(&self) -> Entries {
         let mut builder = EntriesBuilder::default();
         builder.push(&EntryFields {
             timestamp_ms: 0,
-            checkpoint_count: chain.checkpoint_count(),
+            checkpoint_count: self.graph.chain().checkpoint_count(),
             heads: &self.graph.tail().compute_heads(None),
             payload: Payload::Empty,
         });
-        let entries = builder.finish();
-        let runs = (self.log_count..self.log_count + count).flat_map(|index| {
-            let keypair = self.keypairs[(index % DEVICE_COUNT) as usize].clone();
-            let nonce = kumo_chain::set_birth_count(
-                ChaCha8Rng::seed_from_u64(index).random(),
-                chain.next_birth_count(),
-            );
-            LogWriter::new(keypair, *chain.database(), nonce).append(&entries)
-        });
+        builder.finish()
+    }
+
+    /// Orders and confirms the first entry of `count` new logs.
+    fn confirm_logs(&mut self, count: u64) -> Result {
+        let (entries, indexes) = (self.build_entry(), self.log_count..self.log_count + count);
+        self.log_count = indexes.end;
+        self.confirm_runs(
+            indexes
+                .flat_map(|index| self.open_log(index).append(&entries))
+                .collect(),
+        )
+    }
+
+    /// The device in `directory` stores the small checkpoints of the real write rate. Returns the median and the longest
+    /// time that it takes to open its storage meanwhile.
+    fn time_restarts(&mut self, directory: &Path) -> Result<[Duration; 2]> {
+        let (mut durations, mut random) = (Vec::new(), ChaCha8Rng::seed_from_u64(u64::MAX));
+        let mut writers =
+            Vec::from_iter((0..DEVICE_COUNT).map(|index| self.open_log(self.log_count + index)));
+        for _ in 0..RESTART_COUNT {
+            let (start, mut storage) = (Instant::now(), open_storage(directory)?);
+            durations.push(start.elapsed());
+            for _ in 0..CHECKPOINTS_PER_RESTART {
+                let (entries, indexes) = (
+                    self.build_entry(),
+                    rand::seq::index::sample(&mut random, writers.len(), ENTRIES_PER_CHECKPOINT),
+                );
+                self.confirm_runs(
+                    indexes
+                        .iter()
+                        .flat_map(|index| writers[index].append(&entries))
+                        .collect(),
+                )?;
+            }
+            storage.commit_checkpoints(&std::mem::take(&mut self.records))?;
+            storage.close()?;
+        }
+        durations.sort();
+        Ok([durations[RESTART_COUNT / 2], durations[RESTART_COUNT - 1]])
+    }
+
+    fn confirm_runs(&mut self, runs: Vec<Run>) -> Result {
+        let chain = self.graph.chain().clone();
         self.graph
-            .insert(Batch::encode(runs.collect()), BatchId(self.log_count))?;
-        self.log_count += count;
+            .insert(Batch::encode(runs), BatchId(chain.checkpoint_count()))?;
         self.tracker.update(self.graph.snapshot())?;
         let proposal = self.graph.propose(&chain, &ProposalLimits::default())?;
         let proposal = proposal.ok_or("the graph holds no entry")?;
@@ -191,8 +247,12 @@ fn main() -> Result {
             [&first_chain, &old_chain].map(|old| count_fetched_bytes(old, hub.graph.chain()));
 
         println!(
-            "  it downloads {join_bytes} bytes of chain state to join, and {truck_bytes} after 4 days"
+            "  a device downloads {join_bytes} bytes of chain state to join, and {truck_bytes} after 4 days"
         );
     }
+    let [median, longest] = hub.time_restarts(directories[0])?;
+    println!(
+        "with small checkpoints, a device opens its storage in {median:.2?}, and at most {longest:.2?}"
+    );
     Ok(())
 }

@@ -22,6 +22,7 @@ const LOGS_PER_BLOCK: usize = 32;
 type Block = Arc<[(LogId, LogState)]>;
 /// The first bytes of a log's id and of its writer's key.
 type IndexEntry = ([u8; 4], [u8; 2]);
+const ENTRY_BYTES: usize = size_of::<IndexEntry>();
 
 /// Only the index is in memory. It rules out nearly every log that the file lacks, so new logs cause no reads.
 #[derive(Debug)]
@@ -74,9 +75,9 @@ impl ArchiveFile {
         let blocks = Vec::from_iter(states.chunks(LOGS_PER_BLOCK).map(codec::encode));
         let entries = states
             .iter()
-            .map(|(log, state)| (get_prefix(&log.0), get_prefix(&state.header.writer.0)));
+            .flat_map(|(log, state)| log.0[..4].iter().chain(&state.header.writer.0[..2]));
         let block_lengths = Vec::from_iter(blocks.iter().map(|block| block.len() as u32));
-        let index = codec::encode(&(Vec::<IndexEntry>::from_iter(entries), block_lengths));
+        let index = codec::encode(&(Vec::from_iter(entries.copied()), block_lengths));
         let (mut frames, mut hasher) = (FrameBuffer::new(0), Xxh3::new());
         blocks.iter().for_each(|block| hasher.update(block));
         for _copy in 0..2 {
@@ -94,9 +95,13 @@ impl ArchiveFile {
     pub fn open(file_system: &Arc<dyn FileSystem>, id: u128) -> Result<Self, StoreError> {
         let file = FrameFile::open(&**file_system, &format_path(id))?;
         let payload = read_either_copy(&file, INDEX_FRAME, 0, file.get_length()? / 2)?;
-        let (index, block_lengths): (Box<[IndexEntry]>, Vec<u32>) =
+        let (index_bytes, block_lengths): (&[u8], Vec<u32>) =
             codec::decode("log archive index", &payload)
                 .map_err(|_| file.create_damage_error(0))?;
+        let entries = index_bytes.as_chunks::<ENTRY_BYTES>().0.iter();
+        let index: Box<[IndexEntry]> = entries
+            .map(|entry| (get_prefix(entry), get_prefix(&entry[4..])))
+            .collect();
         if index.is_empty() || block_lengths.len() != index.len().div_ceil(LOGS_PER_BLOCK) {
             return Err(file.create_damage_error(0));
         }

@@ -155,7 +155,7 @@ impl HistoryReader {
             .filter(|state| counts.contains(&state.checkpoint_count()))
             .unwrap_or(chain);
         for index in chain.checkpoint_count()..checkpoint_count {
-            let next = chain.apply(&self.read_header(index)?.0);
+            let next = chain.into_next(&self.read_header(index)?.0);
             chain = next.map_err(|error| StoreError::new_invalid_checkpoint(index, error))?;
         }
         let mut catalog = self.catalog.lock();

@@ -294,7 +294,7 @@ fn find_newest_state(
 /// is undone whole.
 fn replay_frames(
     file: &FrameFile,
-    mut chain: ChainState,
+    chain: ChainState,
     torn_from: u64,
 ) -> Result<Replay, StoreError> {
     let mut scanner = FrameScanner::new(file)?;
@@ -305,6 +305,8 @@ fn replay_frames(
         damaged_indexes: Vec::new(),
         has_unreadable_bytes: false,
     };
+    // A state for each checkpoint would cost more than the replay, so `replay.chain` stays the first one until the end.
+    let (mut checkpoint_count, mut last_chain) = (chain.checkpoint_count(), Some(chain));
     while let Some(scanned) = scanner.scan_next()? {
         let Scanned::Frame(frame) = scanned else {
             continue;
@@ -319,9 +321,6 @@ fn replay_frames(
         let Some((checkpoint, certificate)) = header.and_then(segment::decode_header) else {
             break;
         };
-        let Ok(next_chain) = chain.apply(&checkpoint) else {
-            break;
-        };
         let (body_end, is_body_intact) = match scanner.scan_next()? {
             Some(Scanned::Frame(body)) if body.kind == BODY_FRAME => {
                 (body.get_end(), scanner.read_payload(&body)?.is_some())
@@ -329,21 +328,33 @@ fn replay_frames(
             Some(Scanned::Invalid(range)) => (range.end, false),
             _ => break,
         };
+        if !is_body_intact && checkpoint.index >= torn_from {
+            break;
+        }
+        last_chain = last_chain.and_then(|chain| chain.into_next(&checkpoint).ok());
+        if last_chain.is_none() {
+            break;
+        }
         if !is_body_intact {
-            if checkpoint.index >= torn_from {
-                break;
-            }
             replay.damaged_indexes.push(checkpoint.index);
         }
-        chain = next_chain;
         replay.rows.push(IndexRow::new(&checkpoint, frame.offset));
-        if certificate.is_some() || chain.checkpoint_count() == torn_from {
-            (replay.chain, replay.end_offset) = (chain.clone(), body_end);
+        if certificate.is_some() || checkpoint.index + 1 == torn_from {
+            (checkpoint_count, replay.end_offset) = (checkpoint.index + 1, body_end);
         }
     }
-    let checkpoint_count = replay.chain.checkpoint_count();
     replay.has_unreadable_bytes = scanner.get_unreadable_end().is_some();
     replay.rows.retain(|row| row.index < checkpoint_count);
     replay.damaged_indexes.retain(|i| *i < checkpoint_count);
+    match last_chain.filter(|chain| chain.checkpoint_count() == checkpoint_count) {
+        Some(chain) => replay.chain = chain,
+        None => {
+            for row in &replay.rows {
+                let ((checkpoint, _), _) = segment::read_header(file, row.offset)?;
+                replay.chain = (replay.chain.into_next(&checkpoint))
+                    .map_err(|error| StoreError::new_invalid_checkpoint(row.index, error))?;
+            }
+        }
+    }
     Ok(replay)
 }

@@ -191,7 +191,10 @@ pub(super) fn decode_header(payload: &[u8]) -> Option<CertifiedHeader> {
 }
 
 /// Reads the header at `offset`, and returns it with the offset of its body.
-fn read_header(file: &FrameFile, offset: u64) -> Result<(CertifiedHeader, u64), StoreError> {
+pub(super) fn read_header(
+    file: &FrameFile,
+    offset: u64,
+) -> Result<(CertifiedHeader, u64), StoreError> {
     let (frame, payload) = file.read_frame(offset)?;
     let header = decode_header(&payload).ok_or_else(|| file.create_damage_error(offset))?;
     Ok((header, frame.get_end()))
