@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::net::UdpSocket;
@@ -20,6 +21,10 @@ const HEADER_SIZE: usize = 28;
 const MAX_DATAGRAM_SIZE: usize = 1_472;
 /// Holds the datagrams that arrive while the emulator has no core. The kernel may grant less.
 const RECEIVE_BUFFER_SIZE: usize = 4 << 20;
+/// A flow with fewer datagrams from its client has a shorter timeout. Each dial leaves several, which would otherwise
+/// use up the limit on flows and force later links onto TCP.
+const NEW_FLOW_DATAGRAM_COUNT: usize = 16;
+const NEW_FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = std::net::UdpSocket::bind(address)?;
@@ -99,7 +104,13 @@ impl Flow {
         let (outbound, mut to_server) = create_packet_channel(network, self.source, self.target);
         let (inbound, mut to_client) = create_packet_channel(network, self.target, self.source);
         let read_client = async {
-            while let Ok(Some(datagram)) = timeout(FLOW_IDLE_TIMEOUT, datagrams.recv()).await {
+            let mut timeouts = std::iter::repeat_n(NEW_FLOW_IDLE_TIMEOUT, NEW_FLOW_DATAGRAM_COUNT);
+            while let Ok(Some(datagram)) = timeout(
+                timeouts.next().unwrap_or(FLOW_IDLE_TIMEOUT),
+                datagrams.recv(),
+            )
+            .await
+            {
                 outbound.send_packet(&datagram, HEADER_SIZE);
             }
         };

@@ -34,7 +34,7 @@ pub(super) const DEVICES_PER_CAMP: usize = 8;
 /// The mean time between two writes of a device.
 const WRITE_INTERVAL: Duration = Duration::from_millis(1_200_000 / 28);
 /// The time between the starts of two camps. Each dial needs several open files in this process.
-const START_INTERVAL: Duration = Duration::from_millis(8);
+const START_INTERVAL: Duration = Duration::from_millis(16);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The workload's streams below this index are those of real nodes.
 const FIRST_STREAM_INDEX: usize = crate::subnet::MAX_NODE_COUNT;
@@ -218,12 +218,17 @@ impl LightCamps {
         Ok(())
     }
 
-    /// Has random members write at the fleet's rate, whether or not earlier writes are confirmed.
-    pub fn start_writes(&mut self) {
+    /// Has random members write `total_rate` times per second, or else as often as real ones, whether or not earlier
+    /// writes are confirmed.
+    pub fn start_writes(&mut self, total_rate: Option<u32>) {
         let (camps, mut generator) = (self.camps.clone(), ChaCha8Rng::seed_from_u64(0));
         let member_count = camps.lock().len() * DEVICES_PER_CAMP;
         let write_operations = async move {
-            let mut timer = interval(WRITE_INTERVAL / member_count as u32);
+            let mut timer = interval(
+                total_rate.map_or(WRITE_INTERVAL / member_count as u32, |rate| {
+                    Duration::from_secs(1) / rate
+                }),
+            );
             loop {
                 let (start, index) = (timer.tick().await, generator.random_range(0..member_count));
                 camps.lock()[index / DEVICES_PER_CAMP].start_write(index % DEVICES_PER_CAMP, start);

@@ -87,7 +87,9 @@ impl Benchmark {
             });
         let warmup_start = Instant::now();
         let probes = self.start_probes().await?;
-        light_camps.iter_mut().for_each(LightCamps::start_writes);
+        if let Some(camps) = &mut light_camps {
+            camps.start_writes(self.args.light_write_rate);
+        }
         sleep(Duration::from_secs(self.args.warmup_seconds.into())).await;
         reset_peak_memory(cluster);
         let before = self.read_counters().await?;

@@ -53,6 +53,9 @@ pub struct MergeArgs {
     /// Number of further camps of 8 members, which this process simulates over real links.
     #[arg(long, default_value_t = 0, conflicts_with = "hub_hosts", value_parser = clap::value_parser!(u16).range(..=10_000))]
     light_camps: u16,
+    /// Their writes per second, in total [default: one per member every 43 s].
+    #[arg(long, requires = "light_camps", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    light_write_rate: Option<u32>,
     #[command(flatten)]
     size: WorkloadArgs,
     #[command(flatten)]
