@@ -69,10 +69,15 @@ fn compute_coefficient(parity_row: u8, data_row: usize) -> u8 {
 
 /// Adds `factor` times `source` to the start of `target`.
 fn add_multiple(target: &mut [u8], source: &[u8], factor: u8) {
-    let products = &POWERS[usize::from(LOGARITHMS[usize::from(factor)])..];
+    if factor == 0 {
+        return;
+    }
+    // Unlike table lookups, one product per bit is vectorized.
+    let logarithm = usize::from(LOGARITHMS[usize::from(factor)]);
+    let products: [u8; 8] = std::array::from_fn(|bit| POWERS[logarithm + bit]);
     for (target, &value) in target.iter_mut().zip(source) {
-        if factor != 0 && value != 0 {
-            *target ^= products[usize::from(LOGARITHMS[usize::from(value)])];
+        for (bit, product) in products.iter().enumerate() {
+            *target ^= product & (value >> bit & 1).wrapping_neg();
         }
     }
 }
