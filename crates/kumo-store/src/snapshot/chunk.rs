@@ -5,6 +5,7 @@ use kumo_log::{
     DecodeError, Hash,
     codec::{self, check_limit},
 };
+use zstd::bulk::Compressor;
 
 use super::{
     key_columns::{KEY_COLUMN_COUNT, join_suffixes, split_suffixes},
@@ -50,23 +51,24 @@ impl Chunk {
 
     /// Compresses each column by itself, so that each gets its own entropy tables.
     pub fn compress(&self) -> Bytes {
+        let compressor = &mut Compressor::default();
         let compress = |(index, column): (usize, &Vec<u8>)| match index {
-            LONG_VALUES => compress_column(column, LONG_VALUE_COMPRESSION_LEVEL),
-            _ => compress_column(column, COMPRESSION_LEVEL),
+            LONG_VALUES => compress_column(compressor, column, LONG_VALUE_COMPRESSION_LEVEL),
+            _ => compress_column(compressor, column, COMPRESSION_LEVEL),
         };
         let mut stored: Vec<_> = self.columns.iter().enumerate().map(compress).collect();
         if stored.len() == COLUMN_COUNT
             && stored[SUFFIXES].len() >= MIN_SPLIT_SUFFIX_BYTES
             && let Ok(key_columns) = split_suffixes(&self.columns)
         {
-            replace_if_smaller(&mut stored, SUFFIXES, &key_columns);
+            replace_if_smaller(compressor, &mut stored, SUFFIXES, &key_columns);
         }
         if self.columns.len() == COLUMN_COUNT
             && (MIN_SPLIT_VALUE_BYTES..=MAX_SPLIT_BYTES_PER_ROW * self.columns[VALUE_LENGTHS].len())
                 .contains(&self.columns[LONG_VALUES].len())
             && let Ok(value_columns) = split_values(&self.columns)
         {
-            replace_if_smaller(&mut stored, LONG_VALUES, &value_columns);
+            replace_if_smaller(compressor, &mut stored, LONG_VALUES, &value_columns);
         }
         stored.insert(0, vec![FORMAT_VERSION]);
         stored.concat().into()
@@ -120,21 +122,28 @@ impl Chunk {
 }
 
 /// Empties the stored column at `index` and appends its `parts`, if those are smaller.
-fn replace_if_smaller(stored: &mut Vec<Vec<u8>>, index: usize, parts: &[Vec<u8>]) {
+fn replace_if_smaller(
+    compressor: &mut Compressor<'_>,
+    stored: &mut Vec<Vec<u8>>,
+    index: usize,
+    parts: &[Vec<u8>],
+) {
     let parts = Vec::from_iter(
         parts
             .iter()
-            .map(|part| compress_column(part, COMPRESSION_LEVEL)),
+            .map(|part| compress_column(compressor, part, COMPRESSION_LEVEL)),
     );
     if parts.iter().map(Vec::len).sum::<usize>() < stored[index].len() {
-        stored[index] = compress_column(&[], COMPRESSION_LEVEL);
+        stored[index] = compress_column(compressor, &[], COMPRESSION_LEVEL);
         stored.extend(parts);
     }
 }
 
 /// Encodes the length of `column`, its stored length and its stored bytes.
-fn compress_column(column: &[u8], level: i32) -> Vec<u8> {
-    let compressed = zstd::bulk::compress(column, level).ok();
+fn compress_column(compressor: &mut Compressor<'_>, column: &[u8], level: i32) -> Vec<u8> {
+    let compressed = (compressor.set_compression_level(level))
+        .and_then(|()| compressor.compress(column))
+        .ok();
     let stored = compressed
         .as_deref()
         .filter(|bytes| bytes.len() < column.len());
