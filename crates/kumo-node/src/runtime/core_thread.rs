@@ -1,6 +1,7 @@
 //! The thread that owns the [`Replica`], feeds it inputs and carries out its outputs.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -18,6 +19,8 @@ use super::inbox::{LocalWork, ReplySender, RequestFailure};
 
 /// Peer events are handled in bursts of about this long, between calls of [`Replica::advance`].
 const PEER_BURST_DURATION: Duration = Duration::from_millis(2);
+/// A shorter wait saves less than it costs, and a longer one would delay confirmations.
+const GATHERING_DURATIONS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(15);
 
 pub(super) struct Core {
     pub replica: Replica,
@@ -42,10 +45,8 @@ impl Core {
         let mut local_work = Vec::new();
         loop {
             super::allocator::release_thread_memory();
-            let timeout = self
-                .replica
-                .next_deadline()
-                .saturating_sub(self.shared.clock.read_monotonic());
+            self.gather_peer_events();
+            let timeout = self.compute_timeout();
             if !self.shared.inbox.take_local_work(timeout, &mut local_work) {
                 self.compute_pools.join_threads();
                 return self.replica;
@@ -61,6 +62,21 @@ impl Core {
             if self.handle_peer_events(start.elapsed()) || !has_local_work {
                 self.advance_replica();
             }
+        }
+    }
+
+    fn compute_timeout(&self) -> Duration {
+        (self.replica.next_deadline()).saturating_sub(self.shared.clock.read_monotonic())
+    }
+
+    /// Each [`Replica::advance`] visits every link, and each link adds events, so one call per event would cost the
+    /// square of the link count. See `journal/large-fleet.md`.
+    fn gather_peer_events(&self) {
+        let duration = Duration::from_micros((self.peers.len() as u64).pow(2));
+        if duration >= GATHERING_DURATIONS.start && !self.compute_timeout().is_zero() {
+            self.shared
+                .inbox
+                .gather_peer_events(duration.min(GATHERING_DURATIONS.end));
         }
     }
 

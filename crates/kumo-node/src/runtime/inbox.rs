@@ -37,6 +37,8 @@ struct Queues {
     peer: PeerQueue,
     has_new_view: bool,
     is_closed: bool,
+    /// Whether the core thread waits for local work only.
+    is_gathering: bool,
 }
 
 #[derive(Default)]
@@ -66,6 +68,16 @@ impl Inbox {
             ..Queues::default()
         };
         self.wakeup.notify_one();
+    }
+
+    /// Lets peer events accumulate for `duration`, or until there is local work. It does not wait while any work is queued.
+    pub fn gather_peer_events(&self, duration: Duration) {
+        let mut queues = self.queues.lock();
+        if queues.local.is_empty() && queues.peer.is_empty() && !queues.is_closed {
+            queues.is_gathering = true;
+            self.wakeup.wait_for(&mut queues, duration);
+            queues.is_gathering = false;
+        }
     }
 
     /// Waits up to `timeout` for any work, and moves the local work to `output`. Returns `false` once
@@ -101,8 +113,10 @@ impl Inbox {
         let mut queues = self.queues.lock();
         if !queues.is_closed {
             update(&mut queues);
-            drop(queues);
-            self.wakeup.notify_one();
+            if !(queues.is_gathering && queues.local.is_empty()) {
+                drop(queues);
+                self.wakeup.notify_one();
+            }
         }
     }
 }
