@@ -20,7 +20,7 @@ use crate::operation::visit_operations;
 use crate::postings::{IndexRequest, RunLengths, encode_key_range, visit_stock_keys};
 use crate::rows::{RecountCauses, StockRow, Table};
 
-/// How long a row must get no new flag before it is replayed.
+/// How long a row must get no new flag before it starts a plan.
 pub const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(5);
 /// How long such a row waits for the end of a merge, which would flag it again and which its reconcile would slow.
 const MAX_MERGE_DELAY: Duration = Duration::from_secs(120);
@@ -204,10 +204,11 @@ impl Reconciler for StockReconciler {
         now: Duration,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         let mut rows = Vec::new();
+        // A plan for scattered rows reads most of the index, so it also takes those that a merge flagged last.
         for (key, _) in self.rows.extract_if(.., |_, watched| {
             watched
                 .changed_at
-                .is_some_and(|time| time + DEBOUNCE_INTERVAL <= now)
+                .is_some_and(|time| time + MERGE_END_INTERVAL <= now)
         }) {
             let row = read_row(history, &key)?;
             rows.extend(
