@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,19 @@ class Hub:
 
     def run_json(self, label: str, arguments: str, input_text: str = "") -> Any:
         return json.loads(self.run_command(label, f"{arguments} --json", input_text))
+
+    def count_matches(self, label: str, search: str) -> int:
+        """Searches the stock as the console does, and prints the duration."""
+        url, token = self.run_json("", "console")["url"].split("#token=")
+        request = urllib.request.Request(
+            f"{url}v1/stock?emptied=true&limit=1000&search={search}",
+            headers={"Authorization": f"Bearer {token}"},
+        )
+        start = time.perf_counter()
+        with urllib.request.urlopen(request) as response:
+            match_count = len(json.load(response)["items"])
+        print(f"{time.perf_counter() - start:8.3f} s  {label}", flush=True)
+        return match_count
 
 
 def import_stock(hub: Hub, row_count: int) -> list[str]:
@@ -113,6 +127,8 @@ def time_jobs(hub: Hub, row_count: int, export_path: Path) -> None:
         "items"
     ]
     assert len(expiring_rows) == row_count // len(lots) + 1
+    assert hub.count_matches("search at all sites without a match", "absent") == 0
+    assert hub.count_matches("search for a lot at all sites", lot) == len(expiring_rows)
     for label in ["export", "export after one more entry"]:
         hub.run_command(
             "",

@@ -156,6 +156,11 @@ pub async fn list_stock(
         || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
         let policies = query::StockPolicies::new(rows)?;
+        let words = crate::search::SearchWords::new(filter.search.as_deref());
+        let lot_filter = query::LotFilter::new(|mut stock| {
+            policies.add_item_fields(std::slice::from_mut(&mut stock))?;
+            Ok(words.match_item(&stock, &mut String::new()))
+        });
         let mut page = search_list(filter.search.as_deref(), request, |request| {
             let mut page = filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 if let Some(date) = filter.expires_by {
@@ -163,6 +168,9 @@ pub async fn list_stock(
                 }
                 match filter.needs_recount {
                     true => query::list_recounts(rows, site, item, request),
+                    false if !words.is_empty() && !kumo_ledger::has_earlier_rules(rows) => {
+                        lot_filter.list_stock(rows, [site, item], filter.emptied, request)
+                    }
                     false if filter.emptied => {
                         query::list_stock_with_emptied(rows, site, item, request)
                     }

@@ -126,6 +126,31 @@ fn remove_stroke(letter: char) -> char {
     }
 }
 
+/// The folded words of the parameter `search`.
+pub struct SearchWords(String);
+
+impl SearchWords {
+    pub fn new(search: Option<&str>) -> Self {
+        let mut words = String::new();
+        append_folded(&mut words, search.unwrap_or_default().trim());
+        Self(words)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether `item` contains every word. `buffer` is overwritten.
+    pub fn match_item(&self, item: &impl Searchable, buffer: &mut String) -> bool {
+        buffer.clear();
+        item.visit_texts(&mut |part| {
+            append_folded(buffer, part);
+            buffer.push(' ');
+        });
+        self.0.split_whitespace().all(|word| buffer.contains(word))
+    }
+}
+
 /// Returns one page of the items of `list` that contain every word of `search`.
 ///
 /// The cursors are those of `list`.
@@ -134,20 +159,12 @@ pub fn search_list<T: Searchable>(
     request: PageRequest<'_>,
     list: impl Fn(PageRequest<'_>) -> Result<Page<T>, QueryError>,
 ) -> Result<Page<T>, QueryError> {
-    let mut words = String::new();
-    append_folded(&mut words, search.unwrap_or_default().trim());
+    let words = SearchWords::new(search);
     if words.is_empty() {
         return list(request);
     }
     let mut text = String::new();
-    let mut is_match = |item: &T| {
-        text.clear();
-        item.visit_texts(&mut |part| {
-            append_folded(&mut text, part);
-            text.push(' ');
-        });
-        words.split_whitespace().all(|word| text.contains(word))
-    };
+    let mut is_match = |item: &T| words.match_item(item, &mut text);
     let (mut items, mut cursor) = (Vec::new(), request.after.map(str::to_owned));
     let mut next = None;
     loop {

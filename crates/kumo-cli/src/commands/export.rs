@@ -3,6 +3,7 @@
 //! A later entry can change an earlier line of a stock card, so each update replaces the cards that its entries name.
 
 mod changes;
+mod row;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use self::changes::{CardKey, Changes};
+use self::row::Row;
 use crate::client::{Client, ResponseError};
 use crate::output::print_result;
 
@@ -35,6 +37,8 @@ const SCHEMA: &str = "
     CREATE TABLE items (item TEXT PRIMARY KEY, name TEXT, unit TEXT, barcode TEXT, protected INTEGER);
     CREATE TABLE export_state (database_id TEXT, confirmed_length INTEGER, last_entry_id TEXT);";
 const CONCURRENT_REQUEST_COUNT: usize = 4;
+/// The request for the next page proceeds after this many insertions.
+const INSERTION_STEP_ROW_COUNT: usize = 250;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -153,9 +157,9 @@ async fn copy_view(
             copy_cards(view, &transaction, table, path, &changes.cards).await?;
         }
     }
-    for table in changes.whole_tables {
-        copy_list(view, &transaction, table).await?;
-    }
+    let tables = changes.whole_tables.iter();
+    futures_util::future::try_join_all(tables.map(|table| copy_list(view, &transaction, table)))
+        .await?;
     transaction.execute("DELETE FROM export_state", [])?;
     transaction.execute(
         "INSERT INTO export_state VALUES (?, ?, ?)",
@@ -187,14 +191,22 @@ async fn copy_cards(
 /// Replaces the rows of `table` by the list of the same name.
 async fn copy_list(view: &ConfirmedView<'_>, database: &Connection, table: &str) -> Result<()> {
     database.execute(&format!("DELETE FROM {table}"), [])?;
-    view.visit_pages(&format!("/v1/{table}"), json!({}), |rows| {
-        insert_rows(database, table, &rows)
-    })
+    view.visit_pages(
+        &format!("/v1/{table}"),
+        json!({}),
+        async |rows: Vec<Row>| {
+            for chunk in rows.chunks(INSERTION_STEP_ROW_COUNT) {
+                tokio::task::yield_now().await;
+                insert_rows(database, table, chunk)?;
+            }
+            Ok(())
+        },
+    )
     .await
 }
 
 /// Gives each column of `table` the field of the same name.
-fn insert_rows(database: &Connection, table: &str, rows: &[Value]) -> Result<()> {
+fn insert_rows(database: &Connection, table: &str, rows: &[Row]) -> Result<()> {
     let selection = database.prepare_cached(&format!("SELECT * FROM {table}"))?;
     let columns = Vec::from_iter(selection.column_names());
     let mut insertion = database.prepare_cached(&format!(
@@ -202,7 +214,7 @@ fn insert_rows(database: &Connection, table: &str, rows: &[Value]) -> Result<()>
         vec!["?"; columns.len()].join(",")
     ))?;
     for row in rows {
-        let convert_field = |column: &&str| match &row[column] {
+        let convert_field = |column: &&str| match row.get_field(column) {
             Value::String(text) => ValueRef::Text(text.as_bytes()),
             Value::Bool(is_true) => ValueRef::Integer((*is_true).into()),
             value => value.as_i64().map_or(ValueRef::Null, ValueRef::Integer),
@@ -224,34 +236,41 @@ struct ConfirmedView<'a> {
 }
 
 impl ConfirmedView<'_> {
-    async fn visit_pages(
+    /// Requests each page while `visit` has the previous one.
+    async fn visit_pages<T: serde::de::DeserializeOwned>(
         &self,
         path: &str,
         mut query: Value,
-        mut visit: impl FnMut(Vec<Value>) -> Result<()>,
+        mut visit: impl AsyncFnMut(Vec<T>) -> Result<()>,
     ) -> Result<()> {
         #[derive(Deserialize)]
-        struct Page {
-            items: Vec<Value>,
+        struct Page<T> {
+            items: Vec<T>,
             next: Option<String>,
         }
         (query["view_id"], query["limit"]) = (self.pinned.view_id.into(), MAX_PAGE_LIMIT.into());
-        loop {
-            let page: Page = self
-                .client
-                .fetch_json(self.client.build_request(Method::GET, path).query(&query))
-                .await?;
-            visit(page.items)?;
-            let Some(cursor) = page.next else {
-                return Ok(());
-            };
-            query["after"] = cursor.into();
+        let fetch_page = |cursor: Option<String>| {
+            let request = self.client.build_request(Method::GET, path).query(&query);
+            self.client
+                .fetch_json::<Page<T>>(request.query(&[("after", cursor)]))
+        };
+        let mut next_page = Some(fetch_page(None).await);
+        while let Some(page) = next_page.transpose()? {
+            let result;
+            (next_page, result) = tokio::join!(
+                futures_util::future::OptionFuture::from(
+                    page.next.map(|cursor| fetch_page(Some(cursor)))
+                ),
+                visit(page.items)
+            );
+            result?;
         }
+        Ok(())
     }
 
     /// Visits the entries from position `start` on. Returns false if the node has pruned them.
     async fn visit_history(&self, start: i64, mut visit: impl FnMut(&Value)) -> Result<bool> {
-        let visit_page = |entries: Vec<Value>| {
+        let visit_page = async |entries: Vec<Value>| {
             entries.iter().for_each(&mut visit);
             Ok(())
         };
@@ -291,7 +310,7 @@ impl ConfirmedView<'_> {
             return Ok(Changes::everything());
         }
         // An entry can flag the rows of other early receipts that have its shipment's name.
-        let add_receipts = |receipts: Vec<Value>| {
+        let add_receipts = async |receipts: Vec<Value>| {
             receipts
                 .iter()
                 .for_each(|receipt| changes.add_object(receipt, &[]));
@@ -306,16 +325,16 @@ impl ConfirmedView<'_> {
         &self,
         path: &str,
         key @ [site, item]: &'k CardKey,
-    ) -> Result<(&'k CardKey, Vec<Value>)> {
-        let mut lines = Vec::new();
-        let add_page = |page| {
+    ) -> Result<(&'k CardKey, Vec<Row>)> {
+        let mut lines = Vec::<Row>::new();
+        let add_page = async |page: Vec<Row>| {
             lines.extend(page);
             Ok(())
         };
         self.visit_pages(path, json!({"site": site, "item": item}), add_page)
             .await?;
         for line in &mut lines {
-            (line["site"], line["item"]) = (json!(site), json!(item));
+            (line.site, line.item) = (json!(site), json!(item));
         }
         Ok((key, lines))
     }

@@ -75,5 +75,6 @@ fn split_words(text: &str) -> impl Iterator<Item = &str> {
 
 fn contains_word(list: &str, word: &str) -> bool {
     let word = word.to_lowercase();
-    list.split(' ').any(|other| other == word)
+    // The substring search is much faster, and rejects nearly every word.
+    list.contains(&word) && list.split(' ').any(|other| other == word)
 }

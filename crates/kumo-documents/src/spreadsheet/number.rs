@@ -13,6 +13,9 @@ const ARABIC_DECIMAL_SEPARATOR: char = '\u{66b}';
 ///
 /// `1,200` and `1.200` mean different numbers in different locales, so they need `decimal_separator`.
 pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64> {
+    if let Ok(quantity) = text.parse::<u32>() {
+        return Ok(quantity.into());
+    }
     let decimal_separator =
         (text.contains(ARABIC_DECIMAL_SEPARATOR).then_some('.')).or(decimal_separator);
     ensure!(

@@ -11,6 +11,7 @@ mod recount_reasons;
 mod reservations;
 mod shortage;
 mod stock;
+mod stock_search;
 mod tasks;
 mod transit;
 
@@ -44,6 +45,7 @@ pub use self::stock::{
     StockItem, StockPolicies, get_stock, list_expiring_stock, list_losses, list_recounts,
     list_stock, list_stock_with_emptied, list_stored_sites,
 };
+pub use self::stock_search::LotFilter;
 pub use self::tasks::{get_task, list_tasks};
 pub use self::transit::{
     ShipmentItem, ShipmentLine, filter_handoffs, get_early_receipts, get_shipments,

@@ -283,16 +283,22 @@ pub fn list_stock_with_emptied(
     }
     let confirmed_rows = reader.to_confirmed();
     select_stock(reader, [site, item], request, |key, row| {
-        let get_state = |row: StockRow| (row.balance, row.period, row.reports);
-        Ok(row.is_listed()
-            || get_state(*row)
-                != get_state(
-                    read_stock_row(&confirmed_rows, key)?.unwrap_or(StockRow::new(row.period)),
-                ))
+        is_listed_or_emptied(&confirmed_rows, key, row)
     })
 }
 
-fn select_stock(
+pub(super) fn is_listed_or_emptied(
+    confirmed_rows: &ViewReader,
+    key: &[u8],
+    row: &StockRow,
+) -> Result<bool, ViewError> {
+    let get_state = |row: StockRow| (row.balance, row.period, row.reports);
+    Ok(row.is_listed()
+        || get_state(*row)
+            != get_state(read_stock_row(confirmed_rows, key)?.unwrap_or(StockRow::new(row.period))))
+}
+
+pub(super) fn select_stock(
     rows: &dyn Rows,
     filters: [Option<&str>; 2],
     request: PageRequest<'_>,

@@ -3,7 +3,7 @@
 //! A tree key is a 4-byte generation, a kind and the lowest key that the page may hold. Each commit
 //! writes a new generation.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use lsm_tree::table::filter::standard_bloom::Builder as Filter;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice, Table};
@@ -30,6 +30,8 @@ pub(super) struct Pages {
     boundaries: Vec<Boundary>,
     /// Newest first, since release 0.1.0 replaced pages within a generation.
     tables: Vec<Table>,
+    /// The page of the last point read, and its index. Ascending point reads thus decompress each page once.
+    last_page: Mutex<Option<(usize, Slice)>>,
 }
 
 pub(super) fn get_generation_start(generation: u32) -> [u8; 4] {
@@ -66,6 +68,7 @@ impl Pages {
             parent,
             boundaries,
             tables: tables.cloned().collect(),
+            last_page: Mutex::default(),
         }
     }
 
@@ -132,6 +135,17 @@ impl Pages {
         page.ok_or_else(|| ViewStoreError::Corrupt(format!("page {index} is missing")))
     }
 
+    /// Like [`Self::read_page`]. A thread never waits for another's read.
+    fn read_cached_page(&self, index: usize) -> Result<Slice, ViewStoreError> {
+        let Ok(mut last_page) = self.last_page.try_lock() else {
+            return self.read_page(index);
+        };
+        match &*last_page {
+            Some((last_index, page)) if *last_index == index => Ok(page.clone()),
+            _ => Ok(last_page.insert((index, self.read_page(index)?)).1.clone()),
+        }
+    }
+
     /// Calls `visit` with the index and the value of each of the ascending `keys` that has a row or a deletion.
     #[inline]
     pub fn get_sorted<'a>(
@@ -146,7 +160,7 @@ impl Pages {
                 keys.next();
                 continue;
             }
-            let page = self.read_page(page_index)?;
+            let page = self.read_cached_page(page_index)?;
             let end = self.boundaries.get(page_index + 1);
             let is_in_page =
                 |(_, key): &(_, &[u8])| end.is_none_or(|end| compare_keys(key, &end.key).is_lt());
