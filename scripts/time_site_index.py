@@ -75,6 +75,10 @@ def main() -> None:
             expected = {
                 label: hub.run_json("", command)["items"] for label, command in commands.items()
             }
+            while (status := hub.run_json("", "status"))["snapshot_length"] + 65536 < status[
+                "length"
+            ]:
+                time.sleep(0.1)
             token = hub.run_command("", "invite --name device --site camp")
             start = time.perf_counter()
             device.run_command("", f"join {token} {ADDRESSES}")

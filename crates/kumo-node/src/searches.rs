@@ -89,16 +89,19 @@ impl Node {
 
     async fn fetch_answer(&self, reader: &ViewReader, query: Bytes) -> Result<Vec<u8>, NodeError> {
         let end = reader.confirmed_length();
-        let pruned_error = match self.search_confirmed(reader, query.clone(), end).await {
+        let (request, local_query) = (encode_request(end, &query), query.clone());
+        let search_local_index = move |context: SearchContext<'_>| {
+            Ok(get_service(context.reader)?.search_local_index(&local_query, end, context))
+        };
+        let local_answer = match self.scan_history(reader, search_local_index).await? {
+            Some(Ok(answer)) if answer.is_complete => return Ok(answer.bytes),
+            answer => answer,
+        };
+        let pruned_error = match self.search_confirmed(reader, query, end).await {
             Err(error @ NodeError::View(ViewError::Pruned(_))) => error,
             result => return result,
         };
-        let request = encode_request(end, &query);
-        let search_local_index = move |context: SearchContext<'_>| {
-            Ok(get_service(context.reader)?.search_local_index(&query, end, context))
-        };
-        let local_answer = self.scan_history(reader, search_local_index).await?;
-        let local_answer = local_answer.map_or(Err(pruned_error), |answer| Ok(answer?));
+        let local_answer = local_answer.map_or(Err(pruned_error), |answer| Ok(answer?.bytes));
         // A hub's answer is preferred, because the local index lacks old entries.
         let timeout = if local_answer.is_ok() {
             FALLBACK_TIMEOUT

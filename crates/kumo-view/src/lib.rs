@@ -68,7 +68,9 @@ pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
 pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET, is_counted_request};
 pub use revocation::{ReportedOutcomes, Revocation};
-pub use search::{HistorySearch, HistoryService, LocalIndexOwner, LocalIndexStep, SearchContext};
+pub use search::{
+    HistorySearch, HistoryService, LocalAnswer, LocalIndexOwner, LocalIndexStep, SearchContext,
+};
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
     SnapshotImport, SnapshotPart,

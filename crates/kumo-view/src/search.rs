@@ -44,6 +44,14 @@ pub enum LocalIndexStep {
     Query { end: u64, query: Vec<u8> },
 }
 
+/// The result of [`HistoryService::search_local_index`].
+pub struct LocalAnswer {
+    /// The answer, in the form of a confirmer's.
+    pub bytes: Vec<u8>,
+    /// Whether the whole history would add nothing.
+    pub is_complete: bool,
+}
+
 /// The part of an application that reads history. No method affects outcomes, and each may block for seconds.
 pub trait HistoryService: Send + Sync {
     /// Answers `query` about the confirmed positions below `end`. Any member may have sent it.
@@ -81,7 +89,7 @@ pub trait HistoryService: Send + Sync {
         _query: &[u8],
         _end: u64,
         _context: SearchContext<'_>,
-    ) -> Option<Result<Vec<u8>, ViewError>> {
+    ) -> Option<Result<LocalAnswer, ViewError>> {
         None
     }
 

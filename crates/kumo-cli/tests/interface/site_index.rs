@@ -118,7 +118,10 @@ fn a_device_keeps_90_days_of_its_site_after_joining_and_after_a_fast_forward() {
     assert_eq!(list_runs(&tablet).len(), 1);
     tablet.start(&[]);
     tablet.wait_for_same_view(&hub);
-    hub.write_confirmed(&[json!({"type": "entry.reverse", "id": mistakes[0]["id"]})]);
+    hub.write_confirmed(
+        &[&mistakes[0], &receipts[4]]
+            .map(|receipt| json!({"type": "entry.reverse", "id": receipt["id"]})),
+    );
     write_random_operations(&hub, &mut random);
     hub.write_confirmed(&[build_receive("a", "salt", 1)]);
     tablet.wait_for_same_view(&hub);
@@ -146,7 +149,7 @@ fn a_device_keeps_90_days_of_its_site_after_joining_and_after_a_fast_forward() {
     let line = read_card(&tablet, "tents").pop().unwrap();
     assert_eq!(
         json!([line["status"], line["balance"]]),
-        json!(["tentative", 2])
+        json!(["tentative", 5])
     );
 
     std::fs::write(&list_runs(&tablet)[0].1, "damaged").unwrap();

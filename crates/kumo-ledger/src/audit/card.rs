@@ -41,6 +41,8 @@ pub struct CardSearch {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct PartialCard {
     page: CardPage,
+    #[serde(skip)]
+    pub has_carried_balances: bool,
     /// By lot, the time in Unix seconds and the line index of each recent count.
     counts: BTreeMap<String, Vec<(i64, u64)>>,
     row_histories: Option<String>,
@@ -132,6 +134,7 @@ impl CardSearch {
         let (keys, mut cursors) = (self.encode_keys(), CardCursors::new(index));
         let mut card = PartialCard {
             page: CardPage::new(first_index, self.skipped_count, self.limit),
+            has_carried_balances: start_ms.is_some(),
             row_histories: Some(index.export_row_histories(&keys)?),
             ..PartialCard::default()
         };

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use kumo_view::{
-    HistoryService, LocalIndexOwner, LocalIndexStep, OrderedHistory, Reason, SearchContext,
-    ViewError, ViewReader,
+    HistoryService, LocalAnswer, LocalIndexOwner, LocalIndexStep, OrderedHistory, Reason,
+    SearchContext, ViewError, ViewReader,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -73,19 +73,20 @@ impl HistoryService for LedgerHistory {
         query: &[u8],
         end: u64,
         context: SearchContext<'_>,
-    ) -> Option<Result<Vec<u8>, ViewError>> {
-        Some(match decode_message(query).ok()? {
+    ) -> Option<Result<LocalAnswer, ViewError>> {
+        let result = match decode_message(query).ok()? {
             Query::Card(search) => search
                 .search_site_index(end, context)?
-                .map(|card| encode_message(&card)),
+                .map(|card| (encode_message(&card), !card.has_carried_balances)),
             Query::Period(search) => search
                 .search_site_index(end, context)?
-                .map(|report| encode_message(&report)),
+                .map(|report| (encode_message(&report), true)),
             Query::Lot(search) => search
                 .search_site_indexes(end, context)?
-                .map(|outflows| encode_message(&outflows)),
+                .map(|outflows| (encode_message(&outflows), false)),
             _ => return None,
-        })
+        };
+        Some(result.map(|(bytes, is_complete)| LocalAnswer { bytes, is_complete }))
     }
 
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {

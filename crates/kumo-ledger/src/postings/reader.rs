@@ -45,7 +45,8 @@ impl PostingIndex<'_> {
         }
     }
 
-    /// Returns the timestamp of the entry `id` in Unix seconds, if it has a posting of `item_key`.
+    /// Returns the timestamp of the entry `id` in Unix seconds, if it has a posting of `item_key`. Any other entry is
+    /// part of the carried balances, if there are some.
     pub(super) fn find_timestamp(
         &self,
         id: kumo_log::EntryId,
@@ -59,7 +60,10 @@ impl PostingIndex<'_> {
                 }
                 Ok(timestamp.is_none())
             })?;
-        Ok(timestamp)
+        match timestamp {
+            None => Ok(super::site::read_carried_time(self)?.map(|time_ms| time_ms / 1000 - 1)),
+            timestamp => Ok(timestamp),
+        }
     }
 
     /// Returns the sources from position `start` on, with their positions.

@@ -172,9 +172,6 @@ impl<'a> Extract<'a> {
         posting: &Posting<'_>,
         is_continued: bool,
     ) -> bool {
-        if posting.flags.contains(PostingFlags::NO_EFFECT) {
-            return false;
-        }
         let iter_parts = || Totals::split_posting(header, posting);
         let last_time_ms = iter_parts()
             .map(|(time_ms, _)| time_ms)

@@ -94,9 +94,7 @@ impl<'a> SiteIndex<'a> {
         let mut has_all_positions = false;
         let result = request.read_index(|index| {
             has_all_positions = true;
-            let coverage = Coverage::read_from(index.runs.first())?;
-            let coverage = coverage.filter(|coverage| coverage.has_carried_balances);
-            read(index, coverage.map(|coverage| coverage.start_ms))
+            read(index, read_carried_time(index)?)
         });
         match result {
             Err(ViewError::Pruned(_)) if !has_all_positions => Err(ViewError::Pruned(format!(
@@ -286,6 +284,14 @@ impl<'a> SiteIndex<'a> {
         }
         writer.write_footer().map_err(convert_io_error)
     }
+}
+
+/// Returns the time before which `index` has only carried balances, if it has any.
+pub(super) fn read_carried_time(index: &PostingIndex<'_>) -> Result<Option<i64>, ViewError> {
+    let coverage = Coverage::read_from(index.runs.first())?;
+    Ok(coverage
+        .filter(|coverage| coverage.has_carried_balances)
+        .map(|coverage| coverage.start_ms))
 }
 
 fn get_length(runs: &[Run]) -> u64 {

@@ -1,0 +1,54 @@
+# A second trial of the crew's week
+
+**The tester is a model** that had written none of the product, and had read only the manual. It used the release build of `ae8b58c9`,
+three hubs and six devices in three camps, OpenBoxes' files, and Chromium at 820 by 1,100 pixels. Two camps were cut off in the middle, one of
+them with its two tablets apart. It simulated no days, and used no physical scanner, camera, printer or tablet. An action is a tap, a scan or a filled field.
+
+## Jobs
+
+| Job | Verdict | Actions | Evidence |
+| --- | --- | --- | --- |
+| Catalogue of 729 items | Easy | 4 | The preview used a fifth of the dialog's width. |
+| Opening stock, CSV and workbook | Easy | 6 | The site field appears only after an error. The file must be imported as items first. |
+| Mistyped item | Easy | 1 | `morph` offered three morphines, and created nothing. |
+| Send 25 lines | Easy | 5, and 1 per line | |
+| Receive them offline, with a short, a missing and an excess line | Easy | **3, and 1 per differing line** | A second scan on another tablet was refused after the merge. |
+| Match a stray receipt | Easy | 1 | Both sites then need a recount. |
+| Stocktake on screen, or by CSV | Easy | 3, and 1 per lot | The balance was right beside a second offline tablet's issues. A sheet counted once. |
+| Issue the earliest expiry | **Wrong** | 5 | Fault 2 |
+| Receive a lot with its expiry | **Impossible** for a clerk | | The form had no such field, and a device's import dropped the dates. |
+| Recall | **Wrong** | 6 | Fault 1 |
+| Protect the last pallet | Easy | 2 | Both offline camps were refused all 380 vials, and had 54 per tablet. `kumo demo` shows it. |
+| Amend 400 to 40 | Easy | 4 | The loss of 360 disappeared. |
+| Decide one conflict | Painful | 1 | Conflicts, history and cards showed only codes, such as `RZ479`. |
+| Clerk's PIN, offline | Easy | 3 | History named the clerk. Each tablet needs its own list. |
+| Limited invitation, read-only token, removal | Easy | 1 command each | Each forbidden write was refused. |
+| Site report and chart | Painful | 2 | Its columns wrapped on an upright tablet. `--to 2027-01-09` was refused for lack of a time. |
+| Own site's card and report, offline | **Impossible** | | After 1.6 million entries, both were `pruned`. |
+| SQLite export | Easy | 1 command | Movements and stock both summed to 200,159. |
+
+## Faults
+
+1. **A recall omitted a patient.** An offline camp issued 7 through the API while an admin held the lot. The hold rejected that issue, so
+   the recall did not list it, although the manual says to trace again for exactly these. It now lists open conflicts.
+2. **An offline camp issued the wrong lot first.** The printed waybill had a new lot's expiry date, but its QR code did not. The camp
+   treated the lot as undated. The code now carries the dates.
+3. **A sent waybill seemed to vanish,** because the catalogue's search text still filtered the page.
+
+## Decisions
+
+- **Who sets an expiry date.** "The earliest date wins" merges without conflicts, but lets one stolen tablet expire every lot. A writer
+  therefore only fills in a missing date of a named lot. It is an entry of its own, so a second, different date does not reject the goods.
+- **A movement just after a count.** The dialog asks only if the count's variance can contain it. The first version read the row before
+  each write. Five retry tests failed, because a paused node then blocked the write before it was recorded as an attempt. It now uses the shown row.
+- **Offline cards** have [their own entry](site-index.md).
+- **Browser tests** already ran their files concurrently, but one file had 23 tests in sequence. With that one divided into four, all 110
+  took 78 s at a load average of 140. They took about four minutes before.
+
+## Still open
+
+- Clerks are registered per device, for the [earlier reason](crew-jobs.md#clerks).
+- A received shipment's waybill cannot be printed again, and its card shows the shipment's code instead of the paper number.
+- A device cannot amend or reverse an entry that it has pruned, although its card shows that entry.
+- Opening stock is reported as `adjusted`.
+- The same model made the fixes, so they have had no independent trial.
