@@ -68,11 +68,22 @@ whose movements cancel, which a comparison of an updated export with a new one f
 
 In Chromium, each dialog and page took 0.1 to 1.0 s at both 1,000 and 1,000,000 rows. A search of all sites without a match took 0.2 and 4.5 s.
 
-What remains slow:
+A second round used optimized builds, with three alternating runs each, at a load average of 74 or more.
 
-- A recall reads one card per site, and each replays the entries that the posting index lacks. With 200 sites it took 7 to 14 s
-  just after waybills of 1,000 lines, and 0.4 to 1.3 s in two later runs on a restarted node. One search for all sites would replay them once.
-- An import's profile is flat, and the node peaks at 5 kB per row. Typed rows instead of JSON values would lower both.
+| Change | Before | After |
+| --- | --- | --- |
+| Search: one comparison per item and lot, before any row is built | 0.87, 1.02, 1.04 s | 0.10, 0.10, 0.13 s |
+| Export, the node's CPU: point reads keep their last page | 18.2, 17.9, 17.3 s | 9.9, 9.6, 8.9 s |
+| Export, the command's CPU: rows as structs | 11.0, 11.5, 10.8 s | 9.2, 9.1, 8.6 s |
+| Export, elapsed: those two, and overlapping requests | 33, 32, 34 s | 15, 12, 16 s |
+| Import of 100,000 rows: that page, and fast paths for numbers and names | 5.8, 5.6, 5.6 s | 5.6, 5.2, 5.1 s |
+
+All 200 sites have the same lots there. The search gains less if each lot is at one site, which was not measured.
+
+A recall is now one search instead of one per site, so a device needs one round trip. It takes 0.04 s on an indexed hub. Just after
+the import it took 1.3 s before, and 1.6 and 2.9 s after, so no gain is shown there: it replays what the index still lacks.
+
+The import remains slow. Its profile is flat, and the node peaks at 5 kB per row. Typed rows instead of JSON values would lower both.
 
 ## Clerks
 

@@ -75,10 +75,11 @@ def main() -> None:
             expected = {
                 label: hub.run_json("", command)["items"] for label, command in commands.items()
             }
-            while (status := hub.run_json("", "status"))["snapshot_length"] + 65536 < status[
-                "length"
-            ]:
-                time.sleep(0.1)
+            # A restarted hub builds its next snapshot at a multiple of 65,536 entries.
+            length = hub.run_json("", "status")["length"]
+            while hub.run_json("", "status")["snapshot_length"] < length:
+                hub.run_command("", "write --wait", '{"type":"kv.delete","key":"k"}\n' * 10_000)
+                time.sleep(1)
             token = hub.run_command("", "invite --name device --site camp")
             start = time.perf_counter()
             device.run_command("", f"join {token} {ADDRESSES}")
