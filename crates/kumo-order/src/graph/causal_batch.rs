@@ -15,7 +15,7 @@ use super::{
     Graph,
     transfer::{MergeLimits, merge_runs},
 };
-use crate::{BatchId, LoadError, log_tail::LogTail};
+use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail};
 
 const MERGE_LIMITS: MergeLimits = MergeLimits {
     entry_count: usize::MAX,
@@ -95,6 +95,9 @@ impl Graph {
             }
         }
         requests.reverse();
+        // The last checkpoint has a whole run of each log of the last group, and every camp waits for its bytes.
+        let group_sizes = count_group_logs(selector.cursors.values().map(|cursor| cursor.tail));
+        requests.sort_by_key(|Reverse((_, _, slot, ..))| Reverse(group_sizes[slot]));
         let seeds = (split_logs.iter()).chain(requests.iter().map(|request| &request.0.1));
         for log in seeds {
             selector.select_log(*log, &may_split)?;
@@ -116,6 +119,32 @@ impl Graph {
         }
         Ok(runs)
     }
+}
+
+/// Estimates the size of each log's sync group among `tails`, from the references to their last entries.
+fn count_group_logs<'a>(
+    tails: impl Iterator<Item = &'a LogTail> + Clone,
+) -> BTreeMap<LogSlot, usize> {
+    let mut neighbors = BTreeMap::from_iter(tails.clone().map(|tail| (tail.slot, Vec::new())));
+    for tail in tails {
+        for referrer in &tail.referrers {
+            for (slot, other) in [(tail.slot, referrer.slot), (referrer.slot, tail.slot)] {
+                neighbors.entry(slot).and_modify(|slots| slots.push(other));
+            }
+        }
+    }
+    let mut sizes = BTreeMap::new();
+    while let Some((first, mut stack)) = neighbors.pop_first() {
+        let mut group = vec![first];
+        while let Some(slot) = stack.pop() {
+            if let Some(slots) = neighbors.remove(&slot) {
+                group.push(slot);
+                stack.extend(slots);
+            }
+        }
+        sizes.extend(group.iter().map(|slot| (*slot, group.len())));
+    }
+    sizes
 }
 
 impl Selector<'_> {

@@ -58,6 +58,26 @@ fn each_batch_has_one_sync_group_and_everything_that_its_entries_depend_on() {
 }
 
 #[test]
+fn the_smallest_sync_group_ends_the_backlog_although_it_is_the_oldest() {
+    let mut fleet = Fleet::new(4, 1);
+    for time in 0..300 {
+        for (writer, reader) in [(1, 0), (2, 3), (3, 2)] {
+            fleet.write(writer, &[time]);
+            fleet.send_all(writer, reader);
+            fleet.send_all(writer, 0);
+        }
+    }
+    let mut pending = BTreeMap::from_iter((1..4).map(|index| (fleet.nodes[index].log(), 0..300)));
+    let runs = (fleet.nodes[0].graph)
+        .take_causal_runs(&mut pending, 500, &[], |_| true)
+        .unwrap();
+    assert_eq!(
+        (runs.len(), &pending[&fleet.nodes[1].log()]),
+        (2, &(0..300))
+    );
+}
+
+#[test]
 fn a_run_that_may_not_be_split_is_taken_whole() {
     let (fleet, mut pending) = create_backlog();
     let runs = (fleet.nodes[0].graph)
