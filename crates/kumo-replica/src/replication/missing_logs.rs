@@ -43,6 +43,8 @@ pub(crate) trait MemberReports {
 const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// The wait before another writer's entry is reported, since its dependency is usually in transit.
 const REPORT_DELAY: Duration = Duration::from_secs(3);
+/// The wait before a confirmer asks for an entry's holders. The signatures of an upload are over 1 s apart.
+const CONFIRMER_QUERY_DELAY: Duration = Duration::from_secs(2);
 /// The most missing logs that are tracked for the entries of one writer.
 const MAX_LOGS_PER_WRITER: usize = 2048;
 /// The most entries in one [`HolderRequest`].
@@ -251,7 +253,11 @@ impl MissingLogs {
         let writers =
             (missing.iter()).filter(|(writer, _)| is_confirmer || **writer == context.env.key());
         let mut ids = BTreeSet::from_iter(writers.flat_map(|(_, ids)| ids).copied());
-        ids.retain(|id| self.first_missed_at.contains_key(id));
+        let (now, delay) = (
+            context.env.now(),
+            CONFIRMER_QUERY_DELAY * u32::from(is_confirmer),
+        );
+        ids.retain(|id| (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + delay));
         if ids.is_empty() {
             return;
         }

@@ -357,8 +357,10 @@ fn select_links(
     origin: Option<LinkId>,
 ) -> Vec<LinkId> {
     let Context { storage, peers, .. } = context;
+    // A new uplink's first status usually settles what the whole site is asking about.
+    let is_usable = |peer: &Peer| is_reachable(peer) && (origin.is_none() || peer.status.is_some());
     let iter_candidates =
-        || (peers.iter()).filter(|(link, peer)| Some(*link) != origin && is_reachable(peer));
+        || (peers.iter()).filter(|(link, peer)| Some(*link) != origin && is_usable(peer));
     match request.content.receiver {
         // Any confirmer may have the link to the device's site.
         Some(device) if !storage.is_confirmer(&device) => {
