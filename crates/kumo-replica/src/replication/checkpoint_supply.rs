@@ -53,7 +53,7 @@ const CODED_CHECKPOINT_DIVISOR: u64 = 4;
 const CONGESTED_LAG_RATIO: u64 = 4;
 /// Confirming more entries per second fills most of a satellite downlink with packs, so the excess counts as lag.
 const MAX_PACK_ENTRY_RATE: f64 = 16_000.0;
-/// For how long large checkpoints are coded after a congestion.
+/// After a congestion, large checkpoints are coded until none has followed for this long.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 /// A subscriber that awaits this many confirmed entries gets partial packs, unless it lacks as many others.
 const MIN_UPLOADER_ENTRIES: u64 = 1024;
@@ -422,6 +422,7 @@ impl CheckpointSupply {
                     certificate: record.certificate,
                 };
                 self.fanout.add_checkpoint(now, item);
+                self.congested_until = now + CONGESTION_DURATION;
             }
         }
     }
