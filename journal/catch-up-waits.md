@@ -23,7 +23,7 @@ On rich data the truck finished 12 s later than its rows need. Runs have 3 hubs,
 | The last coded batches halve | About 0.1 s after the upload, in small runs |
 | A new relay builds its base before it resumes | Not measured |
 | With a base, a snapshot counts as an eighth of its size against replay | 300,000 missed operations: 16.5 to 6.5 s, 3.1 to 0.7 MB, one run each |
-| Not adopted: [coded replay](../experiments/coded-replay), which applies to 18717a1 | 60,000 missed operations: 5.9 and 5.8 to 5.1 and 5.0 s, 0.68 to 0.39 MB |
+| Coded replay, adopted later as [merged checkpoints](early-checkpoints.md) | 60,000 missed operations: 5.9 and 5.8 to 5.1 and 5.0 s, 0.68 to 0.39 MB |
 | Removed: ordering no tail that newer checkpoints would defer again | None. The time after the last byte stayed at 3 to 4 s. |
 
 Whole merges, in seconds. The later builds also have other work on the transport and the view.
@@ -65,4 +65,3 @@ alone exceed the 9.3 MB that the goal allows. Saying which old tasks and handoff
 
 - The views still execute the tail once before its checkpoints, and once with them.
 - Two groups of a truck often open an uplink at the same moment. Such runs uploaded up to 0.2 bytes more per operation.
-- The download reaches its rate only after 4.5 s. The checkpoints after the snapshot could use that time.
