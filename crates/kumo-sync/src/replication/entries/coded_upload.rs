@@ -75,6 +75,8 @@ struct Stream {
     used_at: Duration,
     entry_byte_count: usize,
     entry_count: u64,
+    /// Whether the link was thin at the last batch. One batch then takes over a second, and keeps its signatures.
+    is_thin: bool,
     unsigned_parts: BTreeMap<LogId, UnsignedPart>,
 }
 
@@ -171,7 +173,8 @@ impl CodedUpload {
         }
         let stream = self.stream.get_or_insert(new_stream);
         let entry_count: u64 = runs.iter().map(|run| run.slice.entries.len() as u64).sum();
-        if stream.next_index >= SIGNED_END_BATCH_COUNT
+        if !stream.is_thin
+            && stream.next_index >= SIGNED_END_BATCH_COUNT
             && stream.next_index.is_multiple_of(2)
             && count_entries(pending) >= SIGNED_END_BATCH_COUNT * entry_count
         {
@@ -257,6 +260,7 @@ impl EntryExchange {
             return;
         }
         (session.upload.load).record_finish(now, batch.bytes.len(), peer.is_drained());
+        stream.is_thin = peer.estimate.is_thin();
         let (index, bytes) = (stream.next_index, batch.bytes.into());
         (stream.encoder, stream.next_index, stream.used_at) = (Some(batch.encoder), index + 1, now);
         peers.send(link, &Message::CodedBatch { index, bytes });
