@@ -96,9 +96,4 @@ later checkpoints, reconciles and parity packets.
 On `starlink`, a verified merge took 8.8 s instead of 19.0, at a load average of 20 to 60, and the relay used 7.5 s of CPU instead of 12.4. The bytes had
 arrived after 1.8 s instead of 11.6. The first device stored the snapshot 3 s later; we did not find out whether it waited for its decoder or its disk.
 
-## Not tried
-
-A request that precedes the offer would start the rows about 1.3 s earlier on `field`. But two devices of a truck often open an uplink
-before one becomes the relay, and both would get a stream.
-
-Each later checkpoint has a 32-byte hash for each log in it, which the receiver could compute from the entries and its chain state.
+The rest of the download is in [a later entry](early-checkpoints.md).

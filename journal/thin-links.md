@@ -33,7 +33,13 @@ In the second run, two of four camps at 2 Mbit/s became thin too. A delay within
 large enough to correct that. Startup now ends only after 6 packets or 0.9 s, and a rate below 100 kB/s is reported only after 2 s of a busy path. The wrong rate had also slowed the next
 transfer: in the packet simulation, 500 kB took 3.5 s and now take 2.8. A link that was thin during a transfer still stays so until the next one.
 
-## What remains
+## Staying thin on TCP
 
-The goal of 5 kbit/s is missed. These links ran on TCP, because handshakes with 15 hubs fill 10 kbit/s for about 20 s. TCP then never measures a rate, and its round trip moves between
-0.75 and 1 s. The interval therefore alternates between 0.5 and 5 s. A fast but metered link cannot be declared thin.
+These links run on TCP, because handshakes with 15 hubs fill 10 kbit/s for about 20 s. TCP never measures a rate there. Its round trip fell below 1 s as soon as the link got
+fewer messages, so the interval alternated between 0.5 and 5 s.
+
+Staying thin after one long round trip was rejected on paper, since one lost packet on a fast link causes that too. A link now stays thin while more than one in nine changes
+of its round trip reaches 1 s. With the command above and a warmup of 120 s, that alone took the download from 6.9 to 4.0 kbit/s, the lag from 184 to 119 entries,
+and the slowest own write from 4.6 to 3.2 s, in one run each.
+
+A fast but metered link still cannot be declared thin.
