@@ -194,22 +194,33 @@ impl Fixture {
     }
 }
 
-/// Checks every outcome and the digest of `reader` against a plain replay with the last roles. Returns the
+/// Checks every outcome and the digest of `reader` against a plain replay with the last roles and period. Returns the
 /// rejected count.
 pub fn verify_view(reader: &ViewReader) -> Result<u64> {
+    verify_history(reader, &History::default())
+}
+
+/// Like [`verify_view`], with the roles and the period of each checkpoint of `history`.
+pub fn verify_history(reader: &ViewReader, history: &History) -> Result<u64> {
     let (mut replay, mut position, mut rejected_count) = (Replay::new(&Ledger), 0, 0);
-    while position < reader.length() {
-        for item in reader.read_history(position, 100_000)? {
-            let chain = reader.chain();
-            let writer =
-                Writer::from_membership(chain.membership(), item.writer, chain.checkpoint_count());
-            let expected = replay.apply_entry(item.id, &writer, item.bytes())?;
-            ensure!(
-                item.outcome == expected,
-                "outcome at position {position} is wrong"
-            );
-            rejected_count += u64::from(!expected.is_applied());
-            position += 1;
+    let (chain, records) = (reader.chain(), history.0.read().unwrap());
+    let ends = (0..).zip(records.iter().map(|record| record.0.confirmed_length));
+    for (index, end) in ends.chain([(chain.checkpoint_count(), reader.length())]) {
+        let entry_count = end - position;
+        while position < end {
+            for item in reader.read_history(position, (end - position).min(100_000) as usize)? {
+                let writer = Writer::from_membership(chain.membership(), item.writer, index);
+                let expected = replay.apply_entry(item.id, &writer, item.bytes())?;
+                ensure!(
+                    item.outcome == expected,
+                    "outcome at position {position} is wrong"
+                );
+                rejected_count += u64::from(!expected.is_applied());
+                position += 1;
+            }
+        }
+        if index < chain.checkpoint_count() {
+            replay.finish_checkpoint(chain.membership(), index + 1, entry_count);
         }
     }
     ensure!(

@@ -16,7 +16,7 @@ use kumo_view::{Digest, ViewConfig, ViewKind};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    fixture::{History, read_cpu_ms, read_memory_mib, read_process_counter, verify_view},
+    fixture::{History, read_cpu_ms, read_memory_mib, read_process_counter, verify_history},
     open_disk_view, run_until_idle,
 };
 
@@ -83,7 +83,10 @@ pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
     handle.set_target(TailSnapshot::empty(last_chain));
     run_until_idle(&mut worker, IDLE_DURATION);
     let view = handle.read(ViewKind::Latest).expect("the worker is idle");
-    println!("verified; {} operations are rejected", verify_view(&view)?);
+    println!(
+        "verified; {} operations are rejected",
+        verify_history(&view, &history)?
+    );
     let scenario = Scenario {
         chain,
         checkpoints: history.0.read().unwrap()[first_index as usize..].to_vec(),
