@@ -54,6 +54,11 @@ fn declare_operation_keys(operation: &Operation<'_>, has_large_rows: bool, keys:
             }
         }
         Action::Count(count) => declare_key(keys, Table::Stock, &count.stock.names()),
+        Action::Reconcile { lines, .. } => {
+            for line in lines {
+                declare_key(keys, Table::Stock, &line.stock.names());
+            }
+        }
         Action::CreateTask { task, .. } | Action::ChangeTask(task, _) => {
             declare_key(keys, Table::Task, &[task])
         }

@@ -229,7 +229,11 @@ impl<'a> Executor<'a> {
             Action::CreateTask { task, site, title } => self.create_task(task, site, title),
             Action::ChangeTask(task, change) => self.change_task(task, *change, observed),
             Action::JoinReceipt { shipment, receipt } => self.join_receipt(shipment, receipt),
-            Action::Reconcile { period, lines } => self.reconcile_stock(*period, lines),
+            Action::Reconcile { period, lines } => {
+                // The lines find their declared slots by key.
+                self.skip_slots(operation);
+                self.reconcile_stock(*period, lines)
+            }
             Action::Reserve {
                 reservation,
                 stock,
