@@ -95,8 +95,7 @@ impl Graph {
         }
 
         // Only the state of waits, anchors and waivers depends on the skipped checkpoints.
-        let needs_examination =
-            self.counts.staged > 0 || !self.log_anchors.is_empty() || !self.waivers.is_empty();
+        let needs_examination = !self.log_anchors.is_empty() || !self.waivers.is_empty();
         self.state.chain = chain.clone();
         let mut is_withdrawn = false;
         for branch in &losing_branches {
@@ -109,7 +108,10 @@ impl Graph {
         let first_intact_generation = self.state.first_intact_generation;
         match is_withdrawn || needs_examination {
             true => self.withdraw_held_entries(),
-            false => self.state.generation += 1,
+            false => {
+                self.state.generation += 1;
+                self.schedule_staged_logs();
+            }
         }
         if !is_withdrawn {
             self.state.first_intact_generation = first_intact_generation;

@@ -159,10 +159,16 @@ impl Graph {
         self.state.anchors.clear();
         self.log_anchors.clear();
         self.waivers.clear();
-        self.waits = Waits::default();
-        let slots: Vec<_> = self.active_logs.values().copied().collect();
-        for slot in slots {
+        for slot in Vec::from_iter(self.active_logs.values().copied()) {
             self.withdraw_log(slot);
+        }
+        self.schedule_staged_logs();
+    }
+
+    /// Discards every wait, and marks each log with a staged entry for examination.
+    pub(super) fn schedule_staged_logs(&mut self) {
+        self.waits = Waits::default();
+        for slot in Vec::from_iter(self.active_logs.values().copied()) {
             self.schedule_log(slot);
         }
     }
