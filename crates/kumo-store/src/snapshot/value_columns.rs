@@ -81,45 +81,72 @@ pub(super) fn join_values(
     columns: &[Vec<u8>],
     value_columns: &[Vec<u8>],
 ) -> Result<Vec<u8>, DecodeError> {
+    let mut readers = Vec::from_iter((value_columns.as_chunks().0.iter()).map(IntegerReader::new));
     let mut values = Vec::with_capacity(value_columns.iter().map(Vec::len).sum());
-    let mut inputs: Vec<&[u8]> = value_columns.iter().map(Vec::as_slice).collect();
-    let mut dictionaries = vec![Vec::<std::ops::Range<usize>>::new(); INTEGER_COUNT];
-    visit_integers(columns, |index, max_length| {
-        let (inputs, dictionary, start) = (
-            &mut inputs[index * COLUMNS_PER_INTEGER..],
-            &mut dictionaries[index],
-            values.len(),
-        );
-        if let Some(&reference @ 1..) = inputs[BYTES_PER_INTEGER].split_off_first() {
-            let range = dictionary
-                .get(usize::from(reference) - 1)
-                .filter(|range| range.len() <= max_length.min(BYTES_PER_INTEGER));
-            values.extend_from_within(
-                range
-                    .ok_or(DecodeError::Invalid("reference in a value column"))?
-                    .clone(),
-            );
-            return Ok(values.len() - start);
-        }
-        for byte_index in 0..max_length {
-            let byte = codec::read_byte(&mut inputs[byte_index.min(BYTES_PER_INTEGER - 1)])?;
-            values.push(byte);
-            if byte < 0x80 {
-                break;
-            }
-        }
-        dictionary
-            .extend((dictionary.len() < MAX_DICTIONARY_LENGTH).then_some(start..values.len()));
-        Ok(values.len() - start)
-    })?;
-    match inputs.iter().all(|input| input.is_empty()) {
+    visit_integers(
+        columns,
+        #[inline(always)]
+        |index, max_length| readers[index].copy_integer(max_length, &mut values),
+    )?;
+    let mut inputs = readers.iter().flat_map(|reader| reader.inputs);
+    match inputs.all(<[u8]>::is_empty) {
         true => Ok(values),
         false => Err(DecodeError::Invalid("length of a value column")),
     }
 }
 
+/// Reads the columns of one varint.
+struct IntegerReader<'a> {
+    inputs: [&'a [u8]; COLUMNS_PER_INTEGER],
+    /// The first bytes and the length of each value that a reference can name. A copy of a fixed size needs no call.
+    dictionary: Vec<([u8; 8], usize)>,
+}
+
+impl<'a> IntegerReader<'a> {
+    fn new(columns: &'a [Vec<u8>; COLUMNS_PER_INTEGER]) -> Self {
+        Self {
+            inputs: columns.each_ref().map(Vec::as_slice),
+            dictionary: Vec::new(),
+        }
+    }
+
+    /// Appends the next varint to `values`, and returns its length of at most `max_length`.
+    #[inline(always)]
+    fn copy_integer(
+        &mut self,
+        max_length: usize,
+        values: &mut Vec<u8>,
+    ) -> Result<usize, DecodeError> {
+        let start = values.len();
+        if let Some(&reference @ 1..) = self.inputs[BYTES_PER_INTEGER].split_off_first() {
+            let item = (self.dictionary.get(usize::from(reference) - 1))
+                .filter(|(_, length)| *length <= max_length.min(BYTES_PER_INTEGER));
+            let Some((bytes, length)) = item else {
+                return Err(DecodeError::Invalid("reference in a value column"));
+            };
+            values.extend_from_slice(bytes);
+            values.truncate(start + length);
+            return Ok(*length);
+        }
+        for byte_index in 0..max_length {
+            let byte = codec::read_byte(&mut self.inputs[byte_index.min(BYTES_PER_INTEGER - 1)])?;
+            values.push(byte);
+            if byte < 0x80 {
+                break;
+            }
+        }
+        let length = values.len() - start;
+        if self.dictionary.len() < MAX_DICTIONARY_LENGTH {
+            let bytes = std::array::from_fn(|index| *values.get(start + index).unwrap_or(&0));
+            self.dictionary.push((bytes, length));
+        }
+        Ok(length)
+    }
+}
+
 /// Calls `move_integer` with the index of each varint of each long value, and the remaining length of that value. It
 /// returns the varint's length.
+#[inline(always)]
 fn visit_integers(
     columns: &[Vec<u8>],
     mut move_integer: impl FnMut(usize, usize) -> Result<usize, DecodeError>,
