@@ -20,7 +20,7 @@ pub struct ViewConfig {
     /// An idle view also commits them once a restart would replay this many small entries, or the equivalent in
     /// checkpoints and bytes. A busy view allows twice as many.
     pub replay_entry_count: u64,
-    /// The cache of confirmed rows is emptied once it exceeds this size.
+    /// The cache of confirmed rows is emptied once it exceeds this size, or as little as a quarter beside a long tail.
     pub cache_bytes: usize,
     /// One step of the worker applies about this many entries at most, or one checkpoint.
     pub step_entry_count: usize,

@@ -14,6 +14,8 @@ const BUSY_ENTRY_COUNT: usize = 1024;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After a failed write, everything stays in memory for this long.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// The typical memory of an unconfirmed entry in the causal graph.
+const HELD_ENTRY_BYTES: u64 = 128;
 
 #[derive(Default)]
 pub(super) struct Maintenance {
@@ -137,7 +139,7 @@ impl ViewWorker {
 
     /// Keeps the confirmed view within its budgets, between batches.
     pub(super) fn enforce_budgets(&mut self, now: Duration) -> Result<(), ViewError> {
-        if self.confirmed.cache_bytes() > self.config.cache_bytes {
+        if self.confirmed.cache_bytes() > self.compute_cache_budget() {
             self.confirmed.drop_cache();
         }
         if self.confirmed.unflushed_bytes() / 2 > self.config.unflushed_bytes {
@@ -150,6 +152,15 @@ impl ViewWorker {
             self.start_job(job, now)?;
         }
         Ok(())
+    }
+
+    /// Unconfirmed entries take up to three quarters of the budget, so that a backlog and the cache do not peak together.
+    fn compute_cache_budget(&self) -> usize {
+        let entry_count = (self.round.as_ref()).map_or(0, |round| {
+            round.target.count_entries() - round.target.chain().confirmed_length()
+        });
+        let budget = self.config.cache_bytes as u64;
+        (budget - (entry_count * HELD_ENTRY_BYTES).min(budget / 4 * 3)) as usize
     }
 
     /// Runs one step of whatever is due while there is nothing to apply before `deadline`.
@@ -199,6 +210,9 @@ impl ViewWorker {
         } else if self.round.is_none()
             && self.overlay.compact_near_budget(self.config.overlay_bytes)
         {
+            self.publish_again();
+        } else if self.needs_records() {
+            self.overlay.discard_executions(&self.confirmed)?;
             self.publish_again();
         } else if !self.maintenance.is_store_compacted {
             self.maintenance.is_store_compacted = true;

@@ -23,6 +23,8 @@ const MAX_PART_ENTRIES: usize = 16_384;
 const ROW_BYTES_PER_ENTRY: u64 = 1024;
 /// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
+/// The typical memory of an entry's undo record, rows and slots.
+const RECORDED_ENTRY_BYTES: usize = 320;
 
 impl ViewWorker {
     /// Orders the target's tail, and undoes the overlay to the first changed position.
@@ -108,6 +110,16 @@ impl ViewWorker {
             && self.overlay.end() - order.confirmed_length() <= entry_count / 2
             && (self.is_displacement_expected(entry_count) || self.is_merging_backlogs()))
         .then(|| order.length() - self.config.min_deferred_entry_count.min(entry_count / 8))
+    }
+
+    /// Whether an idle view executes its unrecorded prefix again, because the next change is likely to be a late write
+    /// and the undo records fit into the window.
+    pub(super) fn needs_records(&self) -> bool {
+        self.round.is_none()
+            && self.overlay.has_unrecorded_prefix()
+            && self.overlay.end() - self.get_order().confirmed_length()
+                <= (self.config.overlay_bytes / RECORDED_ENTRY_BYTES) as u64
+            && self.shared.inbox.lock().replication == ReplicationState::NoQuorum
     }
 
     /// The entries of the round's order that the overlay lacks.

@@ -151,3 +151,24 @@ fn without_a_quorum_a_backlog_frees_the_undo_records_and_a_late_write_restores_t
     }
     check_converged(&mut world);
 }
+
+#[test]
+fn the_first_late_write_after_a_merge_of_backlogs_executes_no_other_entry() {
+    let mut world = create_world(20_000, ReplicationState::NoQuorum);
+    world.append_operations(3, -3, &vec![[ADD, 1, 1]; 3000]);
+    world.deliver_runs(NEAR, usize::MAX);
+    run_for(&mut world, SECOND);
+    let reorder_count = world.handle.get_status().reorder_count;
+    run_for(&mut world, 60 * SECOND);
+    let idle_status = world.handle.get_status();
+    assert_eq!(idle_status.reorder_count, reorder_count);
+
+    world.append_operations(5, -5, &[[ADD, 2, 1]]);
+    world.deliver_runs(NEAR, usize::MAX);
+    run_for(&mut world, 60 * SECOND);
+    assert_eq!(
+        world.handle.get_status().entries_applied,
+        idle_status.entries_applied + 1
+    );
+    check_converged(&mut world);
+}
