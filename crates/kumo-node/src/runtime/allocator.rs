@@ -31,10 +31,15 @@ pub fn configure_allocator() {
     /// With the default of 1 s, an idle device keeps up to 10 MiB more. See `journal/view-memory.md`.
     const PURGE_DELAY_MS: std::ffi::c_long = 10;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    mimalloc::option_set(
-        mimalloc::sys::mi_option_remap_threshold,
-        REMAP_THRESHOLD_KIB,
-    );
+    // With address hints, each remappable buffer gets a new address, and 2 KiB of page map that are never freed.
+    // See `journal/aging-benchmark.md`.
+    if option_env!("MIMALLOC_DEFINES").is_some_and(|defines| defines.contains("MI_NO_ALIGNED_HINT"))
+    {
+        mimalloc::option_set(
+            mimalloc::sys::mi_option_remap_threshold,
+            REMAP_THRESHOLD_KIB,
+        );
+    }
 }
 
 /// Gives up the calling thread's empty pages, at most once a second. A node's core thread does that before it
