@@ -26,8 +26,9 @@ pub(crate) struct SnapshotChainFilter {
     offers: BTreeMap<LinkId, SharedSnapshot>,
     /// The last target of a download that matched the chain.
     matched_target: Option<SharedSnapshot>,
-    /// The checkpoint count of the last committed snapshot that the chain has reached and matched.
-    matched_committed_count: u64,
+    /// The inputs of the last match of the committed snapshot: its checkpoint count, the chain's up to that, and the
+    /// index of a missing choice. A comparison ahead of the chain decodes every log of the snapshot.
+    matched_committed: (u64, u64, Option<u64>),
 }
 
 /// Appends `snapshot` unless `list` has it. A full list drops its oldest item.
@@ -77,13 +78,15 @@ impl SnapshotChainFilter {
         downloader: &mut Downloader,
     ) {
         let checkpoint_count = context.storage.checkpoint_count();
+        let choice_index = (context.storage.find_missing_choice()).map(|chosen| chosen.index());
         // Earlier releases committed snapshots without a comparison.
         if let Some(committed) = catalog.committed().cloned()
-            && get_count(&committed) != self.matched_committed_count
+            && let count = get_count(&committed)
+            && let inputs = (count, checkpoint_count.min(count), choice_index)
+            && inputs != self.matched_committed
             && catalog.compare_with_chain(&context.storage, &committed)
-            && get_count(&committed) <= checkpoint_count
         {
-            self.matched_committed_count = get_count(&committed);
+            self.matched_committed = inputs;
         }
         self.announced.retain(|snapshot| {
             let is_ahead = get_count(snapshot) > checkpoint_count;
