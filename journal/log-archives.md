@@ -48,6 +48,10 @@ in [release 0.2.0](retired-logs.md#problem), as a whole process.
 
 A segment's state has at most two generations, or 8.3 MB. After a year it would have had 190 MB.
 
+Opening 44 archives takes 20 ms. The whole open still takes 0.6 to 1.1 s there, at a load of 100 to 200, against a device's 0.1 s. Decoding the index
+as one byte string changed nothing. `strace` showed the time in the replay: that segment has only new logs, and each misses every index.
+At the real write rate a segment has about 300 new logs, so one merged index was not built.
+
 The first version scanned a wiped hub's history into one table in memory, and archived that afterwards. The scan now writes an archive after every
 65,536 logs. A hub also ends its segment after archiving, or a restart would decode the larger state and archive it again.
 

@@ -24,15 +24,24 @@ PANELS = [
         2**20,
         {"Device": "restarted_device_rss_bytes", "Hub": "restarted_hub_rss_bytes"},
     ),
+    (
+        "Private memory after bulk writes, MiB",
+        2**20,
+        {"Device": "resident_private_bytes", "Hub": "hub_private_bytes"},
+    ),
     ("Restart, s", 1, {"Device": "device_restart_seconds", "Hub": "hub_restart_seconds"}),
+    (
+        "Join from the camp, s",
+        1,
+        {"Wall time": "camp_join.seconds_max", "CPU": "camp_join.cpu_seconds"},
+    ),
     ("Download, MB", 1e6, {"Join": "uplink_join.bytes_received", "Merge": "truck.download_bytes"}),
     (
-        "Join and merge, s",
+        "Through the uplink, s",
         1,
         {
             "Join": "uplink_join.seconds_max",
             "Merge": "truck.seconds",
-            "Join from the camp": "camp_join.seconds_max",
         },
     ),
 ]
@@ -48,8 +57,8 @@ def main() -> None:
     runs = json.load(arguments.input)["runs"]
     lengths = [run["history_length"] / 1e6 for run in runs]
     plt.rcParams["svg.fonttype"] = "none"
-    figure = plt.figure(figsize=(8, 7.5), layout="constrained")
-    panels = figure.subplots(3, 2, sharex=True, squeeze=False).flat
+    figure = plt.figure(figsize=(8, 9.5), layout="constrained")
+    panels = figure.subplots(4, 2, sharex=True, squeeze=False).flat
     for axes, (title, divisor, curves) in zip(panels, PANELS, strict=True):
         for label, path in curves.items():
             axes.plot(
