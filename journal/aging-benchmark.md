@@ -31,7 +31,8 @@ of a range. That is 2 KiB for each buffer, until the addresses wrap at about 230
 | **Remapped, with `MI_NO_ALIGNED_HINT`** | 0.3 MB | 0.67 s |
 
 The kernel then reuses addresses. The define is in `.cargo/config.toml`, which a program that embeds a node does not read, so such a build does not remap.
-SMALL_MEMORY
+The long run was not repeated. At 2, 4 and 6 million operations, with 20,000 more logs each time, a device had 37, 57 and 64 MiB before, and 33, 35 and 40 after.
+Those were two simultaneous runs, and the later build had other changes too.
 
 ## Restart
 
@@ -48,7 +49,7 @@ and four times as many to a day whose flash writes already miss their goal. Fewe
 
 Two joins took 2.4 and 3.0 s of CPU time with few entries to replay. `perf` showed the core thread in `decode_pieces`: until a stored snapshot was installed, every step of
 the replica compared it with the chain, and decoded all of its logs for that. A returning truck did the same. It now compares once for each length of the chain.
-SMALL_JOIN
+In the same two short runs, joins with 60,000 logs took 0.73 and 0.60 s of CPU time before, and 0.53 and 0.41 s after.
 
 **The goal of 2 s was met in few runs.** The steps follow each other. In the fastest join with over a million rows, the resident built its snapshot in 0.53 s,
 the transfer took 0.27 s more, and the installation 0.34 s. Under load the build took up to 3 s. In the slowest, the hubs' newest certified snapshot was
