@@ -33,11 +33,33 @@ has other changes. Figures without a range are from the first run.
 **The cost is the replay:** about 7 µs per entry on a heavily loaded machine, which is more than applying it. That is negligible at 28 writes a
 second, but competes for cores at 100,000. The index takes 14 bytes per stock operation, against 11.7 before.
 
+## The cost of the replay
+
+The benchmark's setup waits until the hubs are idle, and so for the index. In one run on a loaded machine, the index took 88 s after the last
+write, and fair admission was not among the core thread's top functions.
+
+Rebuilding the index of 6.9 million entries, in the `fast` profile. Each line is one run at a load of 44 to 70. A repetition of the second at
+a load of 173 took 30.7 s.
+
+| Build | CPU, s | Index, MB | Peak RSS, MiB |
+| --- | --- | --- | --- |
+| Before | 36.3 | 139 | 199 |
+| **Prefetched rows and postings, and seeks that skip records by their shared length** | 26.8 | 139 | 202 |
+| The same with zstd level -1 | 29.7 | 158 | 201 |
+| The same with batches of 2^18 entries | 26.9 | 135 | 256 |
+
+The two changes of the second line were not timed apart. The rest is flat: executing 29%, reading history and interning keys 24%, merging
+18%, sorting and loading rows 15%, and writing 13%. So executing no plain movement would save under a third. Threads for reading and merging would nearly
+halve the wall time, but save no CPU time, and were not built. **At 3.9 µs per entry, 15 hubs on 32 cores cannot index 250,000 operations a
+second beside their other work.** That needs the postings from the view's own execution.
+
+After a merge, the leader planned twice: 3.3 s for the rows that had been quiet for 5 s, and 10.3 s for the others, on a loaded machine. Each
+plan decompresses most of the index. The first now takes all rows of the merge. That was not timed again.
+
 ## What failed
 
 - **Inline rows, sort keys with a cached prefix, and one decoding less** changed 9.1 s to 8.7 s for 1.2 million entries. These were single
-  runs under load, the second with debug assertions, so the gain is unproven. The profile is flat and looks like cache misses. The next step is to
-  execute no plain movement, and to fold a row's postings only when a count or a decision needs the row.
+  runs under load, the second with debug assertions, so the gain is unproven. The profile is flat and looks like cache misses.
 - **Known outcomes do not make a replay exact.** The goods model now compares each row's postings with its balance, and found three gaps.
   A reversal depended on whether the view had collected an expired decision. History did not say that a removed writer's entry was also a
   duplicate. The replay lacked the requests of earlier rules.

@@ -35,8 +35,8 @@ use crate::names::SiteKind;
 use crate::tasks::BackgroundRuntime;
 
 const RESERVED_FILES_PER_NODE: usize = 6;
-/// The limit on UDP flows, each of which has a socket, is this or four times the number of nodes.
-const MIN_FLOW_LIMIT: usize = 512;
+/// The limit on UDP flows, each of which has a socket, is this plus four for each node.
+const MIN_FLOW_LIMIT: usize = 2_048;
 /// A flow is forgotten when its sender has been silent for this long.
 const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const LISTEN_BACKLOG: u32 = 4_096;
@@ -256,7 +256,7 @@ impl Network {
                 .collect(),
             connection_permits: Arc::new(Semaphore::new(connection_limit)),
             stalled_dial_permits: Arc::new(Semaphore::new(connection_limit / 2)),
-            flow_permits: Arc::new(Semaphore::new(MIN_FLOW_LIMIT.max(4 * nodes.len()))),
+            flow_permits: Arc::new(Semaphore::new(MIN_FLOW_LIMIT + 4 * nodes.len())),
             private_link_count: AtomicUsize::new(0),
             profile,
             uplinks,

@@ -24,7 +24,7 @@ const RECEIVE_BUFFER_SIZE: usize = 4 << 20;
 /// A flow with fewer datagrams from its client has a shorter timeout. Each dial leaves several, which would otherwise
 /// use up the limit on flows and force later links onto TCP.
 const NEW_FLOW_DATAGRAM_COUNT: usize = 16;
-const NEW_FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+const NEW_FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = std::net::UdpSocket::bind(address)?;
