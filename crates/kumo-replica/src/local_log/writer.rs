@@ -65,6 +65,7 @@ pub(crate) struct LocalWriter {
     /// Whether the chain or the held entries changed since the view was last given its target.
     is_target_stale: bool,
     writers: [LogWriter; 2],
+    has_restored_heads: bool,
     evidence_schedule: kumo_clock::EvidenceSchedule,
     /// The logs of this process that a clone of it has forked.
     forked_logs: BTreeSet<LogId>,
@@ -85,6 +86,7 @@ impl LocalWriter {
             local_heads: LocalHeads::default(),
             is_target_stale: false,
             writers: [open_log(env, 0), open_log(env, 0)],
+            has_restored_heads: false,
             evidence_schedule: Default::default(),
             forked_logs: BTreeSet::new(),
             written_lengths: BTreeMap::new(),
@@ -437,8 +439,12 @@ impl LocalWriter {
         storage: &mut ChainStorage,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
-        untagged::update_known_logs(storage, env.key());
-        self.local_heads.restore_ends(storage, env)
+        if !self.has_restored_heads {
+            untagged::update_known_logs(storage, env.key());
+            self.local_heads.restore_ends(storage, env)?;
+            self.has_restored_heads = true;
+        }
+        Ok(())
     }
 
     pub fn handle_discarded_branches(&mut self, storage: &mut ChainStorage, ends: &[Head]) {

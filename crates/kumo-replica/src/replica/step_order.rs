@@ -3,6 +3,7 @@
 /// One call of one component. The events of a step are routed before the next step.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Step {
+    RestoreLocalHeads,
     ReloadKeys,
     AdmitBatches,
     DisplaceLeader,
@@ -46,6 +47,8 @@ pub(crate) enum Step {
 }
 
 pub(crate) const STEP_ORDER: &[Step] = &[
+    // A process that started without the genesis record can read its own logs only now.
+    Step::RestoreLocalHeads,
     // 1. Confirm. Admission comes first, so that a proposal has the admitted entries.
     Step::ReloadKeys,
     Step::AdmitBatches,

@@ -46,6 +46,13 @@ impl Replica {
             | Step::ChangeMembership
                 if self.is_observer => {}
 
+            Step::RestoreLocalHeads => {
+                if let Err(error) =
+                    (self.writer).restore_local_heads(&mut context.storage, &mut context.env)
+                {
+                    tracing::warn!("cannot read this node's earlier logs: {error}");
+                }
+            }
             Step::ReloadKeys => {
                 for (id, request) in self.key_reload.advance(context) {
                     self.answer_request(id, request);

@@ -105,3 +105,21 @@ fn a_retry_is_not_acknowledged_while_a_full_disk_keeps_its_write_out_of_the_mirr
     assert!(find_receipt(&cluster, DEVICE, write).is_some());
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_device_that_has_lost_its_genesis_record_shows_its_mirrored_write() -> TestResult {
+    let (cluster, [device, neighbour]) = (&mut start_cluster(1, 2)?, [1, 2]);
+    cluster.isolate_nodes(&[device, neighbour]);
+    save_operations(cluster, neighbour, &[PUT])?;
+    run_seconds(cluster, 20)?;
+    let write = save_operations(cluster, device, &[PUT])?;
+    cluster.stop_node(neighbour, false);
+    cluster.delete_file(device, "wal/");
+    cluster.delete_file(device, "history/");
+    cluster.start_node(device)?;
+    assert!(cluster.get_storage(device).unwrap().chain().is_none());
+    cluster.heal_network();
+    run_seconds(cluster, 30)?;
+    assert!(is_staged_in_view(cluster, device, write));
+    finish_scenario(cluster)
+}
