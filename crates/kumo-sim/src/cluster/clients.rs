@@ -272,13 +272,15 @@ impl Cluster {
                     RequestError::MirrorIncomplete => state.is_disk_failing,
                     RequestError::Rejected { .. } => true,
                     RequestError::NotWriter => {
-                        !request.must_accept
-                            && state.get_chain().is_some_and(|chain| {
-                                !chain
+                        // A write that waits for the reload of keys may outlast the role.
+                        state.get_chain().is_some_and(|chain| {
+                            (!request.must_accept
+                                || chain.checkpoint_count() > request.checkpoint_count)
+                                && !chain
                                     .membership()
                                     .get_roles(&state.key)
                                     .contains(Role::Writer)
-                            })
+                        })
                     }
                     _ => is_change || !request.must_accept,
                 };

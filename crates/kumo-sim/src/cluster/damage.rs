@@ -215,7 +215,7 @@ impl Cluster {
         let has_graph = (self.get_storage(node)).is_some_and(|storage| storage.graph().is_some());
         let is_lost = |(write, end): &(WriteId, _)| {
             // Without a genesis record, no entry is readable yet. Convergence requires the writes that cannot be lost.
-            (has_graph || ledger.get(*write).may_be_lost)
+            (has_graph || (ledger.get(*write).may_be_lost && self.nodes[node].is_mirror_damaged))
                 && ledger.get(*write).is_expected_on_disk
                 && !ledger.is_confirmed(*write)
                 && !self.nodes[node].is_stored(*end)

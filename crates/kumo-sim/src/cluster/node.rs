@@ -81,6 +81,7 @@ pub(crate) struct Process {
     pub has_imported: bool,
     /// The node's key, if the process started with own writes that wait for lost data.
     pub staged_writer: Option<PublicKey>,
+    pub started_without_genesis: bool,
     /// What the replica last reported to the transport.
     pub members: Option<MemberSet>,
     /// Present if the cluster has camps.
@@ -99,9 +100,11 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    /// Whether its own writes waited at its start, or it has reported a loss of writes that a peer may return.
+    /// Whether its own writes waited at its start or were unreadable then, or it has reported a loss of writes that a peer may return.
     pub fn may_show_staged_writes(&self) -> bool {
-        self.staged_writer.is_some() || !self.replica.storage().list_losses().is_empty()
+        self.staged_writer.is_some()
+            || (self.started_without_genesis && !self.replica.storage().list_repairs().is_empty())
+            || !self.replica.storage().list_losses().is_empty()
     }
 }
 
@@ -213,6 +216,7 @@ impl Node {
         }
         Ok(Process {
             id,
+            started_without_genesis: replica.storage().chain().is_none(),
             staged_writer: replica.has_staged_writes().then_some(self.key),
             replica,
             view,

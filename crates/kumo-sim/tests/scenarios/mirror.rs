@@ -116,10 +116,24 @@ fn a_device_that_has_lost_its_genesis_record_shows_its_mirrored_write() -> TestR
     cluster.stop_node(neighbour, false);
     cluster.delete_file(device, "wal/");
     cluster.delete_file(device, "history/");
+    assert!(cluster.damage_bytes(device, "integrity/", b"node-0"));
     cluster.start_node(device)?;
     assert!(cluster.get_storage(device).unwrap().chain().is_none());
     cluster.heal_network();
     run_seconds(cluster, 30)?;
     assert!(is_staged_in_view(cluster, device, write));
     finish_scenario(cluster)
+}
+
+#[test]
+fn a_removed_device_that_has_only_its_mirror_uploads_its_write() -> TestResult {
+    let (cluster, device) = (&mut start_cluster(1, 1)?, 1);
+    cluster.isolate_nodes(&[device]);
+    let write = save_operations(cluster, device, &[PUT])?;
+    confirm_roles(cluster, 0, &[(device, &[])])?;
+    cluster.delete_file(device, "wal/");
+    cluster.delete_file(device, "history/");
+    cluster.start_node(device)?;
+    cluster.heal_network();
+    wait_until_confirmed(cluster, write)
 }

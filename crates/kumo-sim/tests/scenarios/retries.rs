@@ -236,3 +236,32 @@ fn a_retry_waits_for_the_reload_of_keys_that_only_an_unsynced_view_has() -> Test
     cluster.set_sync_delay(DEVICE, Duration::ZERO);
     finish_scenario(cluster)
 }
+
+#[test]
+fn a_wiped_hub_reloads_its_keys_from_the_history_that_it_has_refetched() -> TestResult {
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        hub_count: 4,
+        confirmer_count: 4,
+        ..create_config(0)
+    })?;
+    let first_id = receive_units(cluster, build_client_key(0), 1)?;
+    for number in 1..2 * REQUEST_WINDOW_LENGTH {
+        receive_units(cluster, build_client_key(number), 1)?;
+    }
+    write_history(cluster, 40)?;
+    cluster.converge()?;
+    // The other hubs supply history, but cannot list the keys.
+    (0..DEVICE).for_each(|hub| cluster.set_view_delay(hub, Duration::from_secs(200)));
+    receive_units(cluster, build_client_key(u64::MAX), 1)?;
+    run_seconds(cluster, 2)?;
+    cluster.wipe_disk(DEVICE);
+    cluster.set_lane_rate(Some(4000));
+    cluster.start_node(DEVICE)?;
+    run_seconds(cluster, 25)?;
+    cluster.set_lane_rate(None);
+    run_seconds(cluster, 30)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    run_seconds(cluster, 10)?;
+    assert_eq!(receive_units(cluster, build_client_key(0), 1)?, first_id);
+    Ok(())
+}

@@ -163,7 +163,8 @@ impl Storage {
         &self,
         filter: MirrorFilter,
     ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
-        (self.iter_records(&[])).filter(move |(key, _)| (filter.is_mirrored_record)(key))
+        (self.iter_records(&[]))
+            .filter(move |(key, _)| **key == super::GENESIS_KEY || (filter.is_mirrored_record)(key))
     }
 
     fn count_record_bytes(&self, filter: MirrorFilter) -> u64 {
@@ -295,6 +296,19 @@ impl Storage {
             .collect();
         for changes in changes.chunks(MAX_FRAME_RECORDS) {
             self.change_records(changes.to_vec())?;
+        }
+        // No run is readable without it, and no peer sends it to a removed node.
+        let genesis = self
+            .get_record(super::GENESIS_KEY)
+            .filter(|_| self.tail.is_none());
+        if let Some(Ok(genesis)) = genesis.map(|bytes| {
+            kumo_log::codec::decode_within(
+                "genesis record",
+                bytes,
+                kumo_log::codec::MemoryLimit::Unlimited,
+            )
+        }) {
+            self.install_genesis(genesis)?;
         }
         for runs in (scan.runs).chunk_by(|first, second| first.frame_offset == second.frame_offset)
         {

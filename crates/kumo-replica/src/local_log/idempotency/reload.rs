@@ -67,6 +67,8 @@ struct Scan {
     request_at: Option<Duration>,
     /// How often that page has been requested from a confirmer.
     attempt_count: u64,
+    /// The first gap in this node's history when it last failed to read a page.
+    history_gap: Option<std::ops::Range<u64>>,
 }
 
 /// A page that a job has read, unless that failed.
@@ -157,8 +159,16 @@ impl KeyReload {
         })
     }
 
-    /// Does nothing during a scan, or if the disk has a record of every request in the view.
+    /// Does nothing if the disk has a record of every request in the view. A scan that waits for a confirmer reads
+    /// this node's history again once that has been repaired.
     fn start_scan(&mut self, context: &mut Context) {
+        if let Some(scan) = self.scan.as_mut().filter(|scan| scan.request_at.is_some())
+            && scan.history_gap != context.storage.history().find_missing_range(0)
+        {
+            scan.request_at = None;
+            let request = scan.request;
+            return self.start_page_job(context, context.env.key(), request, None);
+        }
         let Some(view) = self
             .view
             .read_published(ViewKind::Latest)
@@ -187,6 +197,7 @@ impl KeyReload {
             request,
             request_at: None,
             attempt_count: 0,
+            history_gap: None,
         });
         context.env.start_job(move || {
             let page = scan_tail(&view, member).ok();
@@ -240,7 +251,8 @@ impl KeyReload {
             }
             (None, Some(page), _) => self.store_page((output.request, page), context, records),
             (None, None, Some(scan)) if output.request.end_index < u64::MAX => {
-                scan.request_at = Some(context.env.now())
+                scan.request_at = Some(context.env.now());
+                scan.history_gap = context.storage.history().find_missing_range(0);
             }
             (None, None, _) => self.abandon_scan(),
         }
