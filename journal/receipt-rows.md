@@ -39,3 +39,16 @@ These are downloads from `compression rows` at full size, which is deterministic
 
 Without the digest, a UUID's early receipt is
 refused by a collision about once in a million at the fleet's full load, instead of 128 times less often. `precheck=false` saves it.
+
+## On real processes
+
+The full merge over `bgan` showed no gain. Each run was verified, and they ran in this order:
+
+| Build | Merge, s | All bytes down, MB | Flagged rows | Load average |
+| --- | --- | --- | --- | --- |
+| After | 157.0 | 4.73 | 11,273 | 118 to 127 |
+| Before | 156.4 | 4.74 | 2,984 | 74 to 95 |
+| After | 161.4 | 4.83 | 13,639 | 129 to 159 |
+
+At a scale of 0.1 on `field`, the download fell from 0.85 to 0.74 MB. We did not find where the 0.3 MB go at full size. The
+[additional flags](late-records.md#the-counting-device) cost some, and a slower setup gives counts more distinct times.

@@ -366,11 +366,9 @@ impl Executor<'_> {
             self.count_receipt(receipt_slot, 0);
             self.count_receipt(shipment_slot, digests);
         }
+        // A rejected join cannot find these rows, so no join may increment `reports`.
         for key in lines.iter().flat_map(TransitLine::stock_keys) {
-            self.update_stock(key, &mut |this, row| {
-                row.reports.current += 1;
-                row.add_causes(RecountCauses::STRAY_RECEIPT, this.context.id);
-            });
+            self.flag_stock(key, RecountCauses::STRAY_RECEIPT);
         }
     }
 }

@@ -88,6 +88,11 @@ fn the_postings_of_a_removed_writers_repeated_dispatch_add_up_to_the_balances() 
 }
 
 #[test]
+fn a_rejected_join_hides_no_concurrent_movement_from_a_count() {
+    check_seeds([40_070_432].into_iter());
+}
+
+#[test]
 #[ignore = "runs the seeds in KUMO_SEEDS, such as 1000..51000"]
 fn no_row_is_wrong_and_unflagged_in_the_given_seeds() {
     let text =

@@ -39,7 +39,7 @@ fn entries_and_rows_of_every_table_are_unchanged() {
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [97712200498386369, 13657105288668894391]);
+    assert_eq!(hashes, [8089239575391699264, 9603112610421712295]);
 }
 
 #[test]
