@@ -62,3 +62,8 @@ Five trucks of three devices upload 1.2 million operations, having missed a mill
 
 The goals are 41 s and 2.5 s. In the second run, starved relays still asked for packs 11 times. A hub had two or three subscribers, so one of
 those could set the rate of admission. While the stream was coded, it ran at 190 to 240 kB/s, near the link's rate. An idle machine has not been measured.
+
+## Rich data
+
+At full size on `field`, the download took 10.25 MB: 9.47 of rows, 0.41 of checkpoints, and 0.37 of the rest. Earlier runs took 10.64 and 11.15 MB for the same rows.
+The chains had fast-forwarded 44.5 s after the link's start, and the devices merged 47.8 to 52.8 s after the heal. **The goal of 38 s is missed:** the rows alone take 40 s.
