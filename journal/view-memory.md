@@ -40,7 +40,7 @@ over 32,768 new entries since the view was idle.
 | With records | 1.78 to 2.01 | 41 to 71 | 7.3 |
 | Without | 1.81 to 1.90 | 7 to 27 | 0 |
 
-**Wrong guess:** that records make such merges faster. The first late write after one executes the tail once more.
+**Wrong guess:** that records make such merges faster. The tail is [executed once more](tablet-costs.md#the-first-late-write-after-a-crews-merge) afterwards.
 The relay still kept its records, because its backlogs arrive in timestamp order and left a fifth of the tail in place. Records are therefore
 dropped when half of the tail is executed again, instead of seven eighths.
 

@@ -13,7 +13,8 @@ took 12 ms at p99. They therefore count CPU time, bytes and syncs.
 | Other nodes' writes to the shared disk | The 30 truck devices flush 1.1 GB of view rows. | Likely, but not shown |
 | The benchmark's own process | One of its threads ran for 157 ms without sleeping, mostly to free memory. | Possible |
 
-A merge on a tmpfs, on an idle machine, would separate the last two.
+On an idle machine, with 2 million missed operations, a write took 2.6 ms at p50 and 12.8 at p99 on the disk, and 2.0 and 9.1 ms on a tmpfs, in one run each. Reads
+took 4.3 ms at p99 in both. The disk thus explains less than a third of that p99, and the rest is not attributed.
 
 With 50 ms added to each `fdatasync` of the devices' sync threads, the latency counts the syncs that a write waits for. These are single,
 simultaneous runs with 6 camp devices.
