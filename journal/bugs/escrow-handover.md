@@ -19,6 +19,10 @@ Another admin's `item.set` did the same through the item's default owner, and on
 - A merge rejects the transfer of an owner that was removed meanwhile, and an admin's node may have chosen another successor.
   The precheck therefore waits until the transfer is confirmed. Until then nobody spends the unreserved part without an override.
 - The rules cannot see another member's roles, so they accept any admin's transfer. The JSON parser refuses it from clients.
+- A model tester then found two more causes. An offline admin took a reinstated owner for a reader, and transferred its site. Its node now
+  waits until the `site.set` is confirmed. An admin could also release an offline holder's share, which the precheck now refuses.
+- Open: an admin's node replaces a demoted default owner, and is cut off before it uploads that. If the owner is reinstated meanwhile and then
+  stays offline, both spend once that transfer is confirmed.
 - A removed owner that is offline still spends, as in [K16](k16.md). Its entries become conflicts.
 
 Tests: `successor_spends_only_after_the_confirmed_transfer_of_the_offline_owner`, `catalogue_changes_keep_the_protection_and_the_owner`,

@@ -18,6 +18,8 @@ use crate::{SECONDS_PER_DAY, tag};
 
 /// A site to which no member is limited has no shares if more writers than this could use it.
 const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
+/// The `note` of a planned release. It tells the precheck, which has no membership, that the holder's rights were checked.
+pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
 /// The next call plans the operations beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
@@ -193,7 +195,9 @@ impl Planner<'_> {
                     && let [name] = decode_key(key)?
                     && name == format_share_name(holder, stock)
                 {
-                    operations.push(encode_operation(tag::STOCK_RELEASE, &name));
+                    let mut bytes = encode_operation(tag::STOCK_RELEASE, &name);
+                    write_bytes(&mut bytes, tag::NOTE, RELEASE_NOTE);
+                    operations.push(bytes);
                 }
                 Ok(())
             },

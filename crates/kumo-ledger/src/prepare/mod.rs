@@ -4,6 +4,7 @@
 
 mod catalogue;
 mod decision;
+mod escrow;
 mod outflow;
 mod shipment;
 
@@ -115,7 +116,13 @@ impl Preparer<'_> {
             }
             Action::Reserve { stock, .. } => self.check_confirmed_owner(*stock)?,
             Action::ChangeTask(name, _) => self.observe_task(name, observed),
-            Action::ReleaseReservation(name) => self.observe_reservation(name, observed),
+            Action::ReleaseReservation(name) => {
+                if operation.note != Some(crate::escrow::RELEASE_NOTE) {
+                    self.check_share_release(name);
+                }
+                self.observe_reservation(name, observed);
+            }
+            Action::TransferEscrow { site, from, to } => self.check_transfer(site, from, to)?,
             _ => {}
         }
         operation.encode(type_value, &mut self.output);

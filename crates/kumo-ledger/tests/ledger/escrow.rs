@@ -134,3 +134,19 @@ fn client_cannot_write_a_transfer() {
     let message = kumo_ledger::parse_operation(json).unwrap_err().to_string();
     assert!(message.contains("`site.set`"), "{message}");
 }
+
+#[test]
+fn admin_transfers_only_to_a_confirmed_successor() {
+    let mut view = protect_rice(1);
+    view.set_escrow_owner("bo");
+    view.write(
+        "admin",
+        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
+    );
+    let json =
+        br#"{"type": "escrow.transfer", "site": "north", "previous_owner": "bo", "owner": "ana"}"#;
+    let bytes = kumo_ledger::parse_recorded_operation(json).unwrap();
+    assert!(view.sign_bytes("admin", bytes.clone()).refusal.is_some());
+    view.confirm_entries();
+    assert_eq!(view.sign_bytes("admin", bytes).refusal, None);
+}

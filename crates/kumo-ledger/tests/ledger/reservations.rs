@@ -109,10 +109,12 @@ fn protected_stock_has_one_spender_for_each_unit() {
         draws.map(|draw| view.is_guaranteed(&draw)),
         [true, true, false]
     );
-    view.write_offline(
-        "ana",
-        json!({"type": "stock.release", "reservation": share}),
-    );
+    let release = json!({"type": "stock.release", "reservation": share});
+    for writer in ["ana", "admin"] {
+        view.assert_refused(writer, release.clone(), "not_owner");
+        assert_eq!(view.clone().force(writer, release.clone()).1, APPLIED);
+    }
+    view.write_offline("bo", release);
     view.write(
         "bo",
         build_stock("issue", json!({"quantity": 3, "override_escrow": true})),
