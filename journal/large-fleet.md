@@ -18,7 +18,7 @@ used up its limit.
 
 ## What grew faster than the data
 
-All runs used the `fast` profile on a machine with a load of 70 to 230, once each, so only shares of CPU samples are given.
+These runs used the `fast` profile on a machine with a load of 70 to 230, once each, so only shares of CPU samples are given.
 
 | Cost | Evidence | Change |
 | --- | --- | --- |
@@ -42,7 +42,8 @@ loss. [The figures](../docs/performance/network.md#1500-camps-on-satellite-links
 
 - Confirmation paused for only 1.3 to 1.5 s after that failure. But the failed hub has 7% of the camps, which took 10 to 11 s for their next write,
   and 12 to 17 s to catch up. By reading, such a camp misses the start of its new hub's coded stream, and gets packs that take over half of its downlink.
-  Its receipts wait behind all of them. That was not traced.
+  Its receipts wait behind all of them. That was not traced. With every camp on QUIC, 5 hubs and 250 camps, those times were 7 and 8 s, in one
+  run at a load of 100. Detection, a handshake and one confirmation alone exceed 2.5 s, so the goal needs a second open uplink.
 - A hub used 0.5 cores in the run with three hubs: network threads 0.18, the core thread 0.12 and the codec 0.08. Sending packets is the largest item.
 - A camp downloaded 2.9 MB, so a hub with 100 camps sent 85 Mbit/s. The emulator does not limit that. A hub with a link of 100 Mbit/s has
   little left for the camps of a failed one.
