@@ -54,7 +54,8 @@ halve the wall time, but save no CPU time, and were not built. **At 3.9 µs per 
 second beside their other work.** That needs the postings from the view's own execution.
 
 After a merge, the leader planned twice: 3.3 s for the rows that had been quiet for 5 s, and 10.3 s for the others, on a loaded machine. Each
-plan decompresses most of the index. The first now takes all rows of the merge. That was not timed again.
+plan decompresses most of the index. The first now takes all rows of the merge. In one run each, planning fell from 16.3 to 7.2 s, and the time
+until every node was idle from 24 to 12 s. But the load fell too, from about 200 to 100, so only the saved pass is certain.
 
 ## What failed
 
