@@ -32,6 +32,9 @@ generator. The guess that the codec had 0.3 bytes to give was wrong.
 With the first three, the upload took 6.39 bytes per operation against 6.52, and its messages 6.13 against 6.21. That run had missed a million operations and
 the earlier one 9.36 million. It merged in 27.08 s although its link came up late, at 1.08 s. The camps' p99 was 2.2 s, against 2.0.
 
+With all four and eight camp devices, two such runs took 27.19 and 27.41 s, 6.40 and 6.45 bytes per operation, and had a p99 of 1.8 and 2.5 s.
+**No run has met the goal,** and none had an idle machine. In both, 0.7 s passed between the last confirmation and the camps, of which 0.3 s are the link's delay.
+
 ## What failed
 
 Fewer signatures first gained nothing. Entries stayed staged for over a second, so the other hubs asked the truck's devices who held their dependencies: 68 answers, or 12 kB.
