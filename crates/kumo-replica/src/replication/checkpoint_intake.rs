@@ -266,6 +266,10 @@ impl CheckpointIntake {
         } else {
             result
         };
+        if let Err(IntakeError::Gap { index, .. }) = result {
+            stream.dropped_index =
+                Some(stream.dropped_index.map_or(index, |other| other.min(index)));
+        }
         if result.is_err() {
             stream.uncertified = UncertifiedChain::default();
         }
@@ -291,6 +295,17 @@ impl CheckpointIntake {
         self.streams.retain(|source, stream| {
             let Some(link) = *source else { return true };
             let is_source = subscriptions.is_source(link);
+            // The source has skipped a gap that was filled another way, and counts the later checkpoints as sent.
+            stream
+                .dropped_index
+                .take_if(|_| !stream.is_interrupted || stream.restart_at.is_some());
+            if stream
+                .dropped_index
+                .take_if(|index| *index <= checkpoint_count)
+                .is_some()
+            {
+                stream.restart_at = Some(now);
+            }
             if stream
                 .restart_at
                 .take_if(|restart_at| *restart_at <= now)
@@ -321,6 +336,8 @@ struct Stream {
     is_interrupted: bool,
     /// Set once a partial pack could not be completed.
     needs_whole_packs: bool,
+    /// The least checkpoint index that was dropped behind a gap since the last restart.
+    dropped_index: Option<u64>,
     restart_at: Option<Duration>,
 }
 

@@ -337,7 +337,12 @@ impl HistoryRepair {
         items: Vec<CheckpointItem>,
     ) {
         self.served_links.remove(&link);
-        peers.send(link, &Message::History(items));
+        if peers
+            .get(link)
+            .is_some_and(|peer| peer.access == Access::Member)
+        {
+            peers.send(link, &Message::History(items));
+        }
     }
 
     pub fn handle_history(

@@ -215,3 +215,75 @@ fn a_refetched_checkpoint_that_only_starts_a_term_needs_no_certificate() {
     crate::replication::history_repair::verify_past_certificate(&chain, &item, &node.context.env)
         .unwrap();
 }
+
+#[test]
+fn a_subscription_restarts_once_the_chain_reaches_a_checkpoint_that_it_has_dropped() {
+    use kumo_sync::replication::Status;
+
+    let mut hub = Fixture::new(HUB);
+    confirmation::confirm_entry(&mut hub);
+    let record = hub.context.storage.history().read_record(0).unwrap();
+    let first = CheckpointItem {
+        checkpoint: record.checkpoint,
+        pack: record.pack,
+        is_partial: false,
+        certificate: record.certificate,
+    };
+    let mut second = first.clone();
+    second.checkpoint.index = 1;
+
+    let (mut node, mut replicator, link) = (Fixture::new(DEVICE), Replicator::default(), LinkId(1));
+    let (peers, key) = (&mut node.context.peers, hub.context.env.key());
+    peers.insert(
+        Duration::ZERO,
+        link,
+        key,
+        LinkKind::Upstream,
+        Access::Member,
+    );
+    peers.handle_status(
+        link,
+        Status {
+            checkpoint_count: 2,
+            ..Status::default()
+        },
+    );
+    let poll_subscription = |node: &mut Fixture, replicator: &mut Replicator| {
+        let Context {
+            storage,
+            peers,
+            env,
+        } = &mut node.context;
+        replicator.select_checkpoint_sources(peers, env, storage.checkpoint_count());
+        node.take_messages()
+            .into_iter()
+            .find_map(|message| match message {
+                Message::Subscribe { first_index, .. } => Some(first_index),
+                _ => None,
+            })
+    };
+    for _ in 0..2 {
+        assert_eq!(poll_subscription(&mut node, &mut replicator), Some(0));
+        exchange_messages(
+            &mut node,
+            &mut replicator,
+            link,
+            vec![Message::Checkpoints(vec![second.clone()])],
+        );
+        replicator.commit_early_checkpoints(&mut node.context, None, |_| None);
+    }
+    assert_eq!(poll_subscription(&mut node, &mut replicator), None);
+    replicator
+        .import_checkpoints(&mut node.context, vec![first])
+        .unwrap();
+    assert_eq!(poll_subscription(&mut node, &mut replicator), Some(1));
+}
+
+#[test]
+fn history_that_was_read_for_a_member_is_not_sent_after_its_removal() {
+    let mut node = Fixture::new(HUB);
+    let link = node.add_peer(DEVICE, Access::Removed);
+    let mut repair = crate::replication::history_repair::HistoryRepair::default();
+    repair.send_history_reply(&mut node.context.peers, link, Vec::new());
+    assert!(!(node.take_messages().iter()).any(|message| matches!(message, Message::History(_))));
+}
