@@ -14,4 +14,16 @@ now owns one `Context`, and lends it. That cost the `Phase` type, which proved t
   variants hold a `ComponentOutput`, which the router downcasts.
 
 `interface.rs` still names request and status types of all layers, and every layer uses it. The import test does not check it.
-`replica/requests.rs` still has the policy of `trust-disk` and of imports.
+
+**Size.** Counting the lines of `src` without test files, fixtures and inline test modules, release 0.2.0 had 25,950, and this one grew to 29,502. It
+now has 25,404. Almost all of that difference is moved code. The rule was that a file which needs no `Context` goes to the crate that owns its data:
+
+| Crate | What it took |
+| --- | --- |
+| `kumo-sync` | Admission, quotas, coded, merged and row streams, early and uncertified checkpoints, fleet reports, RPC messages, log lookups |
+| `kumo-view` | The scan of request tags, the pages of legacy rows |
+| `kumo-store` | The chosen checkpoint, the search for a branch's hash |
+| `kumo-confirm` | Backlog pacing, the quorum report |
+
+`kumo-sync` therefore depends on `kumo-store`. A trait for the row streams' chunks would have avoided that, with one implementation. Deletions gave less
+than the fixes added: the callers' lists of later confirmers, a second loop that asked confirmers in turn, and the stored state of an abandoned promotion.

@@ -90,7 +90,8 @@ process start of 1,200 devices, and measures one device's storage, without its v
 - A hub keeps every log, the retired ones [in files](log-archives.md).
 - A device keeps its own logs, about 1,500 a year, for its receipts.
 - Two devices of which one has missed a whole generation exchange its old logs only with a hub's answer.
-- If no hub has the history of a log any more, nobody can decide its late entries. They stay on their device. A merge of its bundle could repeat confirmed ones, and was not tested.
+- If no hub has the history of a log any more, nobody can decide its late entries. They stay on their device. A merge of its bundle could repeat confirmed ones, and was not tested. With
+  that history, `a_merge_of_two_chains_with_retired_logs_confirms_each_entry_once`.
 - The starts of periods still take one varint each, about 250 bytes a year. A view evaluates old checkpoints with the newest chain state, so dropping
   old starts would make an outcome depend on when it is computed. Terms were already limited to 4,096.
 

@@ -56,3 +56,7 @@ decided operations, except under version 2 and the preview's version 1. There, 1
 Those outcomes are released, so a fix must stream a transaction's writes to disk. That was examined, but not built. Spilling the slot table's values
 alone bounds nothing: a layer, a window's records and a segment each lend their values as slices, so all would need a form on disk, with a
 third store. The two million keys would stay in memory even then, because a transaction's slots must remain valid.
+
+A limit cannot replace that work. Two histories that differ only in one such entry's last value have different confirmed rows, so every value must be computed
+and stored. The exposure is closed, though: the raise is a leader's first checkpoint, so no further such entry can be confirmed, and each hub has already
+executed the existing ones. A device that joins or returns skips them with a snapshot.
