@@ -205,7 +205,7 @@ impl SignedRequest {
 pub struct SignedResponse {
     /// That member.
     pub signer: PublicKey,
-    /// The encoded [`RpcRequest::Response`](super::RpcRequest::Response).
+    /// The encoded response, whose type depends on the request.
     pub body: Bytes,
     signature: Signature,
     /// They lead from the sender's verified epoch to the signer's.

@@ -144,15 +144,13 @@ fn a_workbook_gives_stock_and_expiry_dates_by_code_barcode_or_name() {
     tablet.assert_command_fails(IMPORT_STOCK, WORKBOOK, "pass --site");
     tablet.assert_command_fails(&arguments[..5], WORKBOOK, "select one with --sheet");
     tablet.assert_command_fails(&arguments, &WORKBOOK[..999], "no intact .xlsx workbook");
-    let warnings = String::from_utf8(tablet.run_command(&arguments, WORKBOOK).stderr).unwrap();
-    assert!(
-        warnings.contains("1 expiry dates are not saved"),
-        "{warnings}"
-    );
+    let output = tablet.run_text(&arguments, WORKBOOK);
+    assert!(output.contains("and 1 expiry dates"), "{output}");
     tablet.wait_for_same_view(&hub);
+    let output = hub.run_text(&arguments, WORKBOOK);
     assert!(
-        hub.run_text(&arguments, WORKBOOK)
-            .contains("0 rows of stock and 1 expiry dates")
+        output.contains("already imported these rows, so nothing was saved"),
+        "{output}"
     );
     assert_eq!(
         hub.get_quantities(""),

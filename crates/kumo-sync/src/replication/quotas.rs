@@ -58,7 +58,7 @@ pub struct Quotas {
 }
 
 /// The new logs in `runs` that continue the held entries, directly or through each other, as far as
-/// [`MAX_LINKED_LOGS_PER_WRITER`] allows.
+/// `MAX_LINKED_LOGS_PER_WRITER` allows.
 ///
 /// A batch lists logs by id. In that order, a quota would fill with logs that wait for refused ones.
 pub fn find_linked_logs(graph: &Graph, runs: &[Run]) -> BTreeSet<LogId> {
