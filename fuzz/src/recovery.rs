@@ -132,9 +132,8 @@ pub(crate) fn generate_choice_records() -> Vec<Vec<u8>> {
         )));
         // Each zero byte is an absent optional field.
         let mut records = (0..3).map(|length| [&record[..], &vec![0; length]].concat());
-        let is_valid = |record: &Vec<u8>| {
-            compare_choice_record(record, &CHOSEN_CHAIN.state) == Some(false)
-        };
+        let is_valid =
+            |record: &Vec<u8>| compare_choice_record(record, &CHOSEN_CHAIN.state) == Some(false);
         records.find(is_valid).unwrap()
     };
     CHOSEN_CHAIN.checkpoints.iter().map(encode_record).collect()
