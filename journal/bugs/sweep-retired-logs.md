@@ -1,6 +1,7 @@
 # Seeds from 31,000,000 on, after retired logs
 
-A model analysed each failure of a sweep in all modes. [A lookup at a new hub](../retired-logs.md) and [the reload of keys](wal-loses-keys.md) have their own entries.
+A sweep in all modes ran 47,790 seeds on six builds, of which 194 failed. A model analysed a sample of the 178 refusals as `retry_undecidable`, and all
+others but one. [A lookup at a new hub](../retired-logs.md) and [the reload of keys](wal-loses-keys.md) have their own entries.
 
 ## Bugs
 
@@ -32,3 +33,5 @@ In seed 2000031200125, of an earlier build, a cloned device lost both copies of 
 run did not converge. The hubs' status asked for a further waiver, which the simulated operator gives only after convergence. Whether that resolves it was not tested.
 
 In seed 31290379, a hub that had lost its promotion with its data waited for a lookup, and reached no other hub. Its devices blamed their uplink.
+
+Seed 2000031100026 broke `CausalOrder` at cd184cf7. It passed on the next build, and was not analysed.
