@@ -23,6 +23,35 @@ The hub sends no view rows. A download ends at the device's own confirmed length
 - The first version preferred local history to the index. On an unpruned device with 1.1 million entries, a report then took 3.2 s.
 - A card's cursor is a line count, which differs between a hub and a device. It now includes the day of the carried balances.
 
+## Wrong answers with carried balances
+
+A model tester compared offline answers with a hub's after 150 days of random operations. At the same confirmed length, a report had
+`opening` 166 and `adjusted` -402 against the hub's 183 and -419, and a count's line had the change -15 against -52.
+A variance belongs to the first count from its movement's time on, and the reduction had discarded both inputs of that rule.
+The first test missed it, because its only reversal of a reduced entry was on an item without a reduced count.
+
+Both cases start with a receipt of 30 on day -200, a count of 120 on day -150 and a count of 100 on day -40.
+
+| Next entry | Cause | Fix |
+| --- | --- | --- |
+| An issue dated day -170 | The card lacked the reduced count, and amended the recent one. | Count times follow each carried balance, whose line gets the variance. |
+| A reversal of the receipt | The replay used the carried balance's time for the target, which is after the reduced count. It stored that result. | It uses that time only where every earlier one gives the same result. Otherwise it fails with `pruned`, and the device downloads the postings. |
+
+A carried balance also has the header of the last reduced posting, so a search for that entry found the wrong time. The search now skips it.
+
+Options that were not built:
+
+- The target's timestamp in each decision needs no download, and would also cover tentative decisions. It changes the operation format.
+- The timestamp of every reduced entry, or the counts of every empty lot, grow with history.
+- An immediate download needs a replay at each poll, once a second. So the 410 can last for 8,192 entries; a connected device asks a hub.
+
+Still open, from reading the code, and not reproduced:
+
+- A tentative decision whose target the device has pruned gets its own time until it is confirmed, unless the row's history has the conflict.
+- A hub drops a row's history after 16 million idle positions or more, and a device after 67 million. In between, their reports can put a
+  variance at different times.
+- A download removes later counts from a hub's row history, but cannot restore those that the limit of 16 has evicted.
+
 ## Not built
 
 Each device downloads its own copy. A relay could supply it, but nothing certifies postings, so a stolen tablet could then falsify cards.

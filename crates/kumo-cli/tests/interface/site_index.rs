@@ -185,3 +185,120 @@ fn a_device_keeps_90_days_of_its_site_after_joining_and_after_a_fast_forward() {
     let path = format_report_path(40);
     assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
 }
+
+/// Returns the type, change and balances of each line of the card of `item` from `first_position` on.
+fn list_changes(node: &TestNode, item: &str, first_position: u64) -> Vec<Value> {
+    (read_card(node, item).iter())
+        .filter(|line| line["position"].as_u64() >= Some(first_position))
+        .map(|line| json!(["type", "change", "lot_balance", "balance"].map(|name| &line[name])))
+        .collect()
+}
+
+/// Returns a hub, a device that has joined it, and the receipts of the entries that the device has only as carried
+/// balances. Those include a count of `rice` and of `salt`. `rice` and `soap` have a recent count.
+/// `nets` has one more counted, empty lot than the device keeps.
+fn start_nodes_with_carried_counts() -> (TestNode, TestNode, Vec<Value>) {
+    let hub = TestNode::start_with_rules(5);
+    shift_clock(&hub, -200);
+    let mut receipts =
+        hub.write_confirmed(&["rice", "salt", "soap"].map(|item| build_receive("a", item, 30)));
+    hub.write_confirmed(&Vec::from_iter((0..33).map(|lot| {
+        add_fields(
+            build_receive("a", "nets", 1),
+            json!({"lot": lot.to_string()}),
+        )
+    })));
+    shift_clock(&hub, -160);
+    let build_nets_count =
+        |lot: u32| add_fields(build_count("a", "nets", 0), json!({"lot": lot.to_string()}));
+    hub.write_confirmed(&[build_nets_count(0)]);
+    shift_clock(&hub, -150);
+    hub.write_confirmed(&Vec::from_iter((1..33).map(build_nets_count)));
+    receipts
+        .extend(hub.write_confirmed(&[build_count("a", "rice", 120), build_count("a", "salt", 0)]));
+    shift_clock(&hub, -40);
+    hub.write_confirmed(&[
+        build_count("a", "rice", 100),
+        build_count("a", "soap", 100),
+        build_receive("a", "salt", 50),
+    ]);
+    shift_clock(&hub, 0);
+    hub.write_until_snapshot();
+
+    let token = hub.run_text(&["invite", "--name", "tablet", "--site", "a"], b"");
+    let mut tablet = TestNode::create();
+    tablet.set_up(&["join", token.trim()]);
+    tablet.start(&[]);
+    tablet.wait_for_same_view(&hub);
+    (hub, tablet, receipts)
+}
+
+#[test]
+fn a_late_movement_amends_the_carried_balance_that_includes_its_count() {
+    let (hub, mut tablet, receipts) = start_nodes_with_carried_counts();
+    let first_position = receipts[4]["position"].as_u64().unwrap() + 1;
+    let items = ["rice", "salt", "soap"];
+    let time = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * 170);
+    let fields = json!({"occurred_at": format!("{time:.0}")});
+    hub.write_confirmed(&items.map(|item| add_fields(build_issue("a", item, 10), fields.clone())));
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    for item in items {
+        assert_eq!(
+            list_changes(&tablet, item, first_position),
+            list_changes(&hub, item, first_position),
+            "{item}"
+        );
+    }
+    assert_eq!(read_card(&tablet, "nets").len(), 32);
+
+    tablet.reconnect(&hub);
+    let receipt = add_fields(
+        build_receive("a", "nets", 1),
+        json!({"lot": "0", "before_count": ["a"]}),
+    );
+    hub.write_confirmed(&[add_fields(receipt, fields)]);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    tablet.get("/v1/stock-card?site=a&item=nets").assert_error(
+        410,
+        "pruned",
+        "a count of lot \"0\"",
+    );
+}
+
+#[test]
+fn a_device_downloads_a_reversal_whose_count_it_cannot_determine() {
+    let (hub, mut tablet, receipts) = start_nodes_with_carried_counts();
+    let path = format_report_path(60);
+    let reverse_entry = |index: usize| {
+        hub.write_confirmed(&[json!({"type": "entry.reverse", "id": receipts[index]["id"]})])
+    };
+    // Every count of soap follows the carried balance, so the target's exact time does not matter.
+    reverse_entry(2);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
+
+    tablet.reconnect(&hub);
+    let position = reverse_entry(0)[0]["position"].as_u64().unwrap();
+    tablet.wait_for_same_view(&hub);
+    assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
+    tablet.disconnect();
+    tablet
+        .get(&path)
+        .assert_error(410, "pruned", "cards of site \"a\" is incomplete");
+
+    tablet.reconnect(&hub);
+    hub.write_confirmed(&vec![build_receive("b", "salt", 1); 8192]);
+    wait_until("the site index has the reversal", || {
+        list_runs(&tablet).iter().any(|(end, _)| *end > position)
+    });
+    tablet.disconnect();
+    assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
+    let first_position = receipts[4]["position"].as_u64().unwrap() + 1;
+    assert_eq!(
+        list_changes(&tablet, "rice", first_position),
+        list_changes(&hub, "rice", first_position)
+    );
+}

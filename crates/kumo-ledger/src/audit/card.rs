@@ -11,15 +11,14 @@ use super::card_page::{CardLine, CardPage, format_status};
 use super::service::{Query, decode_answer, encode_message, select_postings};
 use crate::names::clean_name;
 use crate::postings::{
-    CARRIED_BALANCE_TAG, Header, ItemReader, Posting, PostingFlags, PostingIndex, SiteIndex,
-    SourceReader, encode_key_range,
+    CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, Header, ItemReader, MAX_RECENT_COUNTS,
+    OMITTED_COUNTS_TAG, Posting, PostingFlags, PostingIndex, SiteIndex, SourceReader,
+    encode_key_range,
 };
 use crate::query::{Page, scan_prefix};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{has_earlier_rules, tag};
 
-/// A late movement is attributed to one of this many counts of its lot.
-const MAX_RECENT_COUNTS: usize = 16;
 /// The higher bits of a line's index have the day of the card's carried balances, so that no cursor fits another card.
 const LINE_INDEX_BITS: u32 = 36;
 const DAY_MS: u64 = 86_400_000;
@@ -45,6 +44,8 @@ pub(super) struct PartialCard {
     pub has_carried_balances: bool,
     /// By lot, the time in Unix seconds and the line index of each recent count.
     counts: BTreeMap<String, Vec<(i64, u64)>>,
+    /// Up to this time in Unix seconds, `counts` may be incomplete.
+    omitted_count_time: Option<i64>,
     row_histories: Option<String>,
     /// By lot, the line that last took a balance below 0.
     shortfall_lines: BTreeMap<String, CardLine>,
@@ -259,13 +260,16 @@ impl PartialCard {
                     CardLine::default()
                 }
             };
-            if !posting.flags.contains(PostingFlags::NO_EFFECT) {
+            if posting.type_tag == OMITTED_COUNTS_TAG {
+                let time = header.timestamp.saturating_add(posting.time_offset);
+                self.omitted_count_time = self.omitted_count_time.max(Some(time));
+            } else if !posting.flags.contains(PostingFlags::NO_EFFECT) {
                 self.add_posting(
                     header,
                     posting,
                     header.position < confirmed_length,
                     &mut build_line,
-                );
+                )?;
             }
             failure.map_or(Ok(()), Err)
         })
@@ -277,29 +281,32 @@ impl PartialCard {
         posting: &Posting<'_>,
         is_confirmed: bool,
         build_line: &mut dyn FnMut() -> CardLine,
-    ) {
+    ) -> Result<(), ViewError> {
         let (lot, time) = (
             String::from_utf8_lossy(posting.lot),
             header.timestamp + posting.time_offset,
         );
-        if posting.type_tag != tag::STOCK_RECONCILE {
-            let line_index = self
-                .page
+        if ![tag::STOCK_RECONCILE, CARRIED_COUNT_TAG].contains(&posting.type_tag) {
+            self.page
                 .push_line(&lot, posting.nominal_delta, &mut *build_line);
-            if posting.type_tag == tag::STOCK_COUNT
-                && !posting.flags.contains(PostingFlags::EARLIER_RULES)
-            {
-                let counts = self.counts.entry(lot.to_string()).or_default();
-                counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS - 1));
-                counts.push((time, line_index));
-            }
+        }
+        // The line of a carried count is that of its carried balance.
+        if posting.is_amendable_count() {
+            let counts = self.counts.entry(lot.to_string()).or_default();
+            counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS - 1));
+            counts.push((time, self.page.get_last_index()));
         }
         if posting.variance() != 0 {
-            match self
+            let count = self
                 .counts
                 .get(&*lot)
-                .and_then(|counts| posting.find_count(time, counts, |&(time, _)| time))
+                .and_then(|counts| posting.find_count(time, counts, |&(time, _)| time));
+            if self.omitted_count_time.is_some()
+                && count.map(|&(count_time, _)| count_time.min(time)) <= self.omitted_count_time
             {
+                return Err(ViewError::Pruned(format!("a count of lot {lot:?}")));
+            }
+            match count {
                 Some(&(_, line_index)) => {
                     self.page
                         .amend_line(&lot, line_index, posting.variance(), is_confirmed)
@@ -323,5 +330,6 @@ impl PartialCard {
         } else if !self.shortfall_lines.contains_key(&*lot) {
             self.shortfall_lines.insert(lot.into_owned(), build_line());
         }
+        Ok(())
     }
 }

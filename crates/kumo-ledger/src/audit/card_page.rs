@@ -110,6 +110,11 @@ impl CardPage {
         self.line_count > self.indexes.end
     }
 
+    /// Returns the index of the card's last line.
+    pub fn get_last_index(&self) -> u64 {
+        self.line_count.saturating_sub(1)
+    }
+
     pub fn balances(&self) -> &BTreeMap<String, i64> {
         &self.balances
     }

@@ -202,15 +202,16 @@ impl Replay<'_> {
             })?;
         }
         if let Some(DecisionDetails { target_id, .. }) = posting.decision {
-            let conflict = self.rows.update_history(key, position, |history| {
-                history
+            let (conflict, count_times) = self.rows.update_history(key, position, |history| {
+                let conflict = history
                     .conflicts
                     .extract_if(.., |(id, _)| *id == target_id)
-                    .next()
+                    .next();
+                (conflict, history.count_times.clone())
             })?;
             if has_effect && !posting.flags.contains(PostingFlags::HAS_DATE) {
                 let target_timestamp = conflict.map_or_else(
-                    || self.find_timestamp(target_id, key),
+                    || self.find_timestamp(target_id, key, posting, &count_times),
                     |(_, time)| Ok(Some(time)),
                 )?;
                 posting.time_offset = target_timestamp.map_or(0, |time| time - timestamp);

@@ -23,11 +23,14 @@ use kumo_view::{OrderedHistory, Rows, ViewError};
 pub(crate) use self::batch::visit_stock_keys;
 pub use self::directory::extend_index;
 pub(crate) use self::extraction::read_batch_annotations;
+pub(crate) use self::posting::MAX_RECENT_COUNTS;
 pub use self::posting::Totals;
 pub(crate) use self::posting::{Header, Posting, PostingFlags, Source};
 pub(crate) use self::reader::{ItemReader, SourceReader};
 use self::run::{Run, RunWriter, convert_io_error};
-pub(crate) use self::site::{CARRIED_BALANCE_TAG, ExtractQuery, SiteIndex};
+pub(crate) use self::site::{
+    CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, ExtractQuery, OMITTED_COUNTS_TAG, SiteIndex,
+};
 use crate::rows::Table;
 
 /// The lengths of runs, in entries. All users of one directory must have the same.

@@ -8,7 +8,11 @@ use kumo_log::{DecodeError, EntryId, LogId, PublicKey};
 use kumo_view::OutcomeCode;
 use serde::{Deserialize, Serialize};
 
+use super::CARRIED_COUNT_TAG;
 use crate::tag;
+
+/// A late movement is attributed to one of this many counts of its lot.
+pub(crate) const MAX_RECENT_COUNTS: usize = 16;
 
 /// The fields that are stored as differences from the previous posting of an item.
 #[derive(Clone, Copy, Debug, Default)]
@@ -137,6 +141,12 @@ impl<'a> Posting<'a> {
         later_counts
             .min_by_key(|count| get_time(count))
             .or_else(|| counts.iter().max_by_key(|count| get_time(count)))
+    }
+
+    /// Whether it is a count to which a later posting may add a [variance](Self::variance).
+    pub(crate) fn is_amendable_count(&self) -> bool {
+        [tag::STOCK_COUNT, CARRIED_COUNT_TAG].contains(&self.type_tag)
+            && !(self.flags).intersects(PostingFlags::NO_EFFECT | PostingFlags::EARLIER_RULES)
     }
 
     /// What it adds to the variance of an earlier count.

@@ -45,27 +45,6 @@ impl PostingIndex<'_> {
         }
     }
 
-    /// Returns the timestamp of the entry `id` in Unix seconds, if it has a posting of `item_key`. Any other entry is
-    /// part of the carried balances, if there are some.
-    pub(super) fn find_timestamp(
-        &self,
-        id: kumo_log::EntryId,
-        item_key: &[u8],
-    ) -> Result<Option<i64>, ViewError> {
-        let (mut sources, mut timestamp) = (self.create_source_reader(), None);
-        self.create_item_reader()
-            .visit_postings_backwards(item_key, &mut |header, _| {
-                if header.entry_index == id.index && sources.read_source(header)?.log == id.log {
-                    timestamp = Some(header.timestamp);
-                }
-                Ok(timestamp.is_none())
-            })?;
-        match timestamp {
-            None => Ok(super::site::read_carried_time(self)?.map(|time_ms| time_ms / 1000 - 1)),
-            timestamp => Ok(timestamp),
-        }
-    }
-
     /// Returns the sources from position `start` on, with their positions.
     pub(crate) fn list_sources(&self, start: u64) -> Result<Vec<(u64, Source)>, ViewError> {
         let keys = Section::Sources.encode_key(&start.to_be_bytes())

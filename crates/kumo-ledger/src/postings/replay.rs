@@ -247,7 +247,13 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the timestamp of the earlier entry `id` in Unix seconds, from history or from a posting of `stock_key`.
-    pub fn find_timestamp(&self, id: EntryId, stock_key: &[u8]) -> Result<Option<i64>, ViewError> {
+    pub fn find_timestamp(
+        &self,
+        id: EntryId,
+        stock_key: &[u8],
+        decision: &Posting<'_>,
+        count_times: &[i64],
+    ) -> Result<Option<i64>, ViewError> {
         let timestamps_ms = self.timestamps_ms.get_or_init(|| {
             self.batch
                 .entries
@@ -261,7 +267,10 @@ impl<'a> Replay<'a> {
         };
         match timestamp_ms {
             Some(timestamp_ms) => Ok(Some(timestamp_ms.div_euclid(1000))),
-            None => self.index.find_timestamp(id, get_item_key(stock_key)),
+            None => {
+                self.index
+                    .find_target_timestamp(id, get_item_key(stock_key), decision, count_times)
+            }
         }
     }
 

@@ -13,11 +13,19 @@ use crate::postings::posting::iter_chunk;
 use crate::postings::reader::visit_newest_rows;
 use crate::postings::replay_rows::{ROW_HISTORY_TABLE, RowHistory};
 use crate::postings::run::{Run, RunWriter, convert_io_error, visit_merged_records};
-use crate::postings::{Header, Posting, PostingFlags, RunLengths, Section, Totals};
+use crate::postings::{
+    Header, MAX_RECENT_COUNTS, Posting, PostingFlags, RunLengths, Section, Totals,
+};
 use crate::tag;
 
 /// The `type_tag` of a carried balance. No operation has it.
 pub(crate) const CARRIED_BALANCE_TAG: u8 = u8::MAX;
+/// The `type_tag` of a **carried count**: the time of a count that the preceding carried balance includes.
+pub(crate) const CARRIED_COUNT_TAG: u8 = u8::MAX - 1;
+/// The `type_tag` of a posting with the time of the last count of an item's omitted lots.
+pub(crate) const OMITTED_COUNTS_TAG: u8 = u8::MAX - 2;
+/// The most lots of an item that remain with a carried balance of 0, for their carried counts.
+const MAX_EMPTY_LOT_COUNT: usize = 32;
 /// The key of the [`Coverage`]. It is a row, so that merges keep it.
 const COVERAGE_KEY: [u8; 2] = [Section::Rows as u8, 0];
 
@@ -89,10 +97,20 @@ struct ItemState {
     key: Vec<u8>,
     /// The position of the last posting. A page does not end within one position.
     last_position: Option<u64>,
-    /// The last reduced posting's header, and the balances by lot.
-    carried: Option<(Header, BTreeMap<Vec<u8>, i64>)>,
+    /// The last reduced posting's header, and the reduced postings by lot.
+    carried: Option<(Header, BTreeMap<Vec<u8>, CarriedLot>)>,
+    /// The time of the last count of an omitted lot, in Unix seconds.
+    omitted_count_time: Option<i64>,
     /// After a recent posting, no posting is reduced.
     has_recent_posting: bool,
+}
+
+/// What remains of the reduced postings of one lot.
+#[derive(Default)]
+struct CarriedLot {
+    balance: i64,
+    /// In Unix seconds. A later posting may add a variance to one of these counts.
+    count_times: Vec<i64>,
 }
 
 /// A posting that is this long after the coverage's start has a wrong time, and must not keep its successors.
@@ -183,29 +201,60 @@ impl<'a> Extract<'a> {
                 last_time_ms < self.coverage.start_ms.saturating_add(MAX_RECENT_MS);
             return true;
         }
-        let (last_header, balances) = self.item.carried.get_or_insert_default();
-        let balance = balances.entry(posting.lot.to_vec()).or_default();
+        let (last_header, lots) = self.item.carried.get_or_insert_default();
+        let CarriedLot {
+            balance,
+            count_times,
+        } = lots.entry(posting.lot.to_vec()).or_default();
         *balance = iter_parts().fold(*balance, |sum, (_, part)| {
             sum.saturating_add(part.net_change())
         });
+        let time = header.timestamp.saturating_add(posting.time_offset);
+        if posting.type_tag == OMITTED_COUNTS_TAG {
+            self.item.omitted_count_time = self.item.omitted_count_time.max(Some(time));
+        } else if posting.is_amendable_count() {
+            count_times.drain(..count_times.len().saturating_sub(MAX_RECENT_COUNTS - 1));
+            count_times.push(time);
+        }
         (*last_header, self.item.last_position) = (*header, Some(header.position));
         self.coverage.has_carried_balances = true;
         false
     }
 
     fn write_carried_balances(&mut self) -> Result<(), ViewError> {
-        let (mut header, balances) = self.item.carried.take().unwrap_or_default();
+        let (mut header, mut lots) = self.item.carried.take().unwrap_or_default();
         header.timestamp = self.coverage.start_ms.div_euclid(1000) - 1;
-        for (lot, &nominal_delta) in balances.iter().filter(|(_, balance)| **balance != 0) {
+        let mut empty_lots = Vec::from_iter(
+            (lots.iter().filter(|(_, carried)| carried.balance == 0))
+                .map(|(lot, carried)| (carried.count_times.iter().copied().max(), lot.clone())),
+        );
+        empty_lots.sort_unstable();
+        for (index, (count_time, lot)) in empty_lots.into_iter().rev().enumerate() {
+            if index >= MAX_EMPTY_LOT_COUNT || count_time.is_none() {
+                self.item.omitted_count_time = self.item.omitted_count_time.max(count_time);
+                lots.remove(&lot);
+            }
+        }
+        let omitted_count_time = self.item.omitted_count_time.take();
+        let mut write_carried_posting = |type_tag, lot: &[u8], nominal_delta, time: i64| {
             let posting = Posting {
                 nominal_delta,
                 lot,
-                type_tag: CARRIED_BALANCE_TAG,
+                type_tag,
+                time_offset: time.saturating_sub(header.timestamp),
                 ..Posting::default()
             };
-            self.write_posting(header, &codec::encode(&posting))?;
+            self.write_posting(header, &codec::encode(&posting))
+        };
+        for (lot, carried) in &lots {
+            write_carried_posting(CARRIED_BALANCE_TAG, lot, carried.balance, header.timestamp)?;
+            for &time in &carried.count_times {
+                write_carried_posting(CARRIED_COUNT_TAG, lot, 0, time)?;
+            }
         }
-        Ok(())
+        omitted_count_time.map_or(Ok(()), |time| {
+            write_carried_posting(OMITTED_COUNTS_TAG, b"", 0, time)
+        })
     }
 
     fn write_posting(&mut self, header: Header, body: &[u8]) -> Result<(), ViewError> {

@@ -4,6 +4,7 @@
 
 mod download;
 mod extract;
+mod target_time;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +15,7 @@ use kumo_view::{LocalIndexStep, OrderedHistory, Rows, SearchContext, ViewError};
 
 use self::download::Download;
 pub(crate) use self::download::ExtractQuery;
-pub(crate) use self::extract::CARRIED_BALANCE_TAG;
+pub(crate) use self::extract::{CARRIED_BALANCE_TAG, CARRIED_COUNT_TAG, OMITTED_COUNTS_TAG};
 use self::extract::{Coverage, write_compacted_run};
 use super::directory::{
     DIRECTORY_NAME, extend_selected_index, iter_paths, list_runs, open_runs, store_run,
@@ -287,7 +288,7 @@ impl<'a> SiteIndex<'a> {
 }
 
 /// Returns the time before which `index` has only carried balances, if it has any.
-pub(super) fn read_carried_time(index: &PostingIndex<'_>) -> Result<Option<i64>, ViewError> {
+fn read_carried_time(index: &PostingIndex<'_>) -> Result<Option<i64>, ViewError> {
     let coverage = Coverage::read_from(index.runs.first())?;
     Ok(coverage
         .filter(|coverage| coverage.has_carried_balances)
