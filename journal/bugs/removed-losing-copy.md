@@ -12,3 +12,6 @@ view, although no checkpoint will have it.
 earlier. The hash at the confirmed end alone would miss a shorter losing branch. The device discards a branch that differs, and its view rejects it.
 
 **Test.** `a_copy_that_was_removed_while_offline_marks_its_losing_writes`, with a shorter, an equal and a longer winning branch.
+
+**The receipt.** `read_receipt` recognized an own log only through the chain. If the fork began at a log's first entry, the removed copy therefore
+answered `writer_revoked` instead of `log_forked`. The interface test reached that order in 4 of 200 runs; a second test now forces it.

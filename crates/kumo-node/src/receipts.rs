@@ -71,6 +71,10 @@ pub fn read_receipt(
     match reader.chain().logs().get(&id.log) {
         Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
         _ if reader.find_reported_outcome(id).is_some() => read_own_receipt(reader, id),
+        // A removed node gets no checkpoint that names the log.
+        None if reader.find_displacement(id) == Some(Displacement::Discarded) => {
+            read_own_receipt(reader, id)
+        }
         _ => {
             let receipt = reader.get_receipt(id)?;
             if receipt.is_none()

@@ -18,6 +18,16 @@ long getrandom(void *buffer, size_t length, unsigned flags) {
 
 #[test]
 fn a_write_on_the_losing_branch_has_no_receipt_and_its_retry_gets_no_client_error() {
+    check_losing_write(|_| {});
+}
+
+#[test]
+fn a_write_on_the_losing_branch_has_no_receipt_if_no_local_checkpoint_names_its_log() {
+    check_losing_write(|hub| drop(hub.run_json(&["member", "remove", "tablet"])));
+}
+
+/// Calls `prepare_hub` once the winning branch is confirmed, before the losing copy reconnects.
+fn check_losing_write(prepare_hub: impl FnOnce(&TestNode)) {
     let mut hub = TestNode::start_founder();
     let mut losing = hub.start_member("tablet", &["writer"]);
     assert!(losing.terminate() && hub.terminate());
@@ -52,6 +62,7 @@ fn a_write_on_the_losing_branch_has_no_receipt_and_its_retry_gets_no_client_erro
         hub.get(&path).body["status"] == "confirmed"
     });
     winning.kill();
+    prepare_hub(&hub);
     losing.start(&["--peer", &hub.listen_address]);
     wait_until("the losing copy reports the fork", || {
         losing.get(&path).status == 409
