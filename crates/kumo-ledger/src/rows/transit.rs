@@ -190,7 +190,7 @@ pub struct ReceiptRow {
     /// Their number.
     pub receipts: Counter,
     /// A set of 7-bit checksums: those of the goods that each one expected and received, unless it is reversed,
-    /// or else [`Self::COMPLETE`]. Only the writer's node reads this and `is_rejected`.
+    /// or else `Self::COMPLETE`. Only the writer's node reads this and `is_rejected`.
     pub digests: u128,
     /// Whether the last one was rejected.
     pub is_rejected: bool,
