@@ -7,7 +7,7 @@ use std::fs;
 use std::time::Duration;
 
 use kumo_log::{Hash, Head, PublicKey, Run, codec};
-use kumo_replica::find_confirmed_hash;
+use kumo_replica::{count_late_copies, find_confirmed_hash};
 use kumo_transport::{read_stored_address, request_enrolment};
 use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
@@ -249,10 +249,31 @@ impl DataDirectory {
         if !storage.take_recovered_branches().is_empty() {
             return refuse("it has entries of a forked log");
         }
+        if count_late_copies(&storage) > 0 {
+            return refuse("it has copies of waived operations");
+        }
         let runs = storage.load_unconfirmed_runs(PublicKey::default(), usize::MAX)?;
         match storage.chain() {
             Some(chain) => Ok(Inventory::new(chain, &runs)),
             None => refuse("it has no genesis record"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_with_a_copy_of_a_waived_operation_has_no_inventory() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::new(path.path());
+        let mut storage = directory.open_storage().unwrap();
+        // The key of a late copy's record starts with `C`.
+        storage.put_record(b"C0", vec![0]).unwrap();
+        storage.sync_now().unwrap();
+        drop(storage);
+        let error = directory.read_inventory().err().unwrap().to_string();
+        assert!(error.contains("copies of waived operations"), "{error}");
     }
 }

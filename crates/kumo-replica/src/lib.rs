@@ -26,6 +26,7 @@ mod snapshots;
 mod tests;
 
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
+pub use context::late_copies::count_late_copies;
 pub use context::{
     jobs::{Job, JobResult},
     records::copy_idempotency_records,

@@ -7,13 +7,18 @@ use kumo_log::{
     batch::{Batch, read_directory},
     codec,
 };
-use kumo_store::{RecordChange, StoreError};
+use kumo_store::{RecordChange, Storage, StoreError};
 use rand::RngExt;
 
 use super::{environment::Environment, records::RecordKind, storage::ChainStorage};
 
 /// The id and the bytes of a waived entry.
 type LateCopy = (EntryId, Bytes);
+
+/// Counts the waived operations that `storage` has yet to save as conflicts. No other node may have them.
+pub fn count_late_copies(storage: &Storage) -> usize {
+    (storage.iter_records(&RecordKind::LateCopy.build_key(&[]))).count()
+}
 
 impl ChainStorage {
     /// Records each unconfirmed operation that one of `waivers` gives up. Call it before the chain can discard it.
@@ -131,9 +136,7 @@ impl ChainStorage {
 
     /// The status problem of a node that cannot save its copies.
     pub fn describe_late_copies(&self, env: &Environment) -> Option<String> {
-        let count = self
-            .iter_records(&RecordKind::LateCopy.build_key(&[]))
-            .count();
+        let count = count_late_copies(self);
         (count > 0 && !self.get_roles(&env.key()).contains(Role::Writer)).then(|| {
             format!("this node has copies of {count} waived operations; give it the writer role, so that it saves them as conflicts")
         })

@@ -6,7 +6,7 @@ pub(crate) mod environment;
 pub(crate) mod event;
 pub(crate) mod group_commit;
 pub(crate) mod jobs;
-mod late_copies;
+pub mod late_copies;
 pub(crate) mod records;
 pub(crate) mod storage;
 
