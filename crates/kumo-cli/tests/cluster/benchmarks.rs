@@ -43,7 +43,10 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
 
 #[test]
 fn light_camps_receive_the_merge_and_have_their_writes_confirmed() {
-    let report = Sandbox::new().run_json(&format!("{SMALL_MERGE} --backlog 500 --light-camps 30"));
+    // `write_count` covers only the merge, which the round trip extends over many writes.
+    let report = Sandbox::new().run_json(&format!(
+        "{SMALL_MERGE} --backlog 500 --light-camps 30 --light-write-rate 50 --truck-link rtt_ms=300"
+    ));
     assert_eq!(report["verified"], true);
     assert_eq!(report["light_camps"]["camp_count"], 30);
     assert!(
