@@ -344,3 +344,31 @@ fn only_a_wiped_node_refuses_a_write_that_equals_one_of_an_earlier_release() {
         "applied"
     );
 }
+
+/// The fingerprints of a write's first operation and of its others expire separately.
+#[test]
+fn a_retry_counts_once_if_the_view_remembers_only_a_part_of_it() {
+    const REQUEST_COUNT: u64 = 100;
+    let (hub, mut device) = start_pair("5", &[]);
+    let send_lines = |node: &TestNode, index: u64| {
+        let request = (node.build_request(Method::POST, "/v1/operations"))
+            .header("idempotency-key", format!("lines-{index}"))
+            .header("content-type", "application/x-ndjson");
+        let line = format!("{}\n", build_receive("north", "rice", 1));
+        send_request(request.body(line.repeat(3))).expect_ok();
+    };
+    (0..REQUEST_COUNT).for_each(|index| send_lines(&device, index));
+    for index in 0..250 {
+        let operation = json!({"type": "kv.put", "key": "key", "value": index});
+        post_with_key(&device, &format!("key-{index}"), &operation).expect_ok();
+    }
+    device.wait_for_same_view(&hub);
+    wipe_node(&mut device, &hub);
+    for index in (0..REQUEST_COUNT).rev() {
+        send_lines(&device, index);
+    }
+    assert_eq!(
+        device.get_quantities(""),
+        json!({"north/rice/": 3 * REQUEST_COUNT})
+    );
+}

@@ -143,14 +143,24 @@ impl RequestEncoder {
                 .check_untagged_entries(storage, guard, write)
                 .map(|()| None);
         };
-        let outcome = guard.evaluate_request(&operation, request)?.outcome;
-        guard.discard_evaluations();
         let (entry_count, length) = (
             write.operations.len() as u64,
             guard.get_log_length(&first.log),
         );
-        match outcome.reason() {
-            Some(Reason::DUPLICATE) => Ok(None),
+        // The view forgets the blocks of one write separately, so it must recognize each surviving operation.
+        let mut is_recognized = true;
+        let surviving_indexes = 0..length.saturating_sub(first.index).max(1);
+        for (index, operation) in surviving_indexes.zip(write.operations) {
+            let (operation, request) = self.encode_request(guard, operation, index)?;
+            let outcome = guard.evaluate_request(&operation, request)?.outcome;
+            guard.discard_evaluations();
+            if outcome.reason() != Some(Reason::DUPLICATE) {
+                is_recognized = false;
+                break;
+            }
+        }
+        match is_recognized {
+            true => Ok(None),
             _ if first.index + entry_count <= length => Ok(Some(Reply::Written {
                 first,
                 entry_count,
