@@ -51,3 +51,14 @@ Bytes per operation that keys add, for 30 logs of 2,000 operations, from `reques
 | A client's, with the application's hash | 4.003 | 4.001 |
 | A client's, without it | 6.004 | 6.001 |
 | A client's, for a write of 2,000 lines | 0.008 | 0.008 |
+
+## A write that the view remembers in part
+
+A model's recorded check (`kumo check --seconds 240 --backlog 20000 --seed 7301 --period-entries 20000`) found nine lines of one
+request applied twice, with no flag. A write's first operation and its others have fingerprints in different rows, which expire
+separately. A wiped node evaluated only the first, saw `duplicate`, and saved the whole write again. It now does that only if the view
+recognizes every surviving operation, and otherwise returns the reloaded first attempt.
+
+**Open, found by a model from reading.** If a nearly full disk refuses to rewrite the mirror after a reload, a later write mirrors the
+request count without the reloaded keys. Damage to the WAL file with those keys then starts no second reload, and the retry of a key
+older than the newest 256 applies twice. Reloading after any WAL damage would fix it.
