@@ -52,3 +52,22 @@ them with its two tablets apart. It simulated no days, and used no physical scan
 - A device cannot amend or reverse an entry that it has pruned, although its card shows that entry.
 - Opening stock is reported as `adjusted`.
 - The same model made the fixes, so they have had no independent trial.
+
+## The second trial
+
+Another model repeated the jobs from the manual alone, on 00be4178, with one hub, four devices and a partition. A waybill of 25 lines took three
+actions. It did not try the demo, a camera, old cards or a million rows. These finds are **open**, and each was seen once.
+
+The depot has 1,000 each of A01 to A25, and both devices are limited to their sites. Offline, the depot sends 40 of each, but 400 of A05. The
+camp receives 40 of A05 and 38 of A02.
+
+| Steps | Result |
+| --- | --- |
+| The depot downloads a stocktake sheet, issues 5 of A12, and uploads a count of 950. A hub amends A05's dispatch to 40. | A12 changes from 945 to 950. Its row was flagged already. |
+| The depot amends that dispatch itself. | It is refused, because it may not change the camp's stock. |
+| The camp amends A02 to 39. | All 25 rows need a recount. |
+| A20 is used up, and a hub amends A05. | It is refused for A20, until the clerk overrides that. |
+| A site has an expired, a held and a usable lot. | Days of cover count all three. |
+| An invitation names an unknown site. | It is accepted. |
+
+The first four probably share a cause: an amendment reverses the whole entry, and should reverse only its changed lines.
