@@ -201,11 +201,14 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
         json!({"type": "handoff.offer", "handoff": "h", "from": "a", "to": "b", "item": "rice", "quantity": 10}),
     ]);
     let mut stolen = hub.start_member("stolen", &["writer"]);
+    // A device that writes before its first sample adds a `clock.verify`.
+    crate::reconciliation::wait_for_clock_sample(&stolen);
     stolen.write_confirmed(&[build_issue("a", "rice", 1), build_issue("a", "rice", 2)]);
     hub.write_confirmed(&[build_receive("a", "salt", 7)]);
     stolen.kill();
     stolen.start(&["--site", "stolen", "--peer", &hub.listen_address]);
     stolen.wait_for_same_view(&hub);
+    crate::reconciliation::wait_for_clock_sample(&stolen);
     stolen.write_confirmed(&[build_issue("a", "rice", 3)]);
     hub.run_text(&["member", "remove", "stolen"], b"");
     let scanned_card = read_all_pages(&hub, CARD);
