@@ -5,11 +5,14 @@ use kumo_log::DecodeError;
 use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::stock::{decode_integers, encode_integers};
 use super::{Counter, StockKey, Table};
 use crate::shipment_code::ShipmentCode;
+
+/// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
+const MAX_SERIAL_DIGITS: usize = 6;
 
 /// The balance of one transit account. A negative one is an **early receipt**.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -201,13 +204,13 @@ impl ReceiptRow {
     pub(crate) const COMPLETE: u128 = 1 << 1;
 
     /// Returns the key for the shipment `name` and its destination `to`. The codes of one process have consecutive
-    /// keys, which take a few bits each in a snapshot.
+    /// keys, and so have names that differ only in a final serial number. Such keys take a few bits each in a snapshot.
     #[inline]
     pub fn encode_key(name: &[u8], to: &[u8]) -> SmallVec<[u8; 8]> {
         let mut key = smallvec![Table::Receipts as u8];
         match ShipmentCode::parse(name) {
             Some(code) => key.extend_from_slice(&code.to_key_number().to_be_bytes()[1..]),
-            None => key.extend_from_slice(&xxh3_64_with_seed(name, xxh3_64(to)).to_be_bytes()[..5]),
+            None => key.extend_from_slice(&hash_serial_name(name, to).to_be_bytes()[3..]),
         }
         key
     }
@@ -255,6 +258,16 @@ impl ReceiptRow {
     pub fn count_since(&self, first_period: i64) -> u64 {
         self.receipts.sum_since(self.period, first_period)
     }
+}
+
+/// Returns the number in the last digits of `name`, plus a hash of `to`, the other bytes and the digit count.
+#[inline]
+fn hash_serial_name(name: &[u8], to: &[u8]) -> u64 {
+    let digits = name.iter().rev().take(MAX_SERIAL_DIGITS);
+    let digit_count = digits.take_while(|byte| byte.is_ascii_digit()).count();
+    let (stem, digits) = name.split_at(name.len() - digit_count);
+    let serial = (digits.iter()).fold(0, |serial, digit| 10 * serial + u64::from(digit - b'0'));
+    xxh3_64_with_seed(stem, xxh3_64_with_seed(to, digit_count as u64)).wrapping_add(serial)
 }
 
 /// A handoff name and route that was accepted or cancelled under rules version 3 or 4. Those versions store only a hash

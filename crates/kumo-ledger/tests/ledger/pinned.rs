@@ -39,7 +39,7 @@ fn entries_and_rows_of_every_table_are_unchanged() {
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [8089239575391699264, 9603112610421712295]);
+    assert_eq!(hashes, [8089239575391699264, 5302177954823375545]);
 }
 
 #[test]
@@ -79,4 +79,23 @@ fn receipt_row_of_a_delivered_code_is_unchanged() {
         view.replay.rows()[&b"R\x00\x21\x23\x45\x67\x89\xab"[..]],
         [0, 1, 1]
     );
+}
+
+#[test]
+fn receipt_keys_of_serial_names_are_distinct_and_consecutive() {
+    let compute_number = |name: &str, to: &str| {
+        let key = kumo_ledger::rows::ReceiptRow::encode_key(name.as_bytes(), to.as_bytes());
+        (key.iter()).fold(0, |number, &byte| number << 8 | u64::from(byte))
+    };
+    for serial in 0..1_000 {
+        let number = compute_number(&format!("WB-2027-{serial:04}"), "north");
+        assert_eq!(number, compute_number("WB-2027-0000", "north") + serial);
+    }
+    let names = [
+        "", "0", "7", "07", "007", "WB-", "WB-0", "WB-7", "WB-07", "WB7",
+    ];
+    let long_names = ["1000007", "2000007", "99999999999999999999999"];
+    let numbers = (names.iter().chain(&long_names))
+        .flat_map(|name| ["north", "south"].map(|to| compute_number(name, to)));
+    assert_eq!(std::collections::BTreeSet::from_iter(numbers).len(), 26);
 }
