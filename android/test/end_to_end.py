@@ -173,6 +173,27 @@ def carry_bundles(hub: Hub, tablet: Tablet) -> None:
     assert tablet.call_launcher("export", f"{ROOT}/{tablet.name}.kumo") == ""
 
 
+def export_without_key(hubs: list[Hub], tablet: Tablet) -> None:
+    """Saves one write offline, makes the secrets unreadable, and merges the write by bundle."""
+    expected_count = hubs[0].count_rice() + 1
+    for hub in hubs:
+        hub.process.send_signal(signal.SIGSTOP)
+    tablet.kill_node()
+    tablet.process.kill()
+    tablet.start_app()
+    wait_until("the tablet restarts offline", tablet.count_rice)
+    tablet.receive_rice(1)
+    (tablet.directory / "member/secrets").write_bytes(bytes([1] * 64))
+    tablet.kill_node()
+    wait_until("the key is lost", lambda: "cannot decrypt" in tablet.call_launcher("notice"))
+    assert tablet.call_launcher("export", f"{ROOT}/keyless.kumo") == ""
+    for hub in hubs:
+        hub.process.send_signal(signal.SIGCONT)
+    assert hubs[0].count_rice() == expected_count - 1
+    hubs[0].run_command("bundle", "import", f"{ROOT}/keyless.kumo")
+    wait_until("its write is confirmed", lambda: hubs[0].count_rice("confirmed") == expected_count)
+
+
 def has_converged(nodes: list[Node]) -> bool:
     digests = [node.call_api("/v1/digest") for node in nodes]
     hashes = {(digest["order_hash"], digest["view_hash"]) for digest in digests}
@@ -245,7 +266,7 @@ def main() -> None:
         "it held the wake lock until then",
         lambda: second.call_launcher("calls").endswith("renewWakeLock releaseWakeLock"),
     )
-    second.kill_node()
+    export_without_key(hubs, second)
     for process in [first.process, second.process, *(hub.process for hub in hubs)]:
         process.kill()
         process.wait()

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use crate::identity::{IdentityFile, generate_keypair};
 use crate::marker;
 use crate::{DEFAULT_API_ADDRESS, Identity, Secrets, Settings, SetupError, generate_random_bytes};
 
@@ -158,6 +159,13 @@ impl DataDirectory {
     pub fn read_identity(&self) -> Result<Identity, SetupError> {
         let (path, text) = self.read_file(IDENTITY_FILE)?;
         Identity::parse_json(&text, self.secrets.as_ref())
+            .map_err(|cause| SetupError::invalid_file(&path, cause))
+    }
+
+    /// A new key for the database of `identity.json`, whose own secret key is not read.
+    pub(crate) fn generate_substitute_identity(&self) -> Result<Identity, SetupError> {
+        let (path, text) = self.read_file(IDENTITY_FILE)?;
+        (IdentityFile::parse_json(&text).and_then(|file| file.build_identity(generate_keypair())))
             .map_err(|cause| SetupError::invalid_file(&path, cause))
     }
 

@@ -46,7 +46,7 @@ impl std::fmt::Debug for Secrets {
 }
 
 #[derive(Serialize, Deserialize)]
-struct IdentityFile {
+pub(crate) struct IdentityFile {
     version: u64,
     database_id: DatabaseId,
     public_key: PublicKey,
@@ -54,6 +54,31 @@ struct IdentityFile {
     secret_key: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     genesis: Option<String>,
+}
+
+impl IdentityFile {
+    pub(crate) fn parse_json(text: &str) -> Result<Self, String> {
+        let file: Self = serde_json::from_str(text).map_err(|error| error.to_string())?;
+        check_format_version(file.version)?;
+        Ok(file)
+    }
+
+    pub(crate) fn build_identity(self, keypair: Keypair) -> Result<Identity, String> {
+        let parse_genesis = |text: String| {
+            let genesis: Option<Genesis> = hex::decode(text)
+                .ok()
+                .and_then(|bytes| codec::decode("genesis", &bytes).ok());
+            genesis
+                .filter(|genesis| genesis.compute_id() == self.database_id)
+                .ok_or("genesis does not match database_id")
+        };
+        let genesis = self.genesis.map(parse_genesis).transpose()?;
+        Ok(Identity {
+            keypair,
+            database: self.database_id,
+            genesis,
+        })
+    }
 }
 
 impl Identity {
@@ -137,8 +162,7 @@ impl Identity {
     }
 
     pub(crate) fn parse_json(text: &str, secrets: Option<&Secrets>) -> Result<Self, String> {
-        let file: IdentityFile = serde_json::from_str(text).map_err(|error| error.to_string())?;
-        check_format_version(file.version)?;
+        let file = IdentityFile::parse_json(text)?;
         let keypair = match (secrets, &file.secret_key) {
             (Some(secrets), _) => secrets.keypair.clone(),
             (None, Some(text)) => Keypair::from_seed(
@@ -152,20 +176,7 @@ impl Identity {
         if keypair.public_key() != file.public_key {
             return Err("secret_key does not match public_key".to_owned());
         }
-        let parse_genesis = |text: String| {
-            let genesis: Option<Genesis> = hex::decode(text)
-                .ok()
-                .and_then(|bytes| codec::decode("genesis", &bytes).ok());
-            genesis
-                .filter(|genesis| genesis.compute_id() == file.database_id)
-                .ok_or("genesis does not match database_id")
-        };
-        let genesis = file.genesis.map(parse_genesis).transpose()?;
-        Ok(Self {
-            keypair,
-            database: file.database_id,
-            genesis,
-        })
+        file.build_identity(keypair)
     }
 }
 

@@ -85,7 +85,9 @@ pub use node::{Node, NodeOptions, SavedEntries, WriteOptions};
 pub use receipts::{
     ReceiptError, check_attachment, is_confirmed, read_own_receipt, read_own_receipts, read_receipt,
 };
-pub use recovery::{FollowSummary, MergeSummary, RecoveryError, Takeover, follow_chain};
+pub use recovery::{
+    FollowSummary, MergeSummary, RecoveryError, Takeover, export_without_key, follow_chain,
+};
 pub use runtime::allocator::release_thread_memory;
 #[cfg(feature = "mimalloc")]
 pub use runtime::allocator::{Allocator, configure_allocator};

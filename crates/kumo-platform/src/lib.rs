@@ -65,6 +65,18 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     open_directory(path)?.sync_all()
 }
 
+/// Copies the file or the directory tree at `source` to `target`, without syncing it.
+pub fn copy_path(source: &Path, target: &Path) -> io::Result<()> {
+    if !source.is_dir() {
+        return std::fs::copy(source, target).map(drop);
+    }
+    std::fs::create_dir_all(target)?;
+    std::fs::read_dir(source)?.try_for_each(|entry| {
+        let name = entry?.file_name();
+        copy_path(&source.join(&name), &target.join(&name))
+    })
+}
+
 /// Takes an exclusive, advisory lock on the existing file or directory at `path`. It lasts until the
 /// returned file is closed or the process ends. Returns `None` if it is already taken.
 pub fn try_lock_path(path: &Path) -> io::Result<Option<File>> {

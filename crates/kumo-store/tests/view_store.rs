@@ -145,14 +145,6 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     files
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
-    for file in list_files(source) {
-        let copy = destination.join(file.strip_prefix(source).unwrap());
-        fs::create_dir_all(copy.parent().unwrap()).unwrap();
-        fs::copy(file, copy).unwrap();
-    }
-}
-
 #[test]
 fn memory_store_matches_model() {
     run_random_history(&mut MemoryViewStore::new(), 0);
@@ -251,7 +243,7 @@ fn crash_at_any_step_restores_the_last_committed_rows() {
             store.compact().unwrap();
         }
         let crashed = tempdir().unwrap();
-        copy_directory(directory.path(), crashed.path());
+        kumo_platform::copy_path(directory.path(), crashed.path()).unwrap();
         let mut recovered = open_store(crashed.path());
         while step % 5 == 0 && recovered.compact().unwrap() {}
         assert_eq!(read_all(&*recovered.snapshot()).unwrap(), rows);
@@ -275,7 +267,7 @@ fn create_closed_store(counts: &[usize], random: &mut ChaCha8Rng) -> (TempDir, R
 /// that file's end.
 fn copy_with_damage(directory: &Path, trial: usize, random: &mut ChaCha8Rng) -> (TempDir, usize) {
     let damaged = tempdir().unwrap();
-    copy_directory(directory, damaged.path());
+    kumo_platform::copy_path(directory, damaged.path()).unwrap();
     let files = list_files(damaged.path());
     let path = &files[trial % files.len()];
     let mut bytes = fs::read(path).unwrap();

@@ -1,5 +1,6 @@
 //! `kumo app`: secrets on standard input, and the erasure of a removed device.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
@@ -180,6 +181,40 @@ fn no_file_has_the_secrets_and_the_end_of_input_stops_the_node() {
             .wait_for_event("failed")
             .contains("does not match public_key")
     );
+}
+
+#[test]
+fn offline_writes_are_exported_without_the_key_and_the_directory_stays_usable() {
+    let hub = TestNode::start_founder();
+    let mut device = AppDevice::join(&hub, "writer");
+    for quantity in [5, 7] {
+        device.start(&[]);
+        device.node.wait_until_ready();
+        device.node.write(build_receive("camp", "water", quantity));
+    }
+    device.kill();
+    let read_files = |device: &AppDevice| {
+        let paths = list_files(&device.node.data_directory()).into_iter();
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), std::fs::read(path).unwrap())))
+    };
+    let files = read_files(&device);
+
+    let bundle_path = device.node.get_path("bundle");
+    let bundle_path = bundle_path.to_str().unwrap();
+    let arguments = ["app", "--runtime-dir", "unused", "--export", bundle_path];
+    device.node.run_text(&arguments, b"");
+    assert!(read_files(&device) == files, "the export changed a file");
+    hub.run_json(&["bundle", "import", bundle_path]);
+    wait_until("the hub confirms both writes", || {
+        hub.get_items("/v1/stock?view=confirmed")[0]["quantity"] == 12
+    });
+
+    device.start(&[&hub]);
+    device.node.wait_until_ready();
+    device
+        .node
+        .write_confirmed(&[build_receive("camp", "water", 1)]);
+    assert_eq!(device.node.get_items("/v1/stock")[0]["quantity"], 13);
 }
 
 #[test]

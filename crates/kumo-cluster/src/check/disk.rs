@@ -62,18 +62,7 @@ fn remove_tree(path: &Path) -> io::Result<()> {
 fn replace_tree(parent: &Path, source_name: &str, target_name: &str) -> io::Result<()> {
     let target = parent.join(target_name);
     remove_tree(&target)?;
-    copy_tree(&parent.join(source_name), &target)
-}
-
-fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
-    if !source.is_dir() {
-        return fs::copy(source, target).map(drop);
-    }
-    fs::create_dir(target)?;
-    fs::read_dir(source)?.try_for_each(|entry| {
-        let name = entry?.file_name();
-        copy_tree(&source.join(&name), &target.join(&name))
-    })
+    kumo_platform::copy_path(&parent.join(source_name), &target)
 }
 
 /// Lists the files under `path`, sorted.

@@ -78,7 +78,7 @@ pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
     run_until_idle(&mut worker, Duration::ZERO);
     worker.flush()?;
     run_until_idle(&mut worker, IDLE_DURATION);
-    copy_directory(directory.path(), &arguments.output_directory)?;
+    kumo_platform::copy_path(directory.path(), &arguments.output_directory)?;
 
     handle.set_target(TailSnapshot::empty(last_chain));
     run_until_idle(&mut worker, IDLE_DURATION);
@@ -106,7 +106,7 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
         &fs::read(arguments.input_directory.join(SCENARIO_FILE))?,
     )?;
     let directory = tempfile::tempdir()?;
-    copy_directory(&arguments.input_directory, directory.path())?;
+    kumo_platform::copy_path(&arguments.input_directory, directory.path())?;
     let (history, first_index) = (History::default(), chain.checkpoint_count() as usize);
     // The setup's checkpoints are never read, so any record can stand for them.
     let placeholder = (checkpoints[0].0.clone(), Vec::new());
@@ -158,17 +158,5 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
         (read_bytes? - initial_read_bytes?) / 1e6,
         (written_bytes? - initial_written_bytes?) / 1e6,
     );
-    Ok(())
-}
-
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    fs::create_dir_all(destination)?;
-    for file in fs::read_dir(source)? {
-        let file = file?;
-        match file.file_type()?.is_dir() {
-            true => copy_directory(&file.path(), &destination.join(file.file_name()))?,
-            false => drop(fs::copy(file.path(), destination.join(file.file_name()))?),
-        }
-    }
     Ok(())
 }

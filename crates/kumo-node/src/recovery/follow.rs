@@ -547,10 +547,7 @@ async fn export_lost_chain(
     chosen: &ChainState,
     path: &Path,
 ) -> Result<UnmergedCounts, RecoveryError> {
-    let file = kumo_platform::create_private_file(path).map_err(SetupError::for_file(path))?;
-    let mut file = tokio::fs::File::from_std(file);
-    own.export_bundle(first_index, &mut file).await?;
-    file.sync_all().await.map_err(SetupError::for_file(path))?;
+    own.save_bundle(first_index, path).await?;
     let file = tokio::fs::File::open(path)
         .await
         .map_err(SetupError::for_file(path))?;

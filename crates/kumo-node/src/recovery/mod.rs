@@ -2,11 +2,13 @@
 
 mod abandoned_chain;
 mod follow;
+mod keyless_export;
 mod merge;
 mod merged_prefixes;
 mod takeover;
 mod unmerged_writes;
 
+use std::path::Path;
 use std::time::Duration;
 
 use kumo_chain::Role;
@@ -18,6 +20,7 @@ use kumo_view::{ViewKind, ViewReader};
 pub use self::follow::decode_slices;
 pub(crate) use self::follow::describe_unmerged_bundle;
 pub use self::follow::{FollowSummary, follow_chain};
+pub use self::keyless_export::export_without_key;
 pub use self::merge::MergeSummary;
 pub use self::takeover::Takeover;
 pub(crate) use self::unmerged_writes::{UnmergedWrites, must_follow_merge};
@@ -78,6 +81,19 @@ pub enum RecoveryError {
 }
 
 impl Node {
+    /// Writes the bundle from `first_checkpoint` on to a private, durable file. Returns the number of records.
+    async fn save_bundle(
+        &self,
+        first_checkpoint: Option<u64>,
+        path: &Path,
+    ) -> Result<u64, RecoveryError> {
+        let file = kumo_platform::create_private_file(path).map_err(SetupError::for_file(path))?;
+        let mut file = tokio::fs::File::from_std(file);
+        let record_count = self.export_bundle(first_checkpoint, &mut file).await?;
+        file.sync_all().await.map_err(SetupError::for_file(path))?;
+        Ok(record_count)
+    }
+
     /// Approves the member `name` as an admin, on a hub. The member gets that role once a majority of hubs
     /// has approved it within an hour. Returns the number of missing approvals, or 0 once it has the role.
     pub async fn approve_admin(&self, name: &str) -> Result<usize, NodeError> {

@@ -58,7 +58,7 @@ public final class BundleActivity extends BaseActivity implements View.OnClickLi
             return;
         }
         final NodeApi api = launcher.getApi();
-        if (api == null) {
+        if (api == null && requestCode == IMPORT_REQUEST) {
             result = "Nothing was copied, because the node is not running.";
             return;
         }
@@ -67,22 +67,22 @@ public final class BundleActivity extends BaseActivity implements View.OnClickLi
         new Thread("kumo-bundle") {
             @Override public void run() {
                 result = requestCode == EXPORT_REQUEST
-                    ? exportBundle(api, firstCheckpoint, data.getData())
+                    ? exportBundle(firstCheckpoint, data.getData())
                     : importBundle(api, data.getData());
                 isTransferring = false;
             }
         }.start();
     }
 
-    private String exportBundle(NodeApi api, String firstCheckpoint, Uri document) {
+    private String exportBundle(String firstCheckpoint, Uri document) {
         try (ParcelFileDescriptor file = getContentResolver().openFileDescriptor(document, "wt")) {
-            api.exportBundle(firstCheckpoint, new FileOutputStream(file.getFileDescriptor()));
+            launcher.exportBundle(firstCheckpoint, new FileOutputStream(file.getFileDescriptor()));
             // A provider may return a pipe, which has no size and cannot be synced.
             if (file.getStatSize() >= 0) {
                 file.getFileDescriptor().sync();
             }
             return "The bundle is exported. Eject the medium before you remove it.";
-        } catch (IOException | RuntimeException error) {
+        } catch (IOException | InterruptedException | RuntimeException error) {
             return "The export failed, so delete its file: " + describeFailure(error);
         }
     }

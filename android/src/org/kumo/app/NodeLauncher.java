@@ -1,7 +1,10 @@
 package org.kumo.app;
 
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,6 +101,27 @@ final class NodeLauncher extends Thread {
         consoleToken = token;
     }
 
+    /** While the node does not run, this needs no secret, and ignores {@code firstCheckpoint}. */
+    void exportBundle(String firstCheckpoint, OutputStream output) throws IOException, InterruptedException {
+        NodeApi currentApi = api;
+        if (currentApi != null) {
+            currentApi.exportBundle(firstCheckpoint, output);
+            return;
+        }
+        File file = new File(root, "export.kumo");
+        Enrolment.deleteTree(file);
+        NodeProcess exporter = startProcess(enrolment.memberDirectory, "--export=" + file);
+        String[] failure = exporter.readEvent();
+        int exitCode = exporter.waitForExit();
+        if (exitCode != 0) {
+            throw new IOException(failure == null ? "the export ended with exit code " + exitCode : failure[1]);
+        }
+        try (InputStream input = new FileInputStream(file)) {
+            Streams.copyBytes(input, output);
+        }
+        Enrolment.deleteTree(file);
+    }
+
     @Override public void run() {
         try {
             long delayMs = MIN_RESTART_DELAY_MS;
@@ -147,10 +171,7 @@ final class NodeLauncher extends Thread {
         }
     }
 
-    /** Sends the secrets and {@code furtherInput} to a new process, and handles its events until it ends. */
-    private void runProcess(File directory, String furtherInput, String... options)
-            throws IOException, InterruptedException {
-        String secrets = enrolment.readSecrets(directory);
+    private NodeProcess startProcess(File directory, String... options) throws IOException {
         List<String> arguments = new ArrayList<>(command);
         arguments.add("--data-dir=" + new File(directory, "node"));
         arguments.add("--runtime-dir=" + new File(root, "runtime"));
@@ -158,8 +179,15 @@ final class NodeLauncher extends Thread {
         ProcessBuilder builder = new ProcessBuilder(arguments);
         builder.environment().put("XDG_STATE_HOME", new File(directory, "state").getPath());
         builder.environment().put("TMPDIR", directory.getPath());
+        return new NodeProcess(builder, log);
+    }
+
+    /** Sends the secrets and {@code furtherInput} to a new process, and handles its events until it ends. */
+    private void runProcess(File directory, String furtherInput, String... options)
+            throws IOException, InterruptedException {
+        String secrets = enrolment.readSecrets(directory);
         synchronized (this) {
-            process = new NodeProcess(builder, log);
+            process = startProcess(directory, options);
             process.sendLine(secrets + furtherInput);
             setEnabled(isEnabled);
         }

@@ -24,13 +24,13 @@ final class Harness {
         for (Scanner input = new Scanner(System.in); input.hasNextLine();) {
             try {
                 System.out.println(runCommand(launcher, input.nextLine().split("\t")).replace('\n', '\t'));
-            } catch (IOException error) {
+            } catch (IOException | InterruptedException error) {
                 System.out.println("failed " + error.getMessage().trim());
             }
         }
     }
 
-    private static String runCommand(NodeLauncher launcher, String[] words) throws IOException {
+    private static String runCommand(NodeLauncher launcher, String[] words) throws IOException, InterruptedException {
         NodeApi api = launcher.getApi();
         switch (words[0]) {
             case "join":
@@ -46,7 +46,7 @@ final class Harness {
                 return CALLS.toString();
             case "export":
                 try (OutputStream output = new FileOutputStream(words[1])) {
-                    api.exportBundle("", output);
+                    launcher.exportBundle("", output);
                     return "";
                 }
             case "import":

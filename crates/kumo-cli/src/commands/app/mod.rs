@@ -21,6 +21,9 @@ pub struct AppArguments {
     /// Read an invitation after the secrets, join with it, and exit.
     #[arg(long)]
     join: bool,
+    /// Read no secrets, write the node's bundle to this new file, and exit.
+    #[arg(long, conflicts_with = "join")]
+    export: Option<PathBuf>,
     /// Directory for the boot markers, outside the data directory.
     #[arg(long)]
     runtime_dir: PathBuf,
@@ -30,6 +33,10 @@ pub struct AppArguments {
 
 pub fn run_app(arguments: AppArguments) -> Result<()> {
     let result = run_server(arguments.serve, false, async |directory, options| {
+        if let Some(path) = &arguments.export {
+            kumo_node::export_without_key(&directory, Ledger, path).await?;
+            return Ok(());
+        }
         let secrets = read_secrets()?;
         let invitation = arguments.join.then(read_line).transpose()?;
         let channel = Channel::start()?;
