@@ -1,11 +1,6 @@
 //! A device that stayed: it applies the truck's confirmed operations to the view of the setup.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kumo_chain::{ChainState, Checkpoint};
