@@ -1,19 +1,26 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of each released program on loopback, one node at a time."""
+"""Upgrades a cluster of each released program on loopback, one node at a time.
+
+The first cluster is idle. The second is under load, with open conflicts and an offline truck.
+"""
 
 import argparse
 import hashlib
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from check_mixed_cluster import HUB_COUNT, Node, form_cluster, wait_for_convergence, wait_until
+from check_mixed_cluster import HOST, HUB_COUNT, Node, form_cluster, wait_for_convergence, wait_until
+from upgrade_workload import SUMMED_ITEMS, Workload, iterate_items, read_stock
 
-DEVICE_COUNT = 2
+# More than the 65,536 entries between two snapshots.
+SNAPSHOT_OPERATION_COUNT = 70_000
 BATCH_OPERATION_COUNT = 20
 # A node's first starts on the new program are killed after these times.
 KILL_DELAYS_SECONDS = [0.002, 0.005, 0.01, 0.02, 0.04, 0.08, 0.16]
@@ -84,7 +91,7 @@ def check_outdated_devices(hubs: list[Node], devices: list[Node], quantity: int)
     return quantity
 
 
-def check_upgrade(nodes: list[Node], program: list[str]) -> None:
+def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     hubs, devices = nodes[:HUB_COUNT], nodes[HUB_COUNT:]
     form_cluster(nodes)
     quantity = sum(node.receive_stock(BATCH_OPERATION_COUNT, "--wait") for node in nodes)
@@ -126,13 +133,118 @@ def check_upgrade(nodes: list[Node], program: list[str]) -> None:
     print("  the confirmed outcomes are unchanged under the newest rules", flush=True)
 
 
-def run_cluster(old_program: list[str], program: list[str]) -> None:
+def set_connectivity(device: Node, is_online: bool) -> None:
+    """Restarts `device` with its own settings, or with no peers and another port."""
+    path, saved_path = device.root / device.name / "kumo.toml", device.root / f"{device.name}.toml"
+    device.stop_process()
+    if is_online:
+        saved_path.replace(path)
+    else:
+        shutil.copy(path, saved_path)
+        settings = f'listen = "{HOST}:0"\napi = "{device.api}"\nsite = "{device.name}"\n'
+        path.write_text(f"{settings}discovery = false\nconfigured_peers_only = true\n")
+    device.start_process()
+
+
+def wait_for_equal_views(nodes: list[Node]) -> None:
+    def is_converged() -> bool:
+        digests = [node.fetch_json("digest") for node in nodes]
+        hashes = {(digest.get("order_hash"), digest.get("view_hash")) for digest in digests}
+        is_confirmed = all(d and d["length"] == d["confirmed_length"] for d in digests)
+        return is_confirmed and len(hashes) == 1
+
+    wait_until(f"equal confirmed views on {[node.name for node in nodes]}", is_converged)
+
+
+def write_until_snapshot(workload: Workload, hub: Node) -> None:
+    receipt = {"type": "stock.receive", "site": "warehouse", "item": "rice", "quantity": 1}
+    for _ in range(SNAPSHOT_OPERATION_COUNT // 5000):
+        assert workload.write_operations(hub, [receipt] * 5000)
+
+
+def create_conflicts(workload: Workload, hub: Node, devices: list[Node]) -> None:
+    """Lets `hub` and each of the `devices`, which go offline, issue the same last units."""
+    goods = [{"site": "clinic", "item": item, "quantity": 10} for item in SUMMED_ITEMS]
+    workload.write_operations(hub, [{"type": "stock.receive"} | line for line in goods])
+    wait_for_equal_views([hub, *devices])
+    for device in devices:
+        set_connectivity(device, is_online=False)
+    for node in [hub, *devices]:
+        assert workload.write_operations(node, [{"type": "stock.issue"} | line for line in goods])
+
+
+def check_backup(device: Node, program: list[str], expected_stock: object) -> None:
+    """Imports the old hub's bundle into the wiped `device`, which is offline."""
+    device.stop_process()
+    shutil.rmtree(device.root / device.name / "data")
+    device.program = program
+    device.start_process()
+    device.run_command("bundle", "import", "hub.bundle")
+    wait_until("the backup's stock is restored", lambda: read_stock(device) == expected_stock)
+
+
+def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
+    hubs, (camp, *truck, spare) = nodes[:HUB_COUNT], nodes[HUB_COUNT:]
+    online_nodes, workload = [*hubs, camp], Workload()
+    form_cluster(nodes)
+    write_until_snapshot(workload, hubs[0])
+    create_conflicts(workload, hubs[0], [camp, *truck])
+    set_connectivity(camp, is_online=True)
+    set_connectivity(spare, is_online=False)
+    wait_for_equal_views(online_nodes)
+    assert len(list(iterate_items(hubs[0], "conflicts?"))) == len(SUMMED_ITEMS)
+    workload.record_confirmed_entries(iterate_items(hubs[0], "history?"))
+    hubs[0].run_command("bundle", "export", "hub.bundle")
+    backup_stock = read_stock(hubs[0])
+    truck_lengths = [device.fetch_json("status")["confirmed_length"] for device in truck]
+
+    workload.start_clients([*online_nodes, *truck])
+    try:
+        for node in online_nodes:
+            time.sleep(3)
+            upgrade_node(node, program, signal.SIGKILL)
+        time.sleep(3)
+        hubs[0].run_command("rules", "upgrade")
+        write_until_snapshot(workload, hubs[1])
+        time.sleep(3)
+    finally:
+        workload.stop_clients()
+    assert [device.fetch_json("status")["confirmed_length"] for device in truck] == truck_lengths
+    print("  the hubs, a camp and the rules are upgraded under load", flush=True)
+
+    truck[1].run_command("bundle", "export", "truck.bundle")
+    hubs[2].run_command("bundle", "import", "truck.bundle")
+    for device in truck:
+        upgrade_node(device, program, signal.SIGKILL)
+        workload.check_retry(device)
+        set_connectivity(device, is_online=True)
+    wait_for_equal_views([*online_nodes, *truck])
+    workload.check_history(hubs[0])
+    print(f"  each of {len(workload.saved_operations)} saved writes is confirmed once", flush=True)
+
+    conflicts = list(iterate_items(hubs[0], "conflicts?"))
+    corrections = [{"type": "conflict.correct", "id": conflict["id"]} for conflict in conflicts]
+    assert workload.write_operations(camp, corrections)
+    check_backup(spare, program, backup_stock)
+    set_connectivity(spare, is_online=True)
+    wait_for_equal_views(nodes)
+    for hub in hubs:
+        workload.check_history(hub)
+    print(f"  {len(conflicts)} conflicts are corrected, and the old backup restores", flush=True)
+
+
+def run_cluster(
+    check: Callable[[list[Node], list[str]], None],
+    device_count: int,
+    old_program: list[str],
+    program: list[str],
+) -> None:
     with tempfile.TemporaryDirectory() as directory:
         root = Path(directory)
         (root / "runtime").mkdir(mode=0o700)
-        nodes = [Node(root, index, old_program) for index in range(HUB_COUNT + DEVICE_COUNT)]
+        nodes = [Node(root, index, old_program) for index in range(HUB_COUNT + device_count)]
         try:
-            check_upgrade(nodes, program)
+            check(nodes, program)
         except Exception:
             for path in sorted(root.glob("*.log")):
                 print(f"{path.name}:", *path.read_text().splitlines()[-15:], sep="\n")
@@ -149,7 +261,8 @@ def main() -> None:
     arguments = parser.parse_args()
     for old_program in arguments.old_programs:
         print(f"from {old_program}:", flush=True)
-        run_cluster([old_program], [arguments.program])
+        run_cluster(check_idle_upgrade, 2, [old_program], [arguments.program])
+        run_cluster(check_loaded_upgrade, 4, [old_program], [arguments.program])
 
 
 if __name__ == "__main__":
