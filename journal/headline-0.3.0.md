@@ -11,3 +11,21 @@ The smallest cluster that can has one machine of one core per camp, since a link
 8 CPU seconds in the 24 s of the upload. With 15 hubs of 2 cores and a truck of 8, that is 163 machines and 185 cores.
 
 The plan is one run of 0bed1a24, early enough to fix what it shows, and then the release candidate on a new cluster.
+
+## The early run
+
+0bed1a24 merged in 30.27 s, and verified all 10,503,727 entries. The setup took 405 s.
+
+| Stage | Seconds |
+| --- | ---: |
+| The upload's floor, at 6.66 bytes per operation | 25.0 |
+| First operation confirmed | 3.8 |
+| 98% uploaded | 26.1 |
+| Last hub; last truck device | 27.6; 28.6 |
+| Camp devices: median; last | 28.8; 30.3 |
+
+- The download had 5.58 MB, against 4.41 MB in the daily check, where eight devices do the work of 1,170 and leave fewer tasks open.
+- A camp device used 2.3 CPU seconds until idle, so eight of them needed most of their core. I had planned for 1 s.
+- The camps' write to confirmed had a p99 of 3.3 s.
+- The p99 of local writes and of reads were both 1.0 s. The 2 Mbit/s limit was on the whole machine, so the benchmark's own HTTP requests
+  probably queued behind the download. The next run limits only the traffic to the hubs.

@@ -68,7 +68,8 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
 /// Copies the file or the directory tree at `source` to `target`, without syncing it.
 pub fn copy_path(source: &Path, target: &Path) -> io::Result<()> {
     if !source.is_dir() {
-        return std::fs::copy(source, target).map(drop);
+        // `fs::copy` calls `copy_file_range`, which Android's system call filter may forbid.
+        return std::fs::write(target, std::fs::read(source)?);
     }
     std::fs::create_dir_all(target)?;
     std::fs::read_dir(source)?.try_for_each(|entry| {
