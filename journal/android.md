@@ -44,6 +44,13 @@ The console kept its token in `localStorage`, which a WebView stores in plain te
 The wrapping key is not bound to the user's authentication. Android deletes such a key when the screen lock is removed, which would strand saved
 writes. For a like reason, a missing screen lock hides the screens but does not stop the node: it must still upload, and learn of its removal.
 
+## A lost key
+
+If the Keystore loses its key, the node cannot start, and its unsent writes were unreachable. They are signed already, so an export needs no key.
+A second exporter on the bare storage would have repeated the node's recovery from damage. Instead, a node with a new key opens a copy of the data,
+and uses the ordinary export. The copy matters because the failure may be temporary: a node with another key treats the tablet's logs as
+foreign. The first version used `fs::copy`, and the end-to-end test refused its `copy_file_range`.
+
 ## Names and interfaces
 
 musl finds no `resolv.conf` on Android. A resolver library with the system's name servers would bypass private DNS and need updates at each change
