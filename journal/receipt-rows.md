@@ -38,7 +38,11 @@ These are downloads from `compression rows` at full size, which is deterministic
 ## Cost
 
 Without the digest, a UUID's early receipt is
-refused by a collision about once in a million at the fleet's full load, instead of 128 times less often. `precheck=false` saves it.
+refused by a collision about once in a million at the fleet's full load, instead of 128 times less often. 
+
+A second, equal part of a delivery that precedes its dispatch is refused too, and no node can tell it from a repeated entry.
+`precheck=false` saved either, but skipped every other check and left both sites flagged until a recount. Accepting it by default would count
+each repeated entry twice. The clerk now states `additional`, and the dispatch checks that statement: the flags end if it covers the goods.
 
 ## On real processes
 

@@ -332,6 +332,21 @@ impl Membership {
             && history.all(|(count, roles)| *count <= checkpoint_count || !roles.is_empty())
     }
 
+    /// The checkpoint count from which `key` has had `role` without interruption, in a view that holds
+    /// `checkpoint_count` checkpoints. It is `None` if `key` lacks `role` in that view.
+    pub fn find_role_start(
+        &self,
+        key: &PublicKey,
+        role: Role,
+        checkpoint_count: u64,
+    ) -> Option<u64> {
+        (self.records.get(key)?.history.iter().rev())
+            .skip_while(|(first_count, _)| *first_count > checkpoint_count)
+            .take_while(|(_, roles)| roles.contains(role))
+            .last()
+            .map(|(first_count, _)| *first_count)
+    }
+
     /// The number of changes that have named `key`, including those that kept its roles.
     pub fn count_changes(&self, key: &PublicKey) -> usize {
         self.records

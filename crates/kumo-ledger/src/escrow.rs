@@ -1,6 +1,7 @@
 //! Divides protected stock into shares. The escrow owner's node reserves them, and each holder's node returns its own.
 //!
-//! This is no part of the rules. The owner never takes back the share of a member that could still draw on it offline.
+//! This is no part of the rules. A share or an escrow is taken only from a member that has lost the writer role. The entry
+//! that does so may stay unsent for days, so a member that regains the role returns its shares and renews its escrows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -37,6 +38,7 @@ pub(crate) fn plan_shares(
         membership,
         policies: &policies,
         writer: &writer.name,
+        role_start: (membership.find_role_start(&writer.key, Role::Writer, u64::MAX)).unwrap_or(0),
         day,
     };
     let mut operations = planner.plan_transfers(writer.is_admin);
@@ -94,6 +96,8 @@ struct Policies {
     default_owner: String,
     /// The owner of each site that has an [`EscrowRow`].
     owners: BTreeMap<Vec<u8>, String>,
+    /// The [`EscrowRow::granted_at`] of each row, the default one included.
+    grants: BTreeMap<Vec<u8>, u64>,
     /// The [`SiteRow::escrow_owner`] of each site that has one.
     designated_owners: BTreeMap<Vec<u8>, String>,
     /// The [`SiteList`] of each member that has one.
@@ -111,7 +115,10 @@ impl Policies {
                 let [name] = decode_key(key)?;
                 match table {
                     Table::Escrow => {
-                        let owner = decode_record::<EscrowRow<'_>>(value)?.owner;
+                        let EscrowRow {
+                            owner, granted_at, ..
+                        } = decode_record(value)?;
+                        policies.grants.insert(name.clone().into(), granted_at);
                         let owner = String::from_utf8_lossy(owner).into();
                         match name.as_bytes() {
                             EscrowRow::DEFAULT_SITE => policies.default_owner = owner,
@@ -154,23 +161,34 @@ struct Planner<'a> {
     membership: &'a Membership,
     policies: &'a Policies,
     writer: &'a str,
+    /// The checkpoint count from which `writer` has had the writer role.
+    role_start: u64,
     day: u64,
 }
 
 impl Planner<'_> {
-    /// The owner's node passes each site to its designated owner. If `is_admin`, this node does so for an owner that
-    /// cannot write, and replaces such a default owner.
+    /// The owner's node passes each site to its designated owner, or else renews a row that precedes its writer role.
+    /// If `is_admin`, this node passes the site of an owner that cannot write, and replaces such a default owner.
     fn plan_transfers(&self, is_admin: bool) -> Vec<Vec<u8>> {
-        let has_default_owner = !self.policies.default_owner.is_empty();
+        let Some(default_grant) = self.policies.grants.get(EscrowRow::DEFAULT_SITE) else {
+            return Vec::new();
+        };
         (self.policies.designated_owners.iter())
             .map(|(site, successor)| (&site[..], &successor[..]))
-            .chain(has_default_owner.then_some((EscrowRow::DEFAULT_SITE, self.writer)))
+            .chain([(EscrowRow::DEFAULT_SITE, self.writer)])
             .filter_map(|(site, successor)| {
                 let owner = self.policies.get_owner(site);
+                let granted_at = *self.policies.grants.get(site).unwrap_or(default_grant);
                 let is_due = owner != successor
                     && (owner == self.writer || (is_admin && !self.can_write(owner)))
                     && self.can_write(successor);
-                is_due.then(|| encode_transfer(site, owner, successor))
+                let needs_renewal = owner == self.writer
+                    && granted_at < self.role_start
+                    && self.policies.grants.contains_key(site);
+                let next_owner = is_due
+                    .then_some(successor)
+                    .or(needs_renewal.then_some(owner))?;
+                Some(encode_transfer(site, [owner, next_owner], granted_at))
             })
             .take(MAX_OPERATION_COUNT)
             .collect()
@@ -182,14 +200,23 @@ impl Planner<'_> {
             self.rows,
             &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
             |key, value| {
-                let Reservation { holder, stock, .. } = Reservation::decode(value)?;
+                let Reservation {
+                    holder,
+                    stock,
+                    granted_at,
+                    ..
+                } = Reservation::decode(value)?;
                 let is_protected = self.policies.protected_items.contains(stock.item);
                 let is_owner = is_protected && self.policies.get_owner(stock.site) == self.writer;
                 let is_obsolete = match holder == self.writer.as_bytes() {
-                    true => !is_protected || is_owner || !self.is_usable(stock)?,
-                    false => {
-                        is_owner && !self.can_draw(&String::from_utf8_lossy(holder), stock.site)
+                    true => {
+                        !is_protected
+                            || is_owner
+                            || granted_at < self.role_start
+                            || !self.can_draw(self.writer, stock.site)
+                            || !self.is_usable(stock)?
                     }
+                    false => is_owner && !self.can_write(&String::from_utf8_lossy(holder)),
                 };
                 if is_obsolete
                     && let [name] = decode_key(key)?
@@ -320,7 +347,7 @@ impl Planner<'_> {
     }
 }
 
-fn encode_transfer(site: &[u8], from: &str, to: &str) -> Vec<u8> {
+fn encode_transfer(site: &[u8], [from, to]: [&str; 2], granted_at: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     write_integer(&mut bytes, tag::ESCROW_TRANSFER, 0);
     if site != EscrowRow::DEFAULT_SITE {
@@ -328,6 +355,7 @@ fn encode_transfer(site: &[u8], from: &str, to: &str) -> Vec<u8> {
     }
     write_bytes(&mut bytes, tag::MEMBER, from.as_bytes());
     write_bytes(&mut bytes, tag::MEMBER, to.as_bytes());
+    write_integer(&mut bytes, tag::COUNTER, granted_at);
     bytes
 }
 

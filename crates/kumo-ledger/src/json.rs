@@ -88,6 +88,7 @@ const SITES: Field = define_optional("sites", tag::SITE_COUNT, Kind::List(&SITE)
 const BEFORE_COUNT: Field = SITES.with_name("before_count");
 const RECOUNT: Field = define_optional("requests_recount", tag::REQUESTS_RECOUNT, Kind::Boolean);
 const FIRST_EXPIRING: Field = define_optional("first_expiring", tag::BOOLEAN, Kind::Boolean);
+const ADDITIONAL: Field = FIRST_EXPIRING.with_name("additional");
 const SHIPMENT: Field = HANDOFF.with_name("shipment");
 const RECEIPT: Field = HANDOFF.with_name("receipt");
 const WAYBILL: Field = Field::new_name("waybill", tag::WAYBILL).into_optional();
@@ -118,6 +119,7 @@ const MEMBER: Field = Field::new_name("member", tag::MEMBER);
 const ESCROW_OWNER: Field = MEMBER.with_name("escrow_owner").into_optional();
 const OPTIONAL_SITE: Field = SITE.into_optional();
 const PREVIOUS_OWNER: Field = MEMBER.with_name("previous_owner");
+const PREVIOUS_GRANT: Field = Field::new("previous_grant", tag::COUNTER, AMOUNT);
 const NEXT_OWNER: Field = MEMBER.with_name("owner");
 
 const COUNT_ID: Field = Field::from_observations(&[OBSERVED_COUNT_ID.into_optional()]);
@@ -191,12 +193,12 @@ const TYPES: &[OperationType] = &[
     define_movement!("handoff.offer", HANDOFF_OFFER:
         [HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION COMPLETED OVERRIDE] INSTANCE),
     define_movement!("handoff.accept", HANDOFF_ACCEPT:
-        [HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED] INSTANCE; OBSERVED_HANDOFF)
+        [HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED ADDITIONAL] INSTANCE; OBSERVED_HANDOFF)
         .with_check(check_waybill_content),
     define_movement!("handoff.cancel", HANDOFF_CANCEL: [HANDOFF] INSTANCE; OBSERVED_HANDOFF),
     define_movement!("shipment.dispatch", SHIPMENT_DISPATCH:
         [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL COMPLETED OVERRIDE]),
-    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES]),
+    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES ADDITIONAL]),
     define_type!("shipment.join", SHIPMENT_JOIN: SHIPMENT RECEIPT),
     define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON),
     define_type!("kv.put", KV_PUT: KEY VALUE),
@@ -212,7 +214,7 @@ const TYPES: &[OperationType] = &[
     define_type!("lot.release", LOT_RELEASE: HOLD),
     define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES),
     define_type!("site.set", SITE_SET: SITE NAME ESCROW_OWNER),
-    define_type!("escrow.transfer", ESCROW_TRANSFER: OPTIONAL_SITE PREVIOUS_OWNER NEXT_OWNER).with_check(check_automatic_type),
+    define_type!("escrow.transfer", ESCROW_TRANSFER: OPTIONAL_SITE PREVIOUS_OWNER NEXT_OWNER PREVIOUS_GRANT).with_check(check_automatic_type),
     define_type!("clock.verify", CLOCK_VERIFY:),
     // After the list, a note could not be told from that of the last operation.
     OperationType { name: "batch", tag: tag::BATCH, fields: &[NOTE, OPERATOR, OPERATIONS], check_members: None },

@@ -13,6 +13,10 @@ pub struct WriterView<'a> {
     pub confirmed: &'a dyn Rows,
     /// Whether the wall clock that stamps the entry may be wrong, because no other machine is known to agree with it.
     pub has_unconfirmed_clock: bool,
+    /// Whether the view may lack earlier writes of this node, which has detected a wipe, a restore or damage.
+    pub may_lack_own_writes: bool,
+    /// The checkpoint count from which the writer has had the writer role without interruption.
+    pub writer_role_start: u64,
     /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.
     pub read_operation: &'a dyn Fn(EntryId) -> Result<Option<OrderedOperation>, ViewError>,
 }

@@ -1,7 +1,9 @@
 //! Local writes, which extend the published view without waiting for the worker.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use kumo_chain::Role;
 use kumo_log::{EntryFields, EntryId, Head, LogHeader, Payload, Request, Slice};
 use parking_lot::MutexGuard;
 
@@ -43,6 +45,8 @@ pub struct WriteGuard<'a> {
     readers: [ViewReader; 2],
     timestamp_ms: i64,
     has_unconfirmed_clock: bool,
+    may_lack_own_writes: bool,
+    writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
     published: Arc<Published>,
     rows: RowStack,
@@ -60,6 +64,8 @@ pub struct WriteGuard<'a> {
 impl<'a> WriteGuard<'a> {
     pub(crate) fn begin(shared: &'a Arc<Shared>, header: LogHeader, index: u64) -> Option<Self> {
         let lock = shared.write_lock.lock();
+        // The suspension ends after the view with the missing writes is published, so it is read first.
+        let may_lack_own_writes = shared.are_guarantees_suspended.load(Ordering::SeqCst);
         let published = shared.get_published()?;
         let chain = published.chain();
         let log = header.log_id(chain.database());
@@ -78,6 +84,10 @@ impl<'a> WriteGuard<'a> {
                 .map(|kind| ViewReader::new(shared.clone(), published.clone(), kind)),
             timestamp_ms: 0,
             has_unconfirmed_clock: false,
+            may_lack_own_writes,
+            writer_role_start: (chain.membership())
+                .find_role_start(&header.writer, Role::Writer, chain.checkpoint_count())
+                .unwrap_or(0),
             _lock: lock,
             rows: published.build_latest_stack(),
             header,
@@ -339,6 +349,8 @@ impl<'a> WriteGuard<'a> {
         let [latest, confirmed] = &self.readers;
         let view = WriterView {
             has_unconfirmed_clock: self.has_unconfirmed_clock,
+            may_lack_own_writes: self.may_lack_own_writes,
+            writer_role_start: self.writer_role_start,
             latest,
             confirmed,
             read_operation: &|id| latest.read_operation(id),

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{TestNode, build_issue, build_receive, wait_until};
+use crate::support::{TestNode, build_issue, build_receive, copy_directory, wait_until};
 
 fn start_hub() -> TestNode {
     let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "5"]);
@@ -140,4 +140,134 @@ fn escrow_passes_to_its_successor_once_the_owner_reconnects_or_is_removed() {
     wait_for_owner(&ana, "ana");
     ana.write_confirmed(&[issue]);
     assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}
+
+/// Sets the roles of `member`, and waits until each of `observers` has that change.
+fn set_roles(
+    hub: &TestNode,
+    name: &str,
+    member: &TestNode,
+    roles: &[&str],
+    observers: &[&TestNode],
+) {
+    let body = json!({"name": name, "public_key": member.identity["public_key"], "roles": roles});
+    hub.post("/v1/members", &body).expect_ok();
+    for observer in observers {
+        observer.wait_for_same_view(hub);
+    }
+}
+
+/// Issues single units of insulin on `node` until its precheck refuses one, and returns their number.
+fn issue_until_refused(node: &TestNode) -> usize {
+    let issue = build_issue("depot", "insulin", 1);
+    (0..100)
+        .take_while(|_| node.post("/v1/operations", &issue).status == 200)
+        .count()
+}
+
+fn count_transfers(node: &TestNode) -> usize {
+    let items = node.get_items("/v1/history?limit=1000");
+    let is_transfer = |item: &&Value| item["operation"]["type"] == "escrow.transfer";
+    items.as_array().unwrap().iter().filter(is_transfer).count()
+}
+
+fn protect_insulin(node: &TestNode, quantity: u64) {
+    node.write_confirmed(&[
+        build_receive("depot", "insulin", quantity),
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
+    ]);
+}
+
+#[test]
+fn reinstated_default_owner_and_an_admin_with_an_unsent_takeover_spend_one_unit_once() {
+    let hub = start_hub();
+    let mut courier = hub.start_member("courier", &["reader"]);
+    let mut owner = hub.start_member("owner", &["writer", "admin"]);
+    let mut admin = hub.start_member("admin", &["writer", "admin"]);
+    protect_insulin(&owner, 1);
+    set_roles(&admin, "hub", &hub, &["confirmer"], &[&owner]);
+    // The admin learns of the demotion from a device without an uplink, so that its takeover stays unsent.
+    admin.disconnect();
+    set_roles(&owner, "owner", &owner, &["admin"], &[&hub, &courier]);
+    courier.disconnect();
+    assert!(admin.terminate());
+    admin.start(&["--peer", &courier.listen_address]);
+    wait_until("the takeover is saved", || count_transfers(&admin) == 1);
+    set_roles(&owner, "owner", &owner, &["writer", "admin"], &[&hub]);
+    wait_until("the owner can spend again", || {
+        let status = owner
+            .post(
+                "/v1/operations",
+                &json!({"type": "batch", "operations": [
+            build_issue("depot", "insulin", 1), build_receive("depot", "insulin", 1)]}),
+            )
+            .status;
+        status == 200
+    });
+    hub.wait_for_same_view(&owner);
+    owner.disconnect();
+    admin.reconnect(&hub);
+    assert_eq!([&owner, &admin].map(issue_until_refused), [1, 0]);
+}
+
+#[test]
+fn reinstated_holder_does_not_spend_a_share_that_the_offline_owner_has_released() {
+    let hub = start_hub();
+    let [mut owner, mut holder] =
+        ["owner", "holder"].map(|name| hub.start_member(name, &["writer"]));
+    hub.write_confirmed(&[json!({"type": "site.set", "site": "depot", "escrow_owner": "owner"})]);
+    protect_insulin(&hub, 10);
+    hub.write_confirmed(&[json!({"type": "member.set_sites", "member": "hub", "sites": ["hub"]})]);
+    let mut courier = hub.start_member("courier", &["reader"]);
+    wait_for_shares(&hub, json!({"holder": 5}));
+    owner.wait_for_same_view(&hub);
+    owner.disconnect();
+    set_roles(&hub, "holder", &holder, &["reader"], &[&holder, &courier]);
+    courier.disconnect();
+    assert!(owner.terminate());
+    owner.start(&["--peer", &courier.listen_address]);
+    wait_until("the release is saved", || {
+        owner.get("/v1/reservations").body["items"] == json!([])
+    });
+    set_roles(&hub, "holder", &holder, &["writer"], &[&holder]);
+    holder.disconnect();
+    assert_eq!([&owner, &holder].map(issue_until_refused), [10, 0]);
+}
+
+#[test]
+fn restored_or_wiped_owner_spends_only_after_it_has_caught_up() {
+    for is_wiped in [false, true] {
+        let hub = start_hub();
+        let mut owner = hub.start_member("owner", &["writer", "admin"]);
+        hub.write_confirmed(&[
+            json!({"type": "member.set_sites", "member": "hub", "sites": ["hub"]}),
+        ]);
+        protect_insulin(&owner, 10);
+        let (data_path, backup_path) = (
+            owner.data_directory().join("data"),
+            owner.get_path("backup"),
+        );
+        assert!(owner.terminate());
+        copy_directory(&data_path, &backup_path);
+        owner.start(&["--peer", &hub.listen_address]);
+        owner.wait_until_ready();
+        owner.write_confirmed(&[build_issue("depot", "insulin", 6)]);
+        owner.disconnect();
+        assert!(owner.terminate());
+        std::fs::remove_dir_all(&data_path).unwrap();
+        if !is_wiped {
+            copy_directory(&backup_path, &data_path);
+        }
+        owner.start(&[]);
+        if !is_wiped {
+            owner.wait_until_ready();
+        }
+        assert_eq!(issue_until_refused(&owner), 0);
+        owner.reconnect(&hub);
+        let issue = build_issue("depot", "insulin", 1);
+        wait_until("the owner can spend", || {
+            owner.post("/v1/operations", &issue).status == 200
+        });
+        assert_eq!(issue_until_refused(&owner), 3);
+    }
 }

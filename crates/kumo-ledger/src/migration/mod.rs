@@ -301,6 +301,7 @@ fn convert_reservation(value: &[u8]) -> Result<Vec<u8>, ViewError> {
         quantity,
         stock,
         holder,
+        granted_at: 0,
     }
     .encode())
 }

@@ -295,6 +295,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                 site: (self.read_optional_name(tag::SITE)?).unwrap_or(EscrowRow::DEFAULT_SITE),
                 from: self.read_name(tag::MEMBER)?,
                 to: self.read_name(tag::MEMBER)?,
+                granted_at: self.read_integer(tag::COUNTER, 0, MAX_QUANTITY)?,
             },
             tag::CLOCK_VERIFY => Action::VerifyClock,
             _ => Action::SetPolicy(self.read_policy(type_tag)?),
@@ -446,6 +447,8 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
         );
         Ok(MovementOptions {
             is_first_expiring: type_tag == tag::STOCK_ISSUE && self.read_boolean(tag::BOOLEAN)?,
+            is_additional: matches!(type_tag, tag::HANDOFF_ACCEPT | tag::SHIPMENT_RECEIVE)
+                && self.read_boolean(tag::BOOLEAN)?,
             is_completed: is_outflow && self.read_boolean(tag::COMPLETED)?,
             overrides_escrow: is_outflow && self.read_boolean(tag::OVERRIDE_ESCROW)?,
             occurred_at: self.read_occurred_at()?,

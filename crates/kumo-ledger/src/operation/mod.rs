@@ -120,6 +120,8 @@ pub enum Action<'a> {
         site: &'a [u8],
         from: &'a [u8],
         to: &'a [u8],
+        /// The [`granted_at`](crate::rows::EscrowRow::granted_at) of the row that it replaces.
+        granted_at: u64,
     },
     /// Has no effect. Its entry carries evidence about the writer's clock.
     VerifyClock,

@@ -124,6 +124,8 @@ impl DerefMut for Lines<'_> {
 pub struct MovementOptions<'a> {
     /// Whether the writer's node chooses the lots.
     pub is_first_expiring: bool,
+    /// Whether the client states that this receipt repeats no receipt in its node's view.
+    pub is_additional: bool,
     /// Whether the goods have left, so that the outflow is no claim.
     pub is_completed: bool,
     /// Whether it may take stock that is in another member's escrow.

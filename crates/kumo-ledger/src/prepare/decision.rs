@@ -14,7 +14,7 @@ use crate::reason::NOT_FOUND;
 use crate::rows::{DecisionRow, RecountCauses, StockKey, Table};
 use crate::{MAX_LIST_LENGTH, tag};
 
-/// Beyond this size, an entry embeds no more conflicts. It leaves room for the other fields of 1,000 decisions.
+/// Beyond this size, a correction does not embed its conflict. It leaves room for the other fields of 1,000 decisions.
 const MAX_EMBEDDING_BYTES: usize = crate::MAX_OPERATION_BYTES - (64 << 10);
 
 fn list_postings<'a>(operations: &[Operation<'a>]) -> impl Iterator<Item = Posting<'a>> {
@@ -135,8 +135,8 @@ impl Preparer<'_> {
         target_bytes: &'b [u8],
         observed: &mut Observed,
     ) {
-        // A decision without its target still finds an open conflict.
-        let has_room = decision.kind == DecisionKind::Reverse
+        // A correction without its target still finds an open conflict. A void needs its rows if that is closed.
+        let has_room = decision.kind != DecisionKind::Correct
             || self.output.len() + target_bytes.len() <= MAX_EMBEDDING_BYTES;
         decision.target = Some(Target::from_entry(target_bytes))
             .filter(|target| has_room && !target.operations.is_empty());

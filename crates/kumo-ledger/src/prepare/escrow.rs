@@ -4,26 +4,48 @@ use kumo_view::ViewError;
 
 use super::Preparer;
 use crate::reason::NOT_OWNER;
-use crate::rows::{EscrowRow, Reservation, SiteRow, Table, decode_record, format_share_name};
-use crate::rules::quote_name;
+use crate::rows::{EscrowRow, Reservation, StockKey, Table, decode_record, format_share_name};
+use crate::rules::{describe_stock, quote_name};
 
 impl Preparer<'_> {
-    /// An admin's membership may be stale. Once the `site.set` is confirmed, an owner that regains the writer role
-    /// also sees its successor.
-    pub(super) fn check_transfer(
+    /// Refuses a claim on protected `stock` that another member may spend too, or that this node may have spent.
+    /// `reservation` is the one that the claim names.
+    pub(super) fn check_spender(
         &mut self,
-        site: &[u8],
-        from: &[u8],
-        to: &[u8],
+        stock: StockKey<'_>,
+        reservation: Option<&[u8]>,
     ) -> Result<(), ViewError> {
-        if from == self.executor.writer() || site == EscrowRow::DEFAULT_SITE {
+        let Some(is_owner) = self.executor.is_escrow_owner(stock) else {
             return Ok(());
-        }
-        let value = self.view.confirmed.get(&Table::Site.encode_key(&[site]))?;
-        let row: Option<SiteRow<'_>> = value.as_deref().map(decode_record).transpose()?;
-        if row.and_then(|row| row.escrow_owner) != Some(to) {
+        };
+        let role_start = self.view.writer_role_start;
+        let problem = if self.view.may_lack_own_writes {
+            Some("this node may have lost writes that spent it")
+        } else if is_owner && reservation.is_none() {
+            let value = EscrowRow::find_value(self.view.confirmed, stock.site)?;
+            let confirmed_row = value.as_deref().map(decode_record).transpose()?;
+            (self.executor.find_escrow(stock.site))
+                .is_some_and(|row| {
+                    row.granted_at < role_start
+                        || confirmed_row.is_some_and(|confirmed: EscrowRow<'_>| confirmed != row)
+                })
+                .then_some("the transfer of its escrow to this member is not confirmed")
+        } else {
+            let key = self.encode_reservation_key(None, stock);
+            let slot = self.executor.transaction.resolve_key(&key);
+            let value = self.executor.transaction.get(slot);
+            let is_obsolete = value.is_some_and(|value| {
+                Reservation::decode(value).is_ok_and(|share| share.granted_at < role_start)
+            });
+            (is_obsolete && key == self.encode_reservation_key(reservation, stock))
+                .then_some("the escrow owner may have released this member's share while it lacked the writer role")
+        };
+        if let Some(problem) = problem {
             self.executor.reject(NOT_OWNER, || {
-                format!("the `escrow_owner` {} is not confirmed", quote_name(to))
+                format!(
+                    "{} is protected, and {problem}; reach a hub, or set `override_escrow`",
+                    describe_stock(stock)
+                )
             });
         }
         Ok(())

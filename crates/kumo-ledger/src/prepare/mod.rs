@@ -114,7 +114,7 @@ impl Preparer<'_> {
                 self.observe_decision(decision, &target_bytes, observed);
                 decision::embed_ended_offers(decision, self.bytes);
             }
-            Action::Reserve { stock, .. } => self.check_confirmed_owner(*stock)?,
+            Action::Reserve { stock, .. } => self.check_spender(*stock, None)?,
             Action::ChangeTask(name, _) => self.observe_task(name, observed),
             Action::ReleaseReservation(name) => {
                 if operation.note != Some(crate::escrow::RELEASE_NOTE) {
@@ -122,7 +122,6 @@ impl Preparer<'_> {
                 }
                 self.observe_reservation(name, observed);
             }
-            Action::TransferEscrow { site, from, to } => self.check_transfer(site, from, to)?,
             _ => {}
         }
         operation.encode(type_value, &mut self.output);

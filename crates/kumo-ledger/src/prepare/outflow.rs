@@ -7,10 +7,8 @@ use kumo_view::ViewError;
 
 use super::Preparer;
 use crate::operation::{Line, Lines, Movement, Observed};
-use crate::reason::{LOT_EXPIRED, NOT_OWNER};
-use crate::rows::{
-    EscrowRow, Reservation, StockKey, Table, decode_key, decode_record, format_share_name,
-};
+use crate::reason::LOT_EXPIRED;
+use crate::rows::{Reservation, StockKey, Table, decode_key, format_share_name};
 use crate::rules::describe_stock;
 use crate::{MAX_LIST_LENGTH, SECONDS_PER_DAY, tag};
 
@@ -57,8 +55,8 @@ impl Preparer<'_> {
                     )
                 });
             }
-            if movement.reservation.is_none() && !movement.options.overrides_escrow {
-                self.check_confirmed_owner(key)?;
+            if !movement.options.overrides_escrow {
+                self.check_spender(key, movement.reservation)?;
             }
             observed.is_guaranteed &= lot.hold_count == 0
                 && (movement.reservation.is_some() || self.executor.is_in_other_escrow(key));
@@ -68,19 +66,6 @@ impl Preparer<'_> {
                 observed.is_guaranteed =
                     *quantity <= self.find_confirmed_quantity(movement.reservation, key)?;
             }
-        }
-        Ok(())
-    }
-
-    /// Refuses a new escrow owner's claim on `stock` while a merge can still reject the transfer.
-    pub(super) fn check_confirmed_owner(&mut self, stock: StockKey<'_>) -> Result<(), ViewError> {
-        if self.executor.is_escrow_owner(stock) == Some(true)
-            && let Some(value) = EscrowRow::find_value(self.view.confirmed, stock.site)?
-            && Some(decode_record(&value)?) != self.executor.find_escrow(stock.site)
-        {
-            self.executor.reject(NOT_OWNER, || format!(
-                "{} is protected, and the transfer of its escrow to this member is not confirmed; reach a hub, or set `override_escrow`",
-                describe_stock(stock)));
         }
         Ok(())
     }
@@ -118,7 +103,11 @@ impl Preparer<'_> {
         })
     }
 
-    fn encode_reservation_key(&self, name: Option<&[u8]>, stock: StockKey<'_>) -> Vec<u8> {
+    pub(super) fn encode_reservation_key(
+        &self,
+        name: Option<&[u8]>,
+        stock: StockKey<'_>,
+    ) -> Vec<u8> {
         match name {
             Some(name) => Table::Reservation.encode_key(&[name]),
             None => {

@@ -161,6 +161,11 @@ impl Preparer<'_> {
     ) {
         let (earlier, period) = (self.find_receipts(shipment), self.executor.period);
         observed.counter = Some(earlier.count_since(period)).filter(|&count| count > 0);
+        if receipt.options.is_additional {
+            // The dispatch shows whether the client is right.
+            observed.recount_causes |= RecountCauses::STRAY_RECEIPT;
+            return;
+        }
         if earlier.count_since(period - 1) == 0 {
             if covering_row.is_none() {
                 self.check_earlier_waybills(receipt, shipment, observed);
@@ -226,7 +231,7 @@ impl Preparer<'_> {
 
     fn reject_repeated_receipt(&mut self, name: &[u8]) {
         self.executor.reject(NOT_FOUND, || format!(
-            "{} has been received or cancelled with these goods; reverse that entry, or, if this is another shipment, send it with `precheck=false`",
+            "{} has been received or cancelled with these goods; reverse that entry, or set `additional` if these are further goods",
             quote_name(name)));
     }
 }

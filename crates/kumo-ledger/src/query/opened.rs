@@ -90,6 +90,7 @@ impl OpenedRows {
                         quantity,
                         stock,
                         holder,
+                        granted_at: 0,
                     }
                     .encode(),
                 )

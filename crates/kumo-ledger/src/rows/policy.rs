@@ -58,6 +58,8 @@ impl SiteRow<'_> {
 pub struct EscrowRow<'a> {
     /// Identifies the entry that wrote the row.
     pub stamp: u64,
+    /// The checkpoint count of that entry. An owner that gained the writer role later must renew the row.
+    pub granted_at: u64,
     /// The member's name.
     pub owner: &'a [u8],
 }

@@ -22,6 +22,9 @@ pub struct Reservation<'a> {
     pub stock: StockKey<'a>,
     /// The member that may draw on it.
     pub holder: &'a [u8],
+    /// For a share, the checkpoint count of the entry that created it. A holder that gained the writer role later
+    /// must return it.
+    pub granted_at: u64,
 }
 
 impl<'a> Reservation<'a> {
@@ -32,12 +35,13 @@ impl<'a> Reservation<'a> {
             self.quantity,
             self.stock.names(),
             self.holder,
+            self.granted_at,
         ))
     }
 
     /// Decodes the row's `value`.
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (stamp, drawn_quantity, quantity, site, item, lot, holder) =
+        let (stamp, drawn_quantity, quantity, site, item, lot, holder, granted_at) =
             super::decode_record(value)?;
         Ok(Self {
             stamp,
@@ -45,6 +49,7 @@ impl<'a> Reservation<'a> {
             quantity,
             stock: StockKey { site, item, lot },
             holder,
+            granted_at,
         })
     }
 

@@ -310,7 +310,7 @@ impl Executor<'_> {
                 causes |= RecountCauses::UNCERTAIN_TIME;
             }
             row.add_causes(causes, this.context.id);
-            row.reports.current += u64::from(repost.is_void);
+            row.reports.current += this.report_weight * u64::from(repost.is_void);
             if repost.sign != 0 {
                 let delta = if is_counted {
                     0

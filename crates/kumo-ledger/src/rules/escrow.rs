@@ -38,10 +38,15 @@ impl Executor<'_> {
         }
     }
 
-    /// An admin's node writes the transfer for a member `from` that has lost the writer role.
-    pub(super) fn transfer_escrow(&mut self, site: &[u8], from: &[u8], to: &[u8]) {
+    /// An admin's node writes the transfer for a member `from` that has lost the writer role. If that member has regained
+    /// the role and renewed its row, `granted_at` no longer matches.
+    pub(super) fn transfer_escrow(&mut self, site: &[u8], [from, to]: [&[u8]; 2], granted_at: u64) {
         let is_permitted = from == self.writer() || self.context.writer.is_admin;
-        if !is_permitted || self.find_escrow(site).is_none_or(|row| row.owner != from) {
+        if !is_permitted
+            || self
+                .find_escrow(site)
+                .is_none_or(|row| (row.owner, row.granted_at) != (from, granted_at))
+        {
             self.reject(NOT_OWNER, || {
                 format!(
                     "`previous_owner` is {}, which must be the escrow owner and the writer",
@@ -57,8 +62,14 @@ impl Executor<'_> {
             self.resolve_row(Table::Escrow, &[site]),
             self.compute_stamp(),
         );
-        self.transaction
-            .put(slot, &codec::encode(&EscrowRow { stamp, owner }));
+        self.transaction.put(
+            slot,
+            &codec::encode(&EscrowRow {
+                stamp,
+                granted_at: self.context.checkpoint_count,
+                owner,
+            }),
+        );
     }
 
     /// Rejects a claim on `key` that exceeds the writer's share by `quantity`.

@@ -32,6 +32,9 @@ use crate::rows::{
     PolicyCounts, RecountCauses, StockKey, StockRow, Table, WriterPeriod, decode_record,
 };
 
+/// Leaves room for 2^24 operations with a unique weight in one row's counter, which an entry records as a quantity.
+const REPORT_HASH_BITS: u32 = 28;
+
 /// Why an entry is executed.
 #[derive(Clone, Copy, PartialEq)]
 enum Mode {
@@ -69,6 +72,8 @@ pub struct Executor<'a> {
     writer_period: WriterPeriod,
     /// Set on every row that the entry names.
     entry_causes: RecountCauses,
+    /// What the current operation adds to the counter `reports` of each of its rows.
+    report_weight: u64,
     operation_index: usize,
     /// The index of the next declared key, unless the current operation has declared none.
     next_slot: Option<usize>,
@@ -104,6 +109,7 @@ impl<'a> Executor<'a> {
                 is_outdated: recorded_period != period || context.is_outdated(),
             },
             entry_causes,
+            report_weight: 1,
             operation_index: 0,
             // An entry of an earlier version declares the keys of that version.
             next_slot: (recorded_period != EARLIER_RULES_PERIOD).then_some(0),
@@ -178,6 +184,9 @@ impl<'a> Executor<'a> {
                     holder,
                     ..
                 } => !self.is_share(reservation, *holder, *stock),
+                Action::ReleaseReservation(_) => {
+                    operation.note != Some(crate::escrow::RELEASE_NOTE)
+                }
                 _ => true,
             };
         });
@@ -219,8 +228,13 @@ impl<'a> Executor<'a> {
         }
         match &operation.action {
             Action::Move(movement) => self.execute_movement(movement, operation),
-            Action::EndHandoff(end) => self.end_handoff(end, operation),
+            Action::EndHandoff(end) => {
+                self.execute_with_unique_weight(|this| this.end_handoff(end, operation))
+            }
             Action::Count(count) => self.count_stock(count, observed),
+            Action::Decide(decision) if decision.target.is_none() => {
+                self.execute_with_unique_weight(|this| this.execute_decision(decision, observed))
+            }
             Action::Decide(decision) => self.execute_decision(decision, observed),
             Action::CreateTask { task, site, title } if self.is_rejected() => {
                 self.record_rejected_task(task, site, title)
@@ -244,7 +258,12 @@ impl<'a> Executor<'a> {
             Action::Mutate(mutation) => self.mutate_value(mutation),
             Action::Transact(conditions, mutations) => self.transact_values(conditions, mutations),
             Action::SetPolicy(policy) => self.set_policy(policy),
-            Action::TransferEscrow { site, from, to } => self.transfer_escrow(site, from, to),
+            Action::TransferEscrow {
+                site,
+                from,
+                to,
+                granted_at,
+            } => self.transfer_escrow(site, [from, to], *granted_at),
             Action::VerifyClock => {}
         }
         self.operation_index += 1;
@@ -263,6 +282,15 @@ impl<'a> Executor<'a> {
                 self.message = describe();
             }
         }
+    }
+
+    /// Runs `execute` for an operation whose rows depend on its position. A count's writer may have seen it at a row that
+    /// it does not name in the final order, so no other operations may add up to its `report_weight`.
+    fn execute_with_unique_weight(&mut self, execute: impl FnOnce(&mut Self)) {
+        let hash = xxhash_rust::xxh3::xxh3_64(&codec::encode(&self.context.id));
+        self.report_weight = 1 << REPORT_HASH_BITS | hash >> (u64::BITS - REPORT_HASH_BITS);
+        execute(self);
+        self.report_weight = 1;
     }
 
     pub(crate) fn has_failed(&self) -> bool {

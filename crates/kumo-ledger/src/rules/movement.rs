@@ -82,7 +82,7 @@ impl Executor<'_> {
             causes -= RecountCauses::SHORTFALL;
         }
         row.add_causes(causes, self.context.id);
-        row.reports.current += 1;
+        row.reports.current += self.report_weight;
         if self.is_rejected() {
             row.has_rejected_inflow |= posting.delta > 0;
         } else {

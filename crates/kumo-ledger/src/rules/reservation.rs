@@ -27,12 +27,18 @@ impl Executor<'_> {
             quantity,
             stock,
             holder,
+            granted_at: if is_share {
+                self.context.checkpoint_count
+            } else {
+                0
+            },
         };
         let slot = self.resolve_row(Table::Reservation, &[name]);
         match self.transaction.get(slot).map(Reservation::decode) {
             None => {}
             Some(Ok(old)) if is_share && (old.holder, old.stock) == (holder, stock) => {
                 (reservation.stamp, reservation.drawn_quantity) = (old.stamp, old.drawn_quantity);
+                reservation.granted_at = old.granted_at;
                 reservation.quantity = quantity.saturating_add(old.quantity);
             }
             Some(_) => self.reject(ALREADY_EXISTS, || {

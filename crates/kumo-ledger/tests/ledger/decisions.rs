@@ -224,3 +224,40 @@ fn adjustment_that_covers_a_repeated_movement_flags_its_row() {
     );
     assert_eq!(view.get_state("north"), (0, RecountCauses::SHORTFALL));
 }
+
+#[test]
+fn resolution_without_a_target_hides_no_concurrent_movement_from_a_count() {
+    let mut view = View::new().with_stock(10);
+    let conflict = view.write_offline("bo", build_issue(6));
+    let (resolution, _) = view
+        .clone()
+        .force("cy", build_decision("conflict.resolve", &conflict));
+    view.write("ana", build_issue(6));
+    view.merge(&conflict);
+    let mut counting_view = view.clone();
+    assert_eq!(counting_view.merge(&resolution), APPLIED);
+    let count = counting_view.write("cy", build_count(4));
+    view.write("ana", build_stock("receive", json!({"quantity": 5})));
+    view.write("ana", build_decision("conflict.correct", &conflict));
+    assert_eq!(view.merge(&resolution), "not_found");
+    view.merge(&count);
+    assert_eq!(view.get_state("north").1, RecountCauses::CONCURRENT);
+}
+
+#[test]
+fn resolution_of_the_largest_conflict_flags_its_rows_if_a_correction_precedes_it() {
+    let mut view = View::new().with_stock(10);
+    let issue = build_stock("issue", json!({"quantity": 6}));
+    let receipt = build_stock(
+        "receive",
+        json!({"site": "south", "quantity": 1, "note": "n".repeat(850)}),
+    );
+    let batch = build_batch([issue].into_iter().chain(vec![receipt; 999]));
+    let conflict = view.write_offline("bo", batch);
+    view.write("ana", build_issue(6));
+    assert_eq!(view.merge(&conflict), "insufficient_stock");
+    let resolution = view.write_offline("cy", build_decision("conflict.resolve", &conflict));
+    view.write("ana", build_decision("conflict.correct", &conflict));
+    assert_eq!(view.merge(&resolution), "not_found");
+    assert!(view.get_state("south").1.contains(RecountCauses::DECISION));
+}

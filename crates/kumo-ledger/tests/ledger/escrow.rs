@@ -136,17 +136,14 @@ fn client_cannot_write_a_transfer() {
 }
 
 #[test]
-fn admin_transfers_only_to_a_confirmed_successor() {
+fn takeover_is_rejected_after_the_owner_has_renewed_its_row() {
     let mut view = protect_rice(1);
     view.set_escrow_owner("bo");
-    view.write(
-        "admin",
-        json!({"type": "site.set", "site": "north", "escrow_owner": "ana"}),
+    assert_eq!(
+        view.clone().transfer_escrow("admin", ["bo", "ana"]),
+        APPLIED
     );
-    let json =
-        br#"{"type": "escrow.transfer", "site": "north", "previous_owner": "bo", "owner": "ana"}"#;
-    let bytes = kumo_ledger::parse_recorded_operation(json).unwrap();
-    assert!(view.sign_bytes("admin", bytes.clone()).refusal.is_some());
-    view.confirm_entries();
-    assert_eq!(view.sign_bytes("admin", bytes).refusal, None);
+    view.start_periods(1);
+    assert_eq!(view.transfer_escrow("bo", ["bo", "bo"]), APPLIED);
+    assert_eq!(view.transfer_escrow("admin", ["bo", "ana"]), "not_owner");
 }

@@ -108,6 +108,8 @@ impl View {
             .unwrap()
             .unwrap_or(bytes);
         let view = WriterView {
+            may_lack_own_writes: false,
+            writer_role_start: 0,
             has_unconfirmed_clock: false,
             latest: &self.replay,
             confirmed: &self.confirmed,
@@ -225,7 +227,7 @@ impl View {
         writer: &str,
         [previous_owner, owner]: [&str; 2],
     ) -> &'static str {
-        let json = json!({"type": "escrow.transfer", "site": "north", "previous_owner": previous_owner, "owner": owner});
+        let json = json!({"type": "escrow.transfer", "site": "north", "previous_owner": previous_owner, "owner": owner, "previous_grant": 0});
         let bytes = parse_recorded_operation(json.to_string().as_bytes()).unwrap();
         self.merge(&self.sign_bytes(writer, bytes))
     }

@@ -39,7 +39,7 @@ fn entries_and_rows_of_every_table_are_unchanged() {
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [8089239575391699264, 5302177954823375545]);
+    assert_eq!(hashes, [8089239575391699264, 3693285513965830398]);
 }
 
 #[test]
@@ -59,10 +59,10 @@ fn converted_rows_are_unchanged() {
     assert_eq!(
         hashes,
         [
-            4734845171061182805,
-            4310035588551940355,
-            5804242468293401958,
-            6695915898284541355
+            3178746588714156685,
+            5387901381118700242,
+            12247078409582439194,
+            12597355494020196483
         ]
     );
 }

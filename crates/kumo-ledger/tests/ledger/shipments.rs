@@ -291,3 +291,68 @@ fn amended_receipt_needs_no_recount_although_its_goods_were_issued() {
         assert_eq!(view.get_exact_balances(), [60, 28]);
     }
 }
+
+#[test]
+fn acceptance_without_a_line_hides_no_concurrent_movement_from_a_count() {
+    let mut view = View::new().with_stock(100);
+    let (acceptance, _) = view.clone().force("bo", build_handoff_end("accept", "S-1"));
+    view.write("ana", build_handoff("offer", "S-1", 40));
+    let mut counting_view = view.clone();
+    assert_eq!(counting_view.merge(&acceptance), APPLIED);
+    let at_south = |operation| merge_objects(operation, json!({"site": "south"}));
+    let count = counting_view.write("cy", at_south(build_count(40)));
+    view.write("ana", build_handoff_end("cancel", "S-1"));
+    view.write(
+        "di",
+        at_south(build_stock("receive", json!({"quantity": 5}))),
+    );
+    assert_eq!(view.merge(&acceptance), "not_found");
+    view.merge(&count);
+    assert_eq!(view.get_state("south").1, RecountCauses::CONCURRENT);
+}
+
+#[test]
+fn additional_early_receipt_of_equal_goods_counts_and_its_dispatch_ends_the_flags() {
+    let code = kumo_ledger::ShipmentCodeGenerator::new(1).generate_code(0);
+    for name in ["S-1", &code] {
+        let mut view = View::new().with_stock(100);
+        let offer = view.write_offline("ana", build_handoff("offer", name, 40));
+        let receipt = merge_objects(build_receipt(20, 20), json!({"shipment": name}));
+        view.write("bo", receipt.clone());
+        let message = view.assert_refused("bo", receipt.clone(), "not_found");
+        assert!(message.contains("`additional`"), "{message}");
+        view.write("bo", merge_objects(receipt, json!({"additional": true})));
+        assert_eq!(view.get_state("south"), (40, RecountCauses::STRAY_RECEIPT));
+        assert_eq!(view.merge(&offer), APPLIED);
+        assert_eq!(view.get_exact_balances(), [60, 40]);
+    }
+}
+
+#[test]
+fn additional_early_receipt_counts_although_its_uuid_has_the_hash_of_a_delivery() {
+    let names = [
+        "0001c154-d9cb-469f-a165-70867728950e",
+        "000cc464-d9cb-469f-a165-70867728950e",
+    ];
+    let [first_key, second_key] =
+        names.map(|name| kumo_ledger::rows::ReceiptRow::encode_key(name.as_bytes(), b"south"));
+    assert_eq!(first_key, second_key);
+    let mut view = View::new().with_stock(100);
+    view.write("ana", build_handoff("offer", names[0], 10));
+    view.write("bo", build_handoff_end("accept", names[0]));
+    let offer = view.write_offline("ana", build_handoff("offer", names[1], 30));
+    let acceptance = build_handoff("accept", names[1], 30);
+    view.assert_refused("bo", acceptance.clone(), "not_found");
+    view.write("bo", merge_objects(acceptance, json!({"additional": true})));
+    assert_eq!(view.merge(&offer), APPLIED);
+    assert_eq!(view.get_exact_balances(), [60, 40]);
+}
+
+#[test]
+fn concurrent_additional_receipts_count_once() {
+    let mut view = dispatch_rice();
+    let receipt = merge_objects(build_receipt(40, 40), json!({"additional": true}));
+    let second = view.write_offline("cy", receipt.clone());
+    view.write("bo", receipt);
+    assert_eq!(view.merge(&second), "not_found");
+}

@@ -176,6 +176,8 @@ impl Fleet {
     ) -> Option<(Vec<u8>, Outcome)> {
         let operation = write.operation;
         let writer_view = WriterView {
+            may_lack_own_writes: false,
+            writer_role_start: 0,
             has_unconfirmed_clock: !self.nodes[node]
                 .clock
                 .clone()
