@@ -119,6 +119,18 @@ impl Graph {
         }
         Ok(runs)
     }
+
+    /// Lists the logs among `logs` that [`Self::take_causal_runs`] takes last: those of the smallest sync groups. The
+    /// list is empty if all groups have one size.
+    pub fn list_last_logs(&self, logs: &[LogId]) -> Vec<LogId> {
+        let tails = (logs.iter()).filter_map(|log| Some((*log, self.state.find_tail(log)?)));
+        let sizes = count_group_logs(tails.clone().map(|(_, tail)| tail));
+        let (min_size, max_size) = (sizes.values().min(), sizes.values().max());
+        tails
+            .filter(|(_, tail)| sizes.get(&tail.slot) == min_size && min_size != max_size)
+            .map(|(log, _)| log)
+            .collect()
+    }
 }
 
 /// Estimates the size of each log's sync group among `tails`, from the references to their last entries.

@@ -51,6 +51,10 @@ impl LocalLogs for StoredLogs<'_> {
         (!is_closed).then(|| self.graph.get_stored_length(log))
     }
 
+    fn list_last_logs(&self, logs: &[LogId]) -> Vec<LogId> {
+        self.graph.list_last_logs(logs)
+    }
+
     fn take_batch(
         &mut self,
         pending: &mut BTreeMap<LogId, Range<u64>>,

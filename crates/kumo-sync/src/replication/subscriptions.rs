@@ -258,12 +258,15 @@ impl Subscriptions {
         let upward = peers.iter().filter(|(link, peer)| {
             peers.is_upward(*link) && peer.kind != LinkKind::Mesh && can_supply(peer)
         });
-        let standing = upward.map(|(link, _)| link).max_by_key(|link| {
+        // A new upstream link has no status yet, and replaces the route, which may lead to a failed peer.
+        let standing = upward.max_by_key(|(link, peer)| {
             (
+                peer.status.is_none(),
                 peers.route() == Some(*link),
                 self.standing_source == Some(*link),
             )
         });
+        let standing = standing.map(|(link, _)| link);
         if standing.is_some() && standing == self.auxiliary.source() {
             self.end_auxiliary(peers);
         }

@@ -29,6 +29,10 @@ impl LocalLogs for Lengths {
         Some(self.get_available(log).end)
     }
 
+    fn list_last_logs(&self, logs: &[LogId]) -> Vec<LogId> {
+        Vec::from_iter(logs.last().copied())
+    }
+
     fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>, _: usize) -> Option<Bytes> {
         let (log, indexes) = pending.pop_first()?;
         let end = indexes.end.min(indexes.start + 100);
@@ -252,6 +256,72 @@ fn the_early_batch_of_a_new_uplink_continues_a_log_that_the_lost_one_did_not_car
     );
     assert_eq!(connect(LinkId(1), None), create_range(other_log, 300..400));
     assert_eq!(connect(LinkId(2), None), None);
+}
+
+/// Opens an uplink with the id `link` at `node`, and returns the entries of its early batch.
+fn open_uplink(node: &mut Node, link: LinkId) -> Option<LogRange> {
+    let (key, kind) = (PublicKey([0; 32]), LinkKind::Upstream);
+    (node.peers).insert(Duration::ZERO, link, key, kind, Access::Member);
+    node.exchange.add_uplink(link);
+    (node.exchange).advance(Duration::ZERO, &mut node.peers, &mut node.logs);
+    let transmit = std::iter::from_fn(|| node.peers.poll_transmit()).last()?;
+    match Message::decode(&transmit.bytes) {
+        Ok(Message::Batch(bytes)) => codec::decode("range", &bytes).ok(),
+        _ => None,
+    }
+}
+
+#[test]
+fn the_early_batch_of_a_new_uplink_repeats_a_few_entries_that_the_lost_one_carried() {
+    let relay = &mut Network::new(1, &[]).nodes[0];
+    relay.logs.0.insert(LOG, 20);
+    for link in [LinkId(1), LinkId(2)] {
+        let indexes = open_uplink(relay, link).map(|range| range.indexes);
+        assert_eq!(indexes, Some(0..20), "{link:?}");
+        relay.peers.remove(link);
+        relay.exchange.remove_link(link);
+    }
+}
+
+#[test]
+fn the_early_batch_of_a_new_relay_has_a_log_that_the_failed_one_would_have_sent_last() {
+    let (mut network, last_log) = (Network::new(3, &[(1, 0), (2, 1)]), LogId([2; 16]));
+    network.nodes[0].has_majority = true;
+    (network.nodes[2].logs.0).extend([(LOG, 1000), (last_log, 1000)]);
+    network.run_until_idle();
+    let device = &mut network.nodes[2];
+    device.peers.remove(LinkId(1));
+    device.exchange.remove_link(LinkId(1));
+    let log = open_uplink(device, LinkId(0)).map(|range| range.log);
+    assert_eq!(log, Some(last_log));
+}
+
+#[test]
+fn a_new_upstream_link_gets_the_subscription_before_the_old_route_is_silent() {
+    let (mut peers, mut subscriptions) = (Peers::default(), Subscriptions::default());
+    let (old_link, new_link, now) = (LinkId(0), LinkId(1), Duration::ZERO);
+    let add_link = |peers: &mut Peers, link: LinkId, kind| {
+        peers.insert(
+            now,
+            link,
+            PublicKey([link.0 as u8; 32]),
+            kind,
+            Access::Member,
+        );
+        peers.handle_round_trip(link, Duration::from_millis(600));
+    };
+    add_link(&mut peers, old_link, LinkKind::Lateral);
+    let status = Status {
+        quorum_distance: Some(0),
+        ..Status::default()
+    };
+    peers.handle_status(old_link, status);
+    peers.advance(now, Status::default());
+    subscriptions.advance(now, &mut peers);
+    assert!(subscriptions.is_source(old_link));
+    add_link(&mut peers, new_link, LinkKind::Upstream);
+    subscriptions.advance(now, &mut peers);
+    assert!(subscriptions.is_source(new_link));
 }
 
 #[test]

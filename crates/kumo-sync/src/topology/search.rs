@@ -9,8 +9,8 @@ use super::{
     targets::{DialResult, Target},
 };
 
-/// How long a new relay that has links waits for the rest of its site to dial it, unless it is
-/// bootstrapping.
+/// How long a new relay that has an upstream link waits for the rest of its site to dial it, unless it is
+/// bootstrapping. Without that link it does not wait, because each group of the site would open an uplink meanwhile.
 const SITE_DELAY: Duration = Duration::from_secs(1);
 /// How long a device with no hub waits for a relay of its site before it dials a hub itself.
 const HUB_DELAY: Duration = Duration::from_millis(150);
@@ -207,8 +207,8 @@ impl Topology {
             return purposes;
         }
         if self.is_relay() {
-            let has_links = self.links.iter().any(|(link, _)| self.is_mutual(link));
-            let delay = if has_links && !self.members.is_bootstrapping {
+            let has_upstream = self.upstream.is_some_and(|link| self.is_mutual(link));
+            let delay = if has_upstream && !self.members.is_bootstrapping {
                 SITE_DELAY
             } else {
                 Duration::ZERO

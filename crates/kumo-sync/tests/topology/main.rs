@@ -181,6 +181,28 @@ fn another_device_replaces_a_silent_relay() {
 }
 
 #[test]
+fn the_devices_of_a_failed_relay_open_one_uplink() {
+    for seed in list_seeds(8) {
+        let mut network = start_converged(seed, 3, 2, 30);
+        // This handshake has two round trips, and takes as long as QUIC's over a satellite.
+        network.uplink_round_trip /= 2;
+        let relay = find_relay(&network, 3..33).unwrap();
+        let mut devices = Vec::from_iter((3..33).filter(|index| *index != relay));
+        devices.sort_by_key(|index| network.nodes[*index].key);
+        // The parent keeps a downstream link, and has not the smallest key, which the other devices dial.
+        let (parent, child) = (devices[10], devices[20]);
+        network.set_reachability(move |first, second| {
+            ![first, second].contains(&child) || [first, second].contains(&parent)
+        });
+        network.run_for(MINUTE);
+        network.crash(relay);
+        network.uplink_up_count = 0;
+        network.run_for(MINUTE / 6);
+        assert_eq!(network.uplink_up_count, 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn another_device_replaces_a_relay_that_alone_loses_its_uplink() {
     for seed in list_seeds(8) {
         let mut network = start_converged(seed, 3, 2, 30);

@@ -49,7 +49,7 @@ pub(super) struct Liveness {
     base_round_trip: Duration,
     /// On QUIC the peer's process acknowledges every packet, so all data acts as a ping.
     pub is_quic: bool,
-    /// Whether this end dialed another device.
+    /// Whether the peer is the upstream peer and no confirmer.
     pub is_to_relay: bool,
     /// On QUIC, when the first packet after the last acknowledged one was sent.
     pub unacknowledged_since: Option<Duration>,

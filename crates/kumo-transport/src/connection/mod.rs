@@ -67,8 +67,8 @@ pub(crate) struct Settings {
     pub is_mesh: bool,
     /// Whether this end dialed a confirmer and is none itself.
     pub is_to_hub: bool,
-    /// Whether this end dialed a node that is no confirmer.
-    pub is_to_device: bool,
+    /// Whether the peer is the upstream peer and no confirmer, whichever end dialed.
+    pub is_to_relay: bool,
     /// Whether large messages count against the memory budget for unknown keys.
     pub is_unknown_key: bool,
 }
@@ -248,7 +248,7 @@ impl Connection {
     fn configure(&mut self, settings: Settings) {
         self.is_ping_needed |= settings.heartbeat_interval != self.liveness.interval;
         self.liveness.interval = settings.heartbeat_interval;
-        self.liveness.is_to_relay = settings.is_to_device;
+        self.liveness.is_to_relay = settings.is_to_relay;
         self.window.is_mesh = settings.is_mesh;
         let budget = &self.resources.unknown_key_budget;
         for reader in &mut self.readers {

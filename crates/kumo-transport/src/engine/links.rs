@@ -6,7 +6,7 @@ use std::{
 };
 
 use kumo_log::PublicKey;
-use kumo_sync::topology::{Address, LinkId};
+use kumo_sync::topology::{Address, LinkId, LinkKind};
 use tokio::sync::mpsc;
 
 use super::{Engine, Link};
@@ -103,6 +103,7 @@ impl Engine {
 
     fn compute_settings(&self, link: LinkId, peer: PublicKey, is_outbound: bool) -> Settings {
         let members = self.topology.members();
+        let kind = self.links.get(&link).and_then(|state| state.kind);
         let is_mesh = members.confirmers.contains(&peer) && self.is_confirmer();
         let interval = match is_mesh || self.topology.get_peer_site(link) == Some(self.site) {
             true => LOCAL_HEARTBEAT_INTERVAL,
@@ -112,7 +113,7 @@ impl Engine {
             heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
             is_mesh,
             is_to_hub: is_outbound && !is_mesh && members.confirmers.contains(&peer),
-            is_to_device: is_outbound && !members.confirmers.contains(&peer),
+            is_to_relay: kind == Some(LinkKind::Upstream) && !members.confirmers.contains(&peer),
             is_unknown_key: !is_outbound && !members.members.contains(&peer),
         }
     }

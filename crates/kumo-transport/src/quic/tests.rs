@@ -40,7 +40,7 @@ impl End {
             heartbeat_interval: Duration::from_millis(if is_to_hub { 3_000 } else { 3_500 }),
             is_mesh: false,
             is_to_hub,
-            is_to_device: false,
+            is_to_relay: false,
             is_unknown_key: false,
         };
         let resources = Resources {

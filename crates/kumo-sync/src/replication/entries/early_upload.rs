@@ -1,9 +1,13 @@
 //! The first batches on a new link to a confirmer, which are sent before the confirmer's request arrives.
 //!
-//! The link is idle for that round trip, so a batch that turns out to be useless delays nothing. It has
-//! only logs whose length at the confirmers is known: those not sent since the last request.
+//! The link is idle for that round trip, so a batch that turns out to be useless delays little. Of a backlog, it has
+//! only logs whose length at the confirmers is known: those not sent since the last request. See `journal/failover.md`.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use kumo_log::LogId;
 
@@ -17,10 +21,17 @@ use crate::{
 const EARLY_BATCH_BYTES: usize = 192 << 10;
 /// The same for coded batches. The first is small, so that the link does not wait for the encoder.
 const EARLY_CODED_BATCH_BYTES: [usize; 3] = [96 << 10, 256 << 10, 384 << 10];
+/// Up to this many unconfirmed entries are sent again on a new link. The confirmer may lack them, and would then discard
+/// each later push to their logs, and request it one round trip later.
+const MAX_REPEATED_ENTRIES: u64 = 256;
 
 /// How much of each log has reached the confirmers, across all links to them.
 #[derive(Debug, Default)]
-pub(super) struct UploadedLengths(BTreeMap<LogId, UploadedLength>);
+pub(super) struct UploadedLengths {
+    by_log: BTreeMap<LogId, UploadedLength>,
+    /// Whether the route to a majority leads through another device.
+    is_relayed: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct UploadedLength {
@@ -31,8 +42,27 @@ struct UploadedLength {
 }
 
 impl UploadedLengths {
+    /// Once a relay is lost, its upload counts as sent, except for the logs that it would have sent last. A device that
+    /// is downloading a snapshot has no checkpoint that shows how far that upload got.
+    pub fn set_relayed(&mut self, is_relayed: bool, local: &impl LocalLogs) {
+        if !std::mem::replace(&mut self.is_relayed, is_relayed) || is_relayed {
+            return;
+        }
+        let mut logs = local.list_logs();
+        logs.retain(|log| count_available(local, log) > MAX_REPEATED_ENTRIES);
+        self.remove_confirmed(local);
+        let last_logs = BTreeSet::from_iter(local.list_last_logs(&logs));
+        for log in logs.into_iter().filter(|log| !last_logs.contains(log)) {
+            self.by_log.entry(log).or_default().sent = local.get_available(&log).end;
+        }
+    }
+
+    fn remove_confirmed(&mut self, local: &impl LocalLogs) {
+        self.by_log.retain(|log, _| count_available(local, log) > 0);
+    }
+
     pub fn record_request(&mut self, log: LogId, stored: u64, sent: u64) {
-        self.0.insert(log, UploadedLength { stored, sent });
+        self.by_log.insert(log, UploadedLength { stored, sent });
     }
 
     /// Records a batch that reduced the entries to send from `before` to `after`. Returns its entries.
@@ -46,26 +76,30 @@ impl UploadedLengths {
             !indexes.is_empty()
         });
         for (log, indexes) in &before {
-            self.0.entry(*log).or_default().sent = indexes.end;
+            self.by_log.entry(*log).or_default().sent = indexes.end;
         }
         before
     }
 
-    /// Lists the entries that the confirmers are known to lack, and forgets the confirmed logs.
+    /// Lists the entries that the confirmers are known to lack, or all if they are few, and forgets the confirmed logs.
     fn list_missing(&mut self, local: &impl LocalLogs) -> BTreeMap<LogId, Range<u64>> {
-        self.0.retain(|log, _| !local.get_available(log).is_empty());
+        self.remove_confirmed(local);
+        let logs = local.list_logs();
+        let entry_count: u64 = logs.iter().map(|log| count_available(local, log)).sum();
         let find_missing = |log| {
             let available = local.get_available(&log);
-            let length = self.0.get(&log).copied().unwrap_or_default();
+            let length = self.by_log.get(&log).copied().unwrap_or_default();
             let start = length.stored.max(available.start);
-            (length.sent <= start && start < available.end).then_some((log, start..available.end))
+            let is_missing = length.sent <= start || entry_count <= MAX_REPEATED_ENTRIES;
+            (is_missing && start < available.end).then_some((log, start..available.end))
         };
-        local
-            .list_logs()
-            .into_iter()
-            .filter_map(find_missing)
-            .collect()
+        logs.into_iter().filter_map(find_missing).collect()
     }
+}
+
+fn count_available(local: &impl LocalLogs, log: &LogId) -> u64 {
+    let available = local.get_available(log);
+    available.end - available.start
 }
 
 impl EntryExchange {

@@ -38,6 +38,8 @@ pub trait LocalLogs {
     fn get_anchored_length(&self, log: &LogId) -> u64;
     /// The index of the first entry of `log` that is not stored, unless the log takes no more.
     fn get_first_missing(&self, log: &LogId) -> Option<u64>;
+    /// The logs among `logs` that an upload of all of them ends with, if that is known.
+    fn list_last_logs(&self, logs: &[LogId]) -> Vec<LogId>;
     /// Encodes the next batch of `pending`, with about `max_bytes` of entries at most. Removes what it
     /// covers or what cannot be sent.
     fn take_batch(
@@ -237,6 +239,9 @@ impl EntryExchange {
     ) -> Duration {
         let links: Vec<_> = peers.iter().map(|(link, _)| link).collect();
         let mut deadline = Duration::MAX;
+        let is_relayed =
+            !self.is_confirmer && peers.route().is_some_and(|link| !self.is_uplink(link));
+        self.uploaded_lengths.set_relayed(is_relayed, local);
         for &link in &links {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
