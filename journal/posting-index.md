@@ -69,3 +69,23 @@ until every node was idle from 24 to 12 s. But the load fell too, from about 200
 
 A device that has pruned its history still asks a hub. Its own site's postings are one key range of each run, which a hub could send. For
 90 days that is about 15 MB, so a camp must download it once and share it.
+
+## Postings from the view's execution
+
+Also not built. The CPU time of one hub in `kumo bench throughput --confirmers 1 --devices 1 --operations 2000000`, in the `fast` profile at a load of about 200:
+
+| Thread | µs per operation | Its largest parts |
+| --- | --- | --- |
+| The index, and the leader's search for flagged rows | 5.4 | No function above 6% |
+| View | 3.4 | Decompressing pages 13%, the rules 8% |
+| Jobs | 1.6 | Building snapshots |
+| Verifying and packing | 0.8 | |
+| Core | 0.7 | |
+| Flushes, syncs and network | 0.9 | |
+
+The index is 40% of a hub's CPU time, and the preview had none. Executing and loading rows are 44% of the index, so taking the postings from the view would save under
+a fifth of a hub's time. The replay would have to stay for a hub that refills its history, for a damaged file and for earlier rules, and the two sources would have to agree on the
+replay's own rows. Pausing the index under load would raise the measured throughput, but only by moving its work past the end of the measurement.
+
+In the daily check, a hub's 14.3 s of CPU time have no single cause: index and reconciler 3.3, jobs 2.6, codecs and verification 2.4, network and HTTP 2.1, core 1.9, view 1.3
+and syncs 0.6. That is one run at a load of 15.

@@ -9,6 +9,8 @@
   reports a write that has waited for 20 s. No fix can keep the promises: confirming the write first breaks causal order,
   and hiding the backlog from the relay's view breaks the bound on its lag.
   `known_issue_a_write_is_confirmed_only_after_the_backlog_that_its_node_has_shown` shows the wait, and that it ends.
+  A relay could instead fetch the backlog only as fast as it uploads it. A truck that leaves the camp early would then take
+  the rest with it, and the truck's own relay would gain nothing: its writes follow its own backlog.
 - **A view trailed by 2 s on busy cores.** The scheduler waits at most 0.75 s, or twice the estimated cost of the work.
   `continuous_reorders_have_a_bounded_age_and_use_a_third_of_the_time_at_most` checks that. No fault run measures the
   lag, as `docs/guarantees.md` says.
