@@ -112,6 +112,7 @@ impl OfflineWriter {
             bytes: bytes.clone(),
             writer: self.writer.key,
             checkpoint_count,
+            timestamp_ms: context.timestamp_ms,
             outcome,
         };
         (self.previous, self.next_id.index) = (Some((id, operation)), id.index + 1);

@@ -1,23 +1,18 @@
-//! Replaces a mistyped quantity: one batch reverses the entry, and repeats its movements at their own time.
+//! Drafts the `entry.amend` that replaces a mistyped quantity, with that of the receipt which expected it.
 
 use anyhow::{Context, Result, bail, ensure};
 use kumo_ledger::audit::CardLine;
+use kumo_ledger::operation::{Line, MovementKind, Target};
 use kumo_ledger::query::{self, ShipmentItem};
-use kumo_log::{EntryId, Payload};
-use kumo_view::ViewReader;
+use kumo_ledger::rows::{DecisionRow, decode_record};
+use kumo_log::EntryId;
+use kumo_view::{Conflict, Rows, ViewReader};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::names::normalize_name;
 
-const OUTFLOW_TYPES: [&str; 5] = [
-    "stock.issue",
-    "stock.move",
-    "stock.adjust",
-    "shipment.dispatch",
-    "handoff.offer",
-];
 const RECEIPT_TYPES: [&str; 3] = ["shipment.receive", "handoff.accept", "handoff.cancel"];
 
 /// The quantity to replace.
@@ -26,7 +21,7 @@ const RECEIPT_TYPES: [&str; 3] = ["shipment.receive", "handoff.accept", "handoff
 pub struct AmendmentRequest {
     /// The entry, as LOG:INDEX.
     pub id: String,
-    /// The right quantity. An adjustment keeps its sign, and 0 removes the line.
+    /// The right quantity, which may be 0. An adjustment keeps its sign.
     #[arg(long)]
     pub quantity: u64,
     /// The item, needed if the entry has several lines.
@@ -35,128 +30,123 @@ pub struct AmendmentRequest {
     /// The lot, needed if the entry has several of the item.
     #[arg(long)]
     pub lot: Option<String>,
+    /// The site, needed if the entry has that lot at several.
+    #[arg(long)]
+    pub site: Option<String>,
 }
 
 /// The operation that amends an entry.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct AmendmentDraft {
-    /// A `batch`. It applies once, since an entry can be reversed only once.
+    /// A `batch`. It sets figures, so a repetition changes nothing.
     #[schema(value_type = Object)]
     pub operation: Value,
 }
 
-/// An entry's movements as a client would write them, and the position of the line to change.
+/// One line of an entry, with the figures that its earlier amendments have left.
 pub struct Amendment {
-    id: String,
-    movements: Vec<Value>,
-    movement_index: usize,
-    /// The JSON pointer of the line in its movement.
-    line_pointer: String,
+    id: EntryId,
+    site: Option<String>,
+    item: String,
+    lot: String,
+    quantity: i64,
+    expected: i64,
+    is_open_conflict: bool,
+    transit: Option<Transit>,
 }
 
-fn get_text<'a>(object: &'a Value, field: &str) -> &'a str {
-    object[field].as_str().unwrap_or_default()
+/// What remains in transit of a dispatched line.
+struct Transit {
+    shipment: String,
+    destination: String,
+    /// It is negative if the receipts expected more than is dispatched.
+    quantity: i64,
+}
+
+fn convert_name(name: &[u8]) -> String {
+    String::from_utf8_lossy(name).into_owned()
 }
 
 impl Amendment {
     /// Finds the only line that `request` selects.
     pub fn load(reader: &ViewReader, request: &AmendmentRequest) -> Result<Self> {
-        let (id, mut positions) = (request.id.clone(), Vec::new());
-        let movements = read_movements(reader, &id)?;
-        for (index, movement) in movements.iter().enumerate() {
-            let lines = match movement["lines"].as_array() {
-                Some(lines) => Vec::from_iter(
-                    lines
-                        .iter()
-                        .enumerate()
-                        .map(|(index, line)| (format!("/lines/{index}"), line)),
-                ),
-                None => vec![(String::new(), movement)],
-            };
-            for (pointer, line) in lines {
-                let is_selected = |(field, name): (_, &Option<String>)| {
-                    name.as_ref().is_none_or(|name| {
-                        normalize_name(name) == normalize_name(get_text(line, field))
-                    })
-                };
-                positions.extend(
-                    [("item", &request.item), ("lot", &request.lot)]
-                        .into_iter()
-                        .all(is_selected)
-                        .then_some((index, pointer)),
-                );
-            }
+        let id: EntryId = request.id.parse()?;
+        let entry = (reader.read_operation(id)?)
+            .with_context(|| format!("entry {id} is no operation in this node's view"))?;
+        let mut target = Target::from_entry(&entry.bytes);
+        if let Some(value) = reader.get(&DecisionRow::encode_key(id))? {
+            target.apply_amendments(&decode_record::<DecisionRow>(&value)?.amended_lines);
         }
-        let [(movement_index, line_pointer)] =
-            <[_; 1]>::try_from(positions).map_err(|positions| {
-                anyhow::anyhow!(
-                    "entry {id} has {} such movements; expected one, so give its item and lot",
-                    positions.len()
-                )
-            })?;
-        Ok(Self {
+        let matches_name = |requested: &Option<String>, name: &[u8]| {
+            requested.as_ref().is_none_or(|requested| {
+                normalize_name(requested) == normalize_name(&convert_name(name))
+            })
+        };
+        let is_selected = |line: &Line<'_>| {
+            matches_name(&request.item, line.item) && matches_name(&request.lot, line.lot)
+        };
+        let site = request.site.as_deref().map(str::as_bytes);
+        let movement = match &target.select_lines(site, is_selected)[..] {
+            [line] => line.movement.clone(),
+            [] if target.select_lines(None, |_| true).is_empty() => bail!(
+                "entry {id} records no movement; repeat a count, and amend the original entry instead of an amendment"
+            ),
+            lines => bail!(
+                "entry {id} has {} such movements; expected one, so give its item, lot and site",
+                lines.len()
+            ),
+        };
+        let line = movement.lines[0];
+        let mut amendment = Self {
             id,
-            movements,
-            movement_index,
-            line_pointer,
+            site: request.site.clone(),
+            item: convert_name(line.item),
+            lot: convert_name(line.lot),
+            quantity: line.quantity as i64,
+            expected: line.expected as i64,
+            is_open_conflict: reader.get(&Conflict::encode_key(id))?.is_some(),
+            transit: None,
+        };
+        if let (MovementKind::Dispatch(shipment), false) =
+            (movement.kind, amendment.is_open_conflict)
+        {
+            let name = convert_name(shipment.name);
+            amendment.transit = Some(Transit {
+                quantity: amendment.sum_lines(query::get_shipments(reader, &name)?)
+                    - amendment.sum_lines(query::get_early_receipts(reader, &name)?),
+                shipment: name,
+                destination: convert_name(shipment.to),
+            });
+        }
+        Ok(amendment)
+    }
+
+    fn sum_lines(&self, shipments: Vec<ShipmentItem>) -> i64 {
+        (shipments.into_iter().flat_map(|shipment| shipment.lines))
+            .filter(|line| line.item == self.item && line.lot == self.lot)
+            .map(|line| line.quantity as i64)
+            .sum()
+    }
+
+    /// Returns the line's transit if a receipt must expect another quantity, once the line has `quantity`.
+    fn find_received_transit(&self, quantity: u64) -> Option<&Transit> {
+        let change = (quantity as i64).saturating_sub(self.quantity);
+        self.transit.as_ref().filter(|transit| {
+            let is_received = transit.quantity != self.quantity;
+            is_received && (transit.quantity <= 0 || transit.quantity.saturating_add(change) < 0)
         })
     }
 
-    fn get_line(&mut self) -> &mut Value {
-        self.movements[self.movement_index]
-            .pointer_mut(&self.line_pointer)
-            .expect("`load` has found the line")
-    }
-
-    /// Returns the site and item of the card that has the receipts of the line, if it is dispatched and less than its
-    /// quantity is in transit.
-    pub fn find_receipt_card(&mut self, reader: &ViewReader) -> Result<Option<[String; 2]>> {
-        let is_received = self
-            .read_transit_quantity(reader)?
-            .is_some_and(|quantity| self.get_line()["quantity"] != quantity);
-        let item = get_text(self.get_line(), "item").to_owned();
-        Ok(is_received.then(|| {
-            [
-                get_text(&self.movements[self.movement_index], "to").to_owned(),
-                item,
-            ]
-        }))
-    }
-
-    fn get_dispatch_name(&self) -> Option<String> {
-        let movement = &self.movements[self.movement_index];
-        let name = movement["shipment"]
-            .as_str()
-            .or(movement["handoff"].as_str());
-        name.filter(|_| OUTFLOW_TYPES.contains(&get_text(movement, "type")))
-            .map(str::to_owned)
-    }
-
-    /// The quantity is negative if the receipts expected more than is dispatched.
-    fn read_transit_quantity(&mut self, reader: &ViewReader) -> Result<Option<i64>> {
-        let Some(name) = self.get_dispatch_name() else {
-            return Ok(None);
-        };
-        let line = &*self.get_line();
-        let sum_lines = |shipments: Vec<ShipmentItem>| {
-            let lines = shipments.into_iter().flat_map(|shipment| shipment.lines);
-            lines
-                .filter(|other| {
-                    other.item == get_text(line, "item") && other.lot == get_text(line, "lot")
-                })
-                .map(|other| other.quantity as i64)
-                .sum::<i64>()
-        };
-        Ok(Some(
-            sum_lines(query::get_shipments(reader, &name)?)
-                - sum_lines(query::get_early_receipts(reader, &name)?),
-        ))
+    /// Returns the site and item of the card that has the receipt, if the amendment to `quantity` includes one.
+    pub fn find_receipt_card(&self, quantity: u64) -> Option<[String; 2]> {
+        let transit = self.find_received_transit(quantity)?;
+        Some([transit.destination.clone(), self.item.clone()])
     }
 
     /// Gives the line `quantity`. A receipt that expected the mistyped goods is amended too, which repairs its loss.
     /// `receipt_card` has the lines of [that card](Self::find_receipt_card).
     pub fn build_draft(
-        mut self,
+        self,
         reader: &ViewReader,
         quantity: u64,
         receipt_card: &[CardLine],
@@ -166,183 +156,67 @@ impl Amendment {
             "quantity is {quantity}; the limit is {}",
             kumo_ledger::MAX_QUANTITY
         );
-        let (name, transit_quantity) = (
-            self.get_dispatch_name(),
-            self.read_transit_quantity(reader)?,
+        let change = quantity as i64 - self.quantity;
+        let mut operations = Vec::from_iter(
+            (change != 0).then(|| self.build_operation("quantity", quantity as i64)),
         );
-        let line = self.get_line();
-        let field = if line["delta"].is_null() {
-            "quantity"
-        } else {
-            "delta"
-        };
-        let old_quantity = line[field].as_i64().unwrap_or(0);
-        let change = quantity as i64 - old_quantity.abs();
-        ensure!(
-            change != 0 || transit_quantity.is_some_and(|quantity| quantity < 0),
-            "the entry already has the quantity {quantity}"
-        );
-        line[field] = (if old_quantity < 0 { -1 } else { 1 } * quantity as i64).into();
-        let [item, lot] = ["item", "lot"].map(|field| Some(get_text(line, field).to_owned()));
-        let mut operations = self.into_operations();
-        if let Some(open_quantity) = transit_quantity
-            .filter(|&open_quantity| open_quantity == 0 || open_quantity + change < 0)
+        if let Some(transit) = self.find_received_transit(quantity)
+            && transit.quantity + change != 0
         {
-            let is_receipt = |line: &&CardLine| {
-                RECEIPT_TYPES.contains(&&*line.operation_type)
-                    && line.shipment == name
-                    && Some(&line.lot) == lot.as_ref()
-                    && receipt_card
-                        .iter()
-                        .all(|other| other.reverses.as_ref() != Some(&line.origin.id))
-            };
-            let card_line = receipt_card.iter().rfind(is_receipt).context(
-                "the goods have been returned or were received elsewhere; reverse that entry first",
-            )?;
-            let mut receipt = Self::load(
-                reader,
-                &AmendmentRequest {
-                    id: card_line.origin.id.clone(),
-                    quantity,
-                    item,
-                    lot,
-                },
-            )?;
-            let expected =
-                receipt.get_line()["expected"].as_i64().unwrap_or(0) + open_quantity + change;
+            let receipt = self.load_receipt(reader, transit, receipt_card)?;
+            let expected = receipt.expected + transit.quantity + change;
             ensure!(
                 expected >= 0,
                 "the goods were received in several entries; reverse {} first",
                 receipt.id
             );
-            receipt.get_line()["expected"] = expected.into();
-            operations.extend(receipt.into_operations());
+            // In this order, the transit does not become negative in between.
+            let index = if change > 0 { operations.len() } else { 0 };
+            operations.insert(index, receipt.build_operation("expected", expected));
+        }
+        ensure!(
+            !operations.is_empty(),
+            "the entry already has the quantity {quantity}"
+        );
+        if self.is_open_conflict {
+            operations.push(json!({"type": "conflict.correct", "id": self.id.to_string()}));
         }
         Ok(AmendmentDraft {
             operation: json!({"type": "batch", "operations": operations}),
         })
     }
 
-    fn into_operations(mut self) -> Vec<Value> {
-        let has_goods = |line: &Value| {
-            ["quantity", "expected", "delta"]
-                .iter()
-                .any(|field| line[field].as_i64().is_some_and(|number| number != 0))
+    /// Loads the last receipt of the dispatched line that is not reversed.
+    fn load_receipt(
+        &self,
+        reader: &ViewReader,
+        transit: &Transit,
+        card: &[CardLine],
+    ) -> Result<Self> {
+        let is_receipt = |line: &&CardLine| {
+            RECEIPT_TYPES.contains(&&*line.operation_type)
+                && line.shipment.as_ref() == Some(&transit.shipment)
+                && line.lot == self.lot
+                && (card.iter()).all(|other| other.reverses.as_ref() != Some(&line.origin.id))
         };
-        self.movements.retain_mut(|movement| {
-            match movement.get_mut("lines").and_then(Value::as_array_mut) {
-                Some(lines) => {
-                    lines.retain(has_goods);
-                    !lines.is_empty()
-                }
-                None => has_goods(movement),
-            }
-        });
-        // New stock precedes the reversal, so that goods which have been issued since cause no shortfall.
-        let (inflows, others) = self
-            .movements
-            .into_iter()
-            .partition(|movement| movement["type"] == "stock.receive");
-        [
-            inflows,
-            vec![json!({"type": "entry.reverse", "id": self.id})],
-            others,
-        ]
-        .concat()
+        let line = card.iter().rfind(is_receipt).context(
+            "the goods have been returned or were received elsewhere; reverse that entry first",
+        )?;
+        let request = AmendmentRequest {
+            id: line.origin.id.clone(),
+            quantity: 0,
+            item: Some(self.item.clone()),
+            lot: Some(self.lot.clone()),
+            site: Some(transit.destination.clone()),
+        };
+        Self::load(reader, &request)
     }
-}
 
-fn read_movements(reader: &ViewReader, id: &str) -> Result<Vec<Value>> {
-    let receipt = reader
-        .get_receipt(id.parse::<EntryId>()?)?
-        .with_context(|| format!("entry {id} is not in this node's view"))?;
-    let item = reader.read_history(receipt.position, 1)?.remove(0);
-    let Payload::Operation { bytes, .. } = item.entry().payload else {
-        bail!("entry {id} is no operation")
-    };
-    let entry: Value = serde_json::from_str(kumo_ledger::format_operation(bytes).get())?;
-    let time = json!(format!(
-        "{:.0}",
-        jiff::Timestamp::from_millisecond(item.entry().timestamp_ms)?
-    ));
-    let mut movements = Vec::new();
-    for operation in entry["operations"]
-        .as_array()
-        .map_or(std::slice::from_ref(&entry), Vec::as_slice)
-    {
-        for mut movement in convert_movement(operation.clone())
-            .with_context(|| format!("entry {id} cannot be amended"))?
-        {
-            for (field, value) in [
-                ("occurred_at", &time),
-                ("operator", &entry["operator"]),
-                ("note", &entry["note"]),
-            ] {
-                if movement[field].is_null() && !value.is_null() {
-                    movement[field] = value.clone();
-                }
-            }
-            if let Some(fields) = movement.as_object_mut() {
-                // A reversal restores no reservation.
-                fields.retain(|field, _| {
-                    !field.starts_with("observed_")
-                        && !["reservation", "instance", "first_expiring"].contains(&&**field)
-                });
-            }
-            movements.push(movement);
+    fn build_operation(&self, field: &str, figure: i64) -> Value {
+        let mut operation = json!({"type": "entry.amend", "id": self.id.to_string(), "item": self.item, "lot": self.lot, field: figure});
+        if let Some(site) = &self.site {
+            operation["site"] = json!(site);
         }
-    }
-    Ok(movements)
-}
-
-/// Returns movements with the postings of `operation` that do not depend on the view.
-fn convert_movement(mut operation: Value) -> Result<Vec<Value>> {
-    let type_name = get_text(&operation, "type").to_owned();
-    if OUTFLOW_TYPES.contains(&&*type_name) {
-        operation["completed"] = true.into();
-    }
-    let get_field = |field| {
         operation
-            .get(format!("observed_{field}"))
-            .or(operation.get(field))
-    };
-    Ok(match &*type_name {
-        "stock.count" => bail!("it has a count; count the lot again"),
-        "handoff.accept" | "handoff.cancel" => {
-            let [Some(from), Some(to), Some(item), Some(expected)] =
-                ["from", "to", "item", "quantity"].map(get_field)
-            else {
-                bail!("it does not record the route of its handoff")
-            };
-            let line = json!({"item": item, "lot": get_field("lot").unwrap_or(&json!("")), "expected": expected, "quantity": operation.get("quantity").unwrap_or(expected)});
-            let site = if type_name == "handoff.accept" {
-                to
-            } else {
-                from
-            };
-            let mut receipt = json!({"type": "shipment.receive", "shipment": operation["handoff"], "from": from, "to": to, "site": site, "lines": [line]});
-            for field in ["note", "operator", "occurred_at", "before_count", "reason"] {
-                operation
-                    .get(field)
-                    .inspect(|value| receipt[field] = (*value).clone());
-            }
-            vec![receipt]
-        }
-        "stock.issue" if operation["first_expiring"] == true => {
-            let build_issue = |line: &Value| {
-                let mut issue = operation.clone();
-                (issue["lot"], issue["quantity"]) =
-                    (get_text(line, "lot").into(), line["quantity"].clone());
-                issue
-            };
-            operation["observed_lots"]
-                .as_array()
-                .context("it does not record its lots")?
-                .iter()
-                .map(build_issue)
-                .collect()
-        }
-        "stock.receive" | "shipment.receive" | "loss.acknowledge" => vec![operation],
-        _ => Vec::from_iter(OUTFLOW_TYPES.contains(&&*type_name).then_some(operation)),
-    })
+    }
 }

@@ -1,5 +1,6 @@
 //! A site's report for a period: its totals with days of cover, and their chart.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Result;
@@ -18,11 +19,14 @@ pub const REPORT_COLUMNS: &[&str] = &[
     "name",
     "unit",
     "opening",
+    "imported",
     "received",
     "issued",
     "lost",
+    "disposed",
     "adjusted",
     "closing",
+    "usable",
     "days_of_cover",
 ];
 const SECONDS_PER_DAY: i64 = 86_400;
@@ -41,20 +45,41 @@ pub struct ReportLine {
     pub name: Option<String>,
     /// Its unit in the catalogue.
     pub unit: Option<String>,
-    /// The whole days that `closing` lasts at the period's rate of `issued`. It is null if nothing was issued.
+    /// The present stock of the lots that are neither expired nor held.
+    pub usable: u64,
+    /// The whole days that `usable` lasts at the period's rate of `issued`. It is null if nothing was issued.
     pub days_of_cover: Option<u64>,
+}
+
+/// Returns by item the stock at `site` whose lots are neither held nor expired at the time `now`.
+pub fn sum_usable_stock(
+    rows: &dyn Rows,
+    site: &str,
+    now: Timestamp,
+) -> Result<BTreeMap<String, u64>, query::QueryError> {
+    let mut stock =
+        crate::collect_items(|request| query::list_stock(rows, Some(site), None, request))?;
+    query::StockPolicies::new(rows)?.add_all_fields(&mut stock)?;
+    let (today, mut quantities) = (now.strftime("%F").to_string(), BTreeMap::<_, u64>::new());
+    for row in stock {
+        if !row.held && row.expires_on.is_none_or(|date| date >= today) {
+            let quantity = quantities.entry(row.item).or_default();
+            *quantity = quantity.saturating_add(row.quantity);
+        }
+    }
+    Ok(quantities)
 }
 
 /// Completes the `totals` of a period whose `elapsed` part is given. A part below one day counts as one.
 pub fn build_line(
     rows: &dyn Rows,
     totals: PeriodItem,
+    usable: u64,
     elapsed: &Range<Timestamp>,
 ) -> Result<ReportLine, ViewError> {
     let seconds = (elapsed.end.as_second() - elapsed.start.as_second()).max(SECONDS_PER_DAY);
     let days_of_cover = (totals.issued > 0).then(|| {
-        let cover_seconds =
-            i128::from(totals.closing.max(0)) * i128::from(seconds) / i128::from(totals.issued);
+        let cover_seconds = i128::from(usable) * i128::from(seconds) / i128::from(totals.issued);
         (cover_seconds / i128::from(SECONDS_PER_DAY)).min(kumo_ledger::MAX_QUANTITY.into()) as u64
     });
     let (name, unit) = query::get_item(rows, &totals.item)?
@@ -64,6 +89,7 @@ pub fn build_line(
         totals,
         name,
         unit,
+        usable,
         days_of_cover,
     })
 }

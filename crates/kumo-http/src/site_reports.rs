@@ -85,7 +85,7 @@ pub async fn get_site_report(
     State(state): State<ApiState>,
     Parameters { read, route, .. }: Parameters<SiteReportQuery>,
 ) -> ApiResult {
-    let (now, site) = (state.read_time()?, clean_name(&route.site).into_owned());
+    let (now, site) = (state.read_time(), clean_name(&route.site).into_owned());
     let end = route.to.map_or(now, |to| to.min(now));
     let start = route
         .from
@@ -118,9 +118,11 @@ pub async fn get_site_report(
     let (fleet, own_key) = (state.node.list_fleet().await?, state.node.public_key());
     Cost::Heavy
         .run(move || {
-            let lines = totals
-                .into_iter()
-                .map(|totals| report::build_line(&reader, totals, &(start..end)));
+            let usable_stock = report::sum_usable_stock(&reader, &site, now)?;
+            let lines = totals.into_iter().map(|totals| {
+                let usable = usable_stock.get(&totals.item).copied().unwrap_or(0);
+                report::build_line(&reader, totals, usable, &(start..end))
+            });
             let items = lines.collect::<Result<Vec<_>, _>>()?;
             if route.csv {
                 return Lengths::from(&reader).respond_with_csv(REPORT_COLUMNS, &items);
@@ -224,14 +226,10 @@ pub async fn draft_amendment(
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let reader = parameters?.read.open_view(&state).await?;
     let (rows, quantity) = (reader.clone(), request.quantity);
-    let load_amendment = move || {
-        let mut amendment = Amendment::load(&rows, &request)?;
-        Ok((amendment.find_receipt_card(&rows)?, amendment))
-    };
-    let (card_names, amendment) = Cost::Heavy
-        .run(move || load_amendment().map_err(convert_document_error))
+    let amendment = Cost::Heavy
+        .run(move || Amendment::load(&rows, &request).map_err(convert_document_error))
         .await?;
-    let card = match card_names {
+    let card = match amendment.find_receipt_card(quantity) {
         Some(names) => read_card(&state.node, &reader, names).await?,
         None => Vec::new(),
     };

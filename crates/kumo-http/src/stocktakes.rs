@@ -36,9 +36,12 @@ pub struct StocktakeSheet {
 }
 
 impl ApiState {
-    /// Returns the time that the node would stamp on an entry.
-    pub fn read_time(&self) -> ApiResult<Timestamp> {
-        Timestamp::from_millisecond(self.node.read_wall_clock_ms()).map_err(ApiError::internal)
+    /// Returns the time that the node would stamp on an entry, limited to the years 1970 to 9999.
+    pub fn read_time(&self) -> Timestamp {
+        let [min_ms, max_ms] =
+            [Timestamp::UNIX_EPOCH, Timestamp::MAX].map(|time| time.as_second() * 1000);
+        let time_ms = self.node.read_wall_clock_ms().clamp(min_ms, max_ms);
+        Timestamp::from_millisecond(time_ms).expect("time_ms is within the range of a timestamp")
     }
 }
 
@@ -70,7 +73,7 @@ pub async fn get_stocktake_sheet(
     State(state): State<ApiState>,
     Parameters { read, route, .. }: Parameters<SheetQuery>,
 ) -> ApiResult {
-    let (now, reader) = (state.read_time()?, read.open_view(&state).await?);
+    let (now, reader) = (state.read_time(), read.open_view(&state).await?);
     Cost::Heavy
         .run(move || {
             let items = stocktake::build_sheet(&reader, &route.site, now)
@@ -102,7 +105,7 @@ pub async fn draft_stocktake(
             ..
         },
         now,
-    ) = (parameters?, state.read_time()?);
+    ) = (parameters?, state.read_time());
     respond_from_view(read.open_view(&state).await?, Cost::Heavy, move |rows| {
         stocktake::draft_stocktake(rows, &bytes, &options, now).map_err(convert_document_error)
     })

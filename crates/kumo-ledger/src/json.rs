@@ -151,7 +151,10 @@ const RECORDED: Field = Field::from_observations(&[
 const TARGET: Field = Field::from_observations(&[
     OPERATIONS.with_name("observed_operations").into_optional(),
     PERIOD.with_name("observed_target_period").into_optional(),
+    OCCURRED_AT.with_name("observed_target_time"),
 ]);
+const AMENDED_QUANTITY: Field = define_optional("quantity", tag::QUANTITY, AMOUNT);
+const AMENDED_EXPECTED: Field = define_optional("expected", tag::BALANCE, AMOUNT);
 
 /// Defines a type whose fields are followed by the recorded ones, the note and the operator.
 macro_rules! define_type {
@@ -207,6 +210,8 @@ const TYPES: &[OperationType] = &[
     define_type!("conflict.resolve", CONFLICT_RESOLVE: ID TARGET),
     define_type!("conflict.correct", CONFLICT_CORRECT: ID TARGET),
     define_type!("entry.reverse", ENTRY_REVERSE: ID TARGET),
+    define_type!("entry.amend", ENTRY_AMEND: ID OPTIONAL_SITE ITEM LOT AMENDED_QUANTITY AMENDED_EXPECTED TARGET)
+        .with_check(check_amended_figures),
     define_type!("stock.reconcile", STOCK_RECONCILE: PERIOD RECONCILED_LINES),
     define_type!("item.set", ITEM_SET: ITEM NAME UNIT BARCODE PROTECTED),
     define_type!("lot.set", LOT_SET: ITEM LOT EXPIRES_ON),
@@ -226,6 +231,12 @@ fn check_automatic_type(_: &mut Members<'_>, is_recorded: bool) -> Result<(), Pa
     is_recorded
         .then_some(())
         .ok_or_else(|| ParseError::new(message).add_parent("type"))
+}
+
+fn check_amended_figures(members: &mut Members<'_>, _: bool) -> Result<(), ParseError> {
+    (members.contains("quantity") || members.contains("expected"))
+        .then_some(())
+        .ok_or_else(|| ParseError::new("is required without `expected`").add_parent("quantity"))
 }
 
 fn check_lot_selection(members: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {

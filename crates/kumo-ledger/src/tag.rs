@@ -7,6 +7,7 @@
 pub use kumo_ledger_frozen::formats::tag::*;
 
 // An operation starts with the tag of its type.
+pub const ENTRY_AMEND: u8 = 0x00;
 pub const SHIPMENT_DISPATCH: u8 = 0x16;
 pub const SHIPMENT_RECEIVE: u8 = 0x17;
 pub const SHIPMENT_JOIN: u8 = 0x18;

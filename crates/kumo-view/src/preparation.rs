@@ -30,6 +30,8 @@ pub struct OrderedOperation {
     pub writer: PublicKey,
     /// The number of checkpoints in its writer's view.
     pub checkpoint_count: u64,
+    /// Its writer's wall clock, in milliseconds since 1970.
+    pub timestamp_ms: i64,
     /// What the view did with it.
     pub outcome: Outcome,
 }

@@ -378,6 +378,7 @@ impl ViewReader {
             let Entry {
                 payload: Payload::Operation { bytes, .. },
                 checkpoint_count,
+                timestamp_ms,
                 ..
             } = item.entry()
             else {
@@ -387,6 +388,7 @@ impl ViewReader {
                 bytes: bytes.to_vec(),
                 writer: item.writer,
                 checkpoint_count,
+                timestamp_ms,
                 outcome: item.outcome,
             })
         }))

@@ -29,7 +29,7 @@ const SCHEMA_VERSION: i32 = 1;
 const SCHEMA: &str = "
     CREATE TABLE movements (site TEXT, item TEXT, lot TEXT, position INTEGER, id TEXT, time TEXT, type TEXT, change INTEGER,
         lot_balance INTEGER, balance INTEGER, counted INTEGER, other_site TEXT, shipment TEXT, reason TEXT, writer TEXT,
-        operator TEXT, note TEXT, reverses TEXT, corrected_by TEXT);
+        operator TEXT, note TEXT, reverses TEXT, amends TEXT, corrected_by TEXT);
     CREATE INDEX movements_by_card ON movements (site, item);
     CREATE TABLE stock (site TEXT, item TEXT, lot TEXT, quantity INTEGER, reserved INTEGER, expires_on TEXT,
         needs_recount INTEGER NOT NULL ON CONFLICT REPLACE DEFAULT 0, held INTEGER NOT NULL ON CONFLICT REPLACE DEFAULT 0);

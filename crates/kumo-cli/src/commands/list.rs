@@ -72,7 +72,8 @@ pub const SITE_RIGHTS: List = List::new("/v1/site-rights", &["member", "sites"])
 pub const PERIOD_REPORT: List = List::new(
     "/v1/reports/period",
     &[
-        "site", "item", "opening", "received", "issued", "lost", "adjusted", "closing",
+        "site", "item", "opening", "imported", "received", "issued", "lost", "disposed",
+        "adjusted", "closing",
     ],
 );
 pub const STOCK_CARD: List = List::new(

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::audit::list_fields;
-use crate::corrections::{build_offer, start_offline_devices};
+use crate::corrections::{build_count, build_offer, start_offline_devices};
 use crate::ledger_operations::add_fields;
 use crate::stock_repairs::shift_clock;
 use crate::support::{TestNode, build_issue, build_receive, wait_until};
@@ -194,10 +194,10 @@ fn a_receipt_that_merges_after_the_amendment_of_its_dispatch_is_repaired_by_a_se
     let receipts = hub.write_confirmed(&[build_offer("depot", "camp", "rice", 400)]);
     let [mut camp] = start_offline_devices(&hub);
     camp.run_json(&["waybill", "receive", "WB-2", "--arrived", "rice=40"]);
-    let amendment = amend_entry(&hub, &receipts[0], &["40"]);
+    amend_entry(&hub, &receipts[0], &["40"]);
     camp.reconnect(&hub);
     assert_eq!(hub.get_items("/v1/early-receipts")[0]["quantity"], 360);
-    amend_entry(&hub, &amendment, &["40"]);
+    amend_entry(&hub, &receipts[0], &["40"]);
     assert_eq!(
         hub.get_quantities("?item=rice"),
         json!({"camp/rice/": 40, "depot/rice/": 460})
@@ -221,11 +221,17 @@ fn an_amendment_on_two_disconnected_nodes_counts_once() {
     camp.reconnect(&hub);
     assert_eq!(hub.get_quantities("")["depot/rice/"], 460);
     let card = hub.get_items("/v1/stock-card?site=depot&item=rice");
-    for field in ["time", "operator", "note"] {
-        assert_eq!(card[3][field], card[1][field]);
-    }
-    crate::corrections::correct_all_groups(&hub);
-    assert_eq!(hub.get_quantities("")["depot/rice/"], 460);
+    assert_eq!(
+        ["type", "change", "note", "amends"]
+            .map(|field| list_fields(card.as_array().unwrap(), field)),
+        [
+            json!(["stock.receive", "stock.issue", "entry.amend"]),
+            json!([500, -400, 360]),
+            json!([null, "school", null]),
+            json!([null, null, receipts[0]["id"]])
+        ]
+    );
+    assert_nothing_is_open_or_flagged(&hub);
 }
 
 #[test]
@@ -257,8 +263,9 @@ fn each_kind_of_movement_can_be_amended_repeatedly() {
             482,
         ),
     ] {
-        let first_amendment = amend_entry(&node, &node.write(operation), &["19", "--item", "rice"]);
-        amend_entry(&node, &first_amendment, &["9", "--item", "rice"]);
+        let receipt = node.write(operation);
+        let first_amendment = amend_entry(&node, &receipt, &["19", "--item", "rice"]);
+        amend_entry(&node, &receipt, &["9", "--item", "rice"]);
         assert_eq!(node.get_quantities("")["depot/rice/"], expected);
         node.assert_command_fails(
             &[
@@ -270,11 +277,135 @@ fn each_kind_of_movement_can_be_amended_repeatedly() {
                 "rice",
             ],
             b"",
-            "not_found",
+            "amend the original entry",
         );
     }
     assert_eq!(node.get_quantities("")["depot/salt/"], 499);
     assert_nothing_is_open_or_flagged(&node);
+}
+
+#[test]
+fn an_amendment_at_a_limited_site_changes_only_its_line() {
+    let (hub, items) = (
+        TestNode::start_with_rules(5),
+        ["beans", "nets", "rice", "salt", "soap"],
+    );
+    hub.write_confirmed(&items.map(|item| build_receive("depot", item, 1000)));
+    let [mut depot, mut camp] = start_offline_devices(&hub);
+    for (node, site) in [(&mut depot, "depot"), (&mut camp, "camp")] {
+        let name = node.run_json(&["status"])["name"].take();
+        hub.write_confirmed(&[
+            json!({"type": "member.set_sites", "member": name, "sites": [site]}),
+        ]);
+        node.reconnect(&hub);
+    }
+    let get_sent = |item| if item == "rice" { 400 } else { 40 };
+    let route = json!({"shipment": "WB-1", "from": "depot", "to": "camp"});
+    let lines = items.map(|item| json!({"item": item, "quantity": get_sent(item)}));
+    let dispatch = add_fields(
+        route.clone(),
+        json!({"type": "shipment.dispatch", "lines": lines}),
+    );
+    let dispatch = depot.write_confirmed(&[dispatch]).remove(0);
+    camp.wait_for_same_view(&depot);
+    let lines = items.map(|item| json!({"item": item, "expected": get_sent(item), "quantity": if item == "nets" { 38 } else { 40 }}));
+    let receipt = add_fields(
+        route,
+        json!({"type": "shipment.receive", "site": "camp", "lines": lines}),
+    );
+    let receipt = camp
+        .write_confirmed(&[receipt, build_issue("camp", "soap", 40)])
+        .remove(0);
+    depot.write_confirmed(&[
+        build_issue("depot", "soap", 960),
+        build_count("depot", "salt", 950),
+    ]);
+    depot.wait_for_same_view(&camp);
+    amend_entry(&depot, &dispatch, &["40", "--item", "rice"]);
+    amend_entry(&camp, &receipt, &["39", "--item", "nets"]);
+    wait_until("the hub has both amendments", || {
+        list_fields(hub.get_items("/v1/losses").as_array().unwrap(), "quantity") == json!([1])
+    });
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"camp/beans/": 40, "camp/nets/": 39, "camp/rice/": 40, "camp/salt/": 40,
+            "depot/beans/": 960, "depot/nets/": 960, "depot/rice/": 960, "depot/salt/": 950})
+    );
+    assert_nothing_is_open_or_flagged(&hub);
+    let report = hub.get_items("/v1/reports/period");
+    assert_eq!(
+        ["received", "issued", "lost"].map(|field| list_fields(report.as_array().unwrap(), field)),
+        [
+            json!([40, 40, 40, 40, 40, 1000, 1000, 1000, 1000, 1000]),
+            json!([0, 0, 0, 0, 40, 40, 40, 40, 40, 1000]),
+            json!([0, 1, 0, 0, 0, 0, 0, 0, 0, 0])
+        ]
+    );
+    let recall = hub.run_json(&["recall", "--item", "rice", "--lot", ""]);
+    assert_eq!(
+        list_fields(recall["outflows"].as_array().unwrap(), "change"),
+        json!([-40])
+    );
+    let amendment =
+        json!({"type": "entry.amend", "id": receipt["id"], "item": "rice", "quantity": 1});
+    (depot.post("/v1/operations", &amendment)).assert_error(409, "site_not_allowed", "`camp`");
+}
+
+#[test]
+fn a_reconcile_uses_the_amended_quantity_of_a_movement_after_the_count() {
+    let hub = start_depot();
+    let [mut camp] = start_offline_devices(&hub);
+    camp.write(build_count("depot", "rice", 490));
+    let later_time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(1);
+    let issue = add_fields(
+        build_issue("depot", "rice", 400),
+        json!({"occurred_at": format!("{later_time:.0}")}),
+    );
+    let receipts = hub.write_confirmed(&[issue]);
+    amend_entry(&hub, &receipts[0], &["40", "--wait"]);
+    camp.reconnect(&hub);
+    wait_until("the hub has reconciled the count", || {
+        hub.get_items("/v1/stock?needs_recount=true") == json!([])
+    });
+    assert_eq!(hub.get_quantities("")["depot/rice/"], 450);
+}
+
+#[test]
+fn a_report_separates_opening_stock_and_disposals_and_covers_only_usable_lots() {
+    let hub = TestNode::start_with_rules(5);
+    let file = b"site,item,lot,quantity,expires_on\ndepot,rice,A,100,2001-01-01\ndepot,rice,B,200,\ndepot,rice,C,93,2099-01-01\n";
+    hub.run_text(&["import", "stock", "-"], file);
+    let adjust = |lot, delta, reason| json!({"type": "stock.adjust", "site": "depot", "item": "rice", "lot": lot, "delta": delta, "reason": reason});
+    let receipts = hub.write_confirmed(&[
+        adjust("A", -70, "expired"),
+        adjust("C", -3, "unknown"),
+        add_fields(build_issue("depot", "rice", 30), json!({"lot": "C"})),
+        json!({"type": "lot.hold", "hold": "recall", "item": "rice", "lot": "B"}),
+    ]);
+    amend_entry(&hub, &receipts[0], &["7"]);
+    assert_eq!(
+        hub.run_json(&["site-report", "--site", "depot"])["items"],
+        json!([{"site": "depot", "item": "rice", "name": null, "unit": null, "opening": 0, "imported": 393, "received": 0, "issued": 30,
+            "lost": 0, "disposed": 7, "adjusted": -3, "closing": 353, "usable": 60, "days_of_cover": 60}])
+    );
+}
+
+#[test]
+fn a_site_report_works_with_a_clock_beyond_the_year_9999() {
+    let hub = start_depot();
+    shift_clock(&hub, 3_500_000);
+    let report = hub.get_items("/v1/reports/site?site=depot");
+    assert_eq!(report[0]["closing"], 500);
+}
+
+#[test]
+fn an_invitation_to_a_site_that_the_catalogue_lacks_is_refused() {
+    let hub = TestNode::start_with_rules(5);
+    hub.write_confirmed(&[json!({"type": "site.set", "site": "camp", "name": "Camp"})]);
+    let invite = |site| ["invite", "--name", "tablet", "--site", site];
+    hub.assert_command_fails(&invite("cmap"), b"", "did you mean `camp`");
+    assert_eq!(hub.count_operations(), 1);
+    hub.run_text(&invite("camp"), b"");
 }
 
 #[test]
@@ -344,7 +475,7 @@ fn a_site_report_has_days_of_cover_and_names_offline_writers() {
     );
     assert!(
         hub.run_text(&["site-report", "--site", "depot", "--csv"], b"")
-            .contains(",0,500,300,0,0,200,20\n")
+            .contains(",0,0,500,300,0,0,0,200,200,20\n")
     );
 }
 

@@ -39,7 +39,7 @@ fn a_report_sums_the_movements_of_its_period() {
         let [from, to] = [15, 5].map(|day_count| {
             (jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * day_count)).to_string()
         });
-        let expected = json!({"site": "b", "item": "rice", "opening": 7, "received": 40, "issued": 10, "lost": 3, "adjusted": -2, "closing": 32});
+        let expected = json!({"site": "b", "item": "rice", "opening": 7, "imported": 0, "received": 40, "issued": 10, "lost": 3, "disposed": 0, "adjusted": -2, "closing": 32});
         assert_eq!(
             hub.run_json(&["report", "--site", "b", "--from", &from, "--to", &to])["items"],
             json!([expected])
@@ -89,6 +89,15 @@ pub fn write_random_operations(node: &TestNode, random: &mut ChaCha8Rng) {
     let receipts = node
         .post_lines("?precheck=false", format_lines(&operations))
         .expect_ok();
+    for (index, operation) in operations.iter().enumerate().step_by(5) {
+        if operation["item"].is_string() {
+            let amendment = json!({"type": "entry.amend", "id": receipts["items"][index]["id"], "item": operation["item"], "lot": operation["lot"], "quantity": index / 2});
+            assert!(matches!(
+                node.post("/v1/operations", &amendment).status,
+                200 | 409
+            ));
+        }
+    }
     for index in [10, 30, 50] {
         let status = node
             .post(

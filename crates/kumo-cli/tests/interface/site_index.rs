@@ -268,32 +268,21 @@ fn a_late_movement_amends_the_carried_balance_that_includes_its_count() {
 }
 
 #[test]
-fn a_device_downloads_a_reversal_whose_count_it_cannot_determine() {
+fn a_device_dates_the_reversal_of_a_carried_entry_without_a_download() {
     let (hub, mut tablet, receipts) = start_nodes_with_carried_counts();
     let path = format_report_path(60);
     let reverse_entry = |index: usize| {
         hub.write_confirmed(&[json!({"type": "entry.reverse", "id": receipts[index]["id"]})])
     };
-    // Every count of soap follows the carried balance, so the target's exact time does not matter.
     reverse_entry(2);
     tablet.wait_for_same_view(&hub);
     tablet.disconnect();
     assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
 
     tablet.reconnect(&hub);
-    let position = reverse_entry(0)[0]["position"].as_u64().unwrap();
+    reverse_entry(0);
     tablet.wait_for_same_view(&hub);
     assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
-    tablet.disconnect();
-    tablet
-        .get(&path)
-        .assert_error(410, "pruned", "cards of site \"a\" is incomplete");
-
-    tablet.reconnect(&hub);
-    hub.write_confirmed(&vec![build_receive("b", "salt", 1); 8192]);
-    wait_until("the site index has the reversal", || {
-        list_runs(&tablet).iter().any(|(end, _)| *end > position)
-    });
     tablet.disconnect();
     assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
     let first_position = receipts[4]["position"].as_u64().unwrap() + 1;

@@ -43,6 +43,7 @@ import { openDialog } from "./writes.js";
  * @property {string} [reason]
  * @property {string} [corrected_by]
  * @property {string} [reverses]
+ * @property {string} [amends]
  * @typedef {{flaggedBy?: string, createLineActions: (line: CardLine) => Node | string}} CardOptions
  */
 
@@ -63,6 +64,7 @@ const MOVEMENT_LABELS = {
   "conflict.correct": "Corrected",
   "conflict.resolve": "Reversed",
   "entry.reverse": "Reversed",
+  "entry.amend": "Amended",
   "stock.unexplained": "Not explained by history",
   "stock.carried_forward": "Carried forward: older entries need a link to a hub",
   "stock.shortfall": "Left without a recorded receipt",
@@ -72,7 +74,8 @@ const subjectCache = new Map();
 
 /** @param {CardLine} line @param {number} index @param {CardOptions} options */
 function createCardRow(line, index, { flaggedBy, createLineActions }) {
-  const otherSite = line.other_site ? ` ${line.change < 0 ? "to" : "from"} ${isolateName(line.other_site)}` : "";
+  const direction = line.change < 0 ? "to" : "from";
+  const otherSite = line.other_site && !line.amends ? ` ${direction} ${isolateName(line.other_site)}` : "";
   const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
   const counted = line.counted === undefined ? "" : ` ${line.counted.toLocaleString()}`;
   const details = [
@@ -149,10 +152,14 @@ function openStockCard(site, item, flaggedBy) {
       container.closest("dialog")?.close();
       openStockCard(site, item, flaggedBy);
     };
-    const createLineActions = (/** @type {CardLine} */ line) =>
-      reversedIds.has(line.id) && !line.reverses
-        ? createWarning("reversed")
-        : createMistakeActions(line, item, reopenCard);
+    const createLineActions = (/** @type {CardLine} */ line) => {
+      if (reversedIds.has(line.id) && !line.reverses) return createWarning("reversed");
+      const amendments = lines.filter(({ amends, lot }) => amends === line.id && lot === line.lot);
+      const change = amendments.reduce((sum, amendment) => sum + amendment.change, line.change);
+      const actions = createMistakeActions({ ...line, change }, { site, item }, reopenCard);
+      if (change === line.change) return actions;
+      return createElement("div", {}, createWarning(`amended to ${Math.abs(change).toLocaleString()}`), actions);
+    };
     showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT, { flaggedBy, createLineActions });
   });
 }

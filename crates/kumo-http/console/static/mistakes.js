@@ -18,15 +18,15 @@ async function checkOtherLines(id) {
   return parts.length > 1 ? `This reverses every movement of the entry: ${describeOperation(operation)}.` : undefined;
 }
 
-/** @param {CardLine} line @param {string} item @param {() => unknown} onSaved */
-export function createMistakeActions({ id, type, lot, change, time }, item, onSaved) {
+/** @param {CardLine} line @param {{site: string, item: string}} card @param {() => unknown} onSaved */
+export function createMistakeActions({ id, type, lot, change, time }, { site, item }, onSaved) {
   if (!MOVEMENT_PATTERN.test(type)) return "";
   const subject = `${Math.abs(change)} × ${describeItem({ item, lot })} of ${describeTime(time)}`;
   const amendButton = createWriteButton("Amend", {
     title: `Amend the entry for ${subject}`,
     fields: [{ ...QUANTITY_FIELD, label: "Right quantity", minimum: 0 }, REASON_FIELD],
     completeValues: async ({ quantity }) => ({
-      batch: (await postDraft("amendment", JSON.stringify({ id, item, lot, quantity }))).operation,
+      batch: (await postDraft("amendment", JSON.stringify({ id, site, item, lot, quantity }))).operation,
     }),
     buildRequest: ({ batch, quantity, note }) => ({
       path: "/v1/operations",

@@ -10,11 +10,14 @@ import { describeAge, describeProduct, isolateName } from "./text.js";
 const MAX_NAMED_WRITER_COUNT = 10;
 const COLUMNS = {
   opening: "Opening",
+  imported: "Imported",
   received: "Received",
   issued: "Issued",
   lost: "Lost",
+  disposed: "Disposed",
   adjusted: "Adjusted",
   closing: "Closing",
+  usable: "Usable now",
   days_of_cover: "Days of cover",
 };
 
@@ -53,11 +56,17 @@ export async function renderReport({ site, after, limit }) {
     );
   }
   const [start, writers] = [Number(after), report.unsynchronized_writers];
+  const columns = Object.entries(COLUMNS).filter(
+    ([column]) =>
+      !["imported", "disposed", "usable"].includes(column) ||
+      report.items.some((/** @type {any} */ line) => line[column] !== (column === "usable" ? line.closing : 0)),
+  );
+  const headings = ["Item", ...columns.map(([, heading]) => heading)];
   const rows = report.items.slice(start, start + limit).map((/** @type {any} */ line) => ({
     key: line.item,
     cells: [
       addDetail(line.item, describeProduct(line)),
-      ...Object.keys(COLUMNS).map((column) => line[column]?.toLocaleString() ?? ""),
+      ...columns.map(([column]) => line[column]?.toLocaleString() ?? ""),
     ],
   }));
   const downloadReport = () =>
@@ -87,7 +96,7 @@ export async function renderReport({ site, after, limit }) {
     ),
     createElement("p", { className: "remark", hidden: remarks.length === 0 }, remarks.join(" ")),
     ...(chart ? [chart] : []),
-    Object.assign(createTable(["Item", ...Object.values(COLUMNS)], rows, "This site had no stock in the period."), {
+    Object.assign(createTable(headings, rows, "This site had no stock in the period."), {
       className: "report",
     }),
   ];

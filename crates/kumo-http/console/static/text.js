@@ -31,7 +31,10 @@ const REASONS = {
 export function describeReason(reason, operation = {}, fallback = reason) {
   const { type } = operation;
   // Only the node's message names the line.
-  if ((operation.lines || operation.entries || ["entry.reverse", "lot.set"].includes(type)) && fallback !== reason)
+  if (
+    (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&
+    fallback !== reason
+  )
     return fallback;
   if (type === "batch") {
     // The node does not report which operation of a batch it rejected.
@@ -163,6 +166,10 @@ export function describeOperation(source, subjects = {}) {
     "conflict.resolve": `Close a conflict without a change${target}`,
     "conflict.correct": `Record the movement of a conflict${target}`,
     "entry.reverse": `Reverse an entry${target}`,
+    "entry.amend":
+      operation.quantity === undefined
+        ? `Amend a receipt to expect ${operation.expected} × ${describeItem(operation)}`
+        : `Amend a line to ${goods}${target}`,
     "kv.put": `Set the key ${isolateName(operation.key)}`,
     "kv.delete": `Delete the key ${isolateName(operation.key)}`,
     "kv.transact": "Change keys in a transaction",

@@ -143,6 +143,7 @@ class WriteDialog {
   #skipsPrecheck = false;
   /** Whether the user takes protected stock beyond this device's share. */
   #overridesEscrow = false;
+  #isAdditional = false;
   /** The `before_count` that the user has chosen, or null if the user does not know. @type {string[] | null | undefined} */
   #beforeCount;
   /** @type {Attempt["derivation"]} */
@@ -180,6 +181,7 @@ class WriteDialog {
       this.#dialog.ariaDisabled = null;
       this.#skipsPrecheck = false;
       this.#overridesEscrow = false;
+      this.#isAdditional = false;
       this.#beforeCount = undefined;
       this.#disabledDefaultButton.remove();
       // A question is about the previous values.
@@ -275,6 +277,9 @@ class WriteDialog {
     for (const operation of this.#overridesEscrow ? listOperations(request.body) : []) {
       if (OUTFLOW_PATTERN.test(operation.type)) operation.override_escrow = true;
     }
+    for (const operation of this.#isAdditional ? listOperations(request.body) : []) {
+      if (["shipment.receive", "handoff.accept"].includes(operation.type)) operation.additional = true;
+    }
     for (const operation of this.#beforeCount ? listOperations(request.body).filter(isUndatedMovement) : [])
       operation.before_count = this.#beforeCount;
     return request;
@@ -296,6 +301,13 @@ class WriteDialog {
 
   /** What really happened can be recorded although the ledger disagrees. @param {unknown} error @param {Attempt} [attempt] */
   #createOverride(error, attempt) {
+    if (attempt && isRefusal(error) && error.message.includes("`additional`") && !this.#isAdditional) {
+      const saveAsAdditional = () => {
+        this.#isAdditional = true;
+        this.#form.requestSubmit();
+      };
+      return createActions(createButton("These are further goods: record them", saveAsAdditional));
+    }
     if (!(attempt && isRefusal(error) && OVERRIDABLE_REASONS.includes(error.code))) return "";
     const operations = listOperations(attempt.body);
     if (
@@ -310,7 +322,7 @@ class WriteDialog {
       return createActions(createButton("Take it anyway; another device may count on these goods", exceedShare));
     }
     const isCount = operations[0].type === "stock.count" && (attempt.node?.rules_version ?? 0) >= 5;
-    if (!isCount && !operations.some(({ completed }) => completed)) return "";
+    if (!isCount && !operations.some(({ type, completed }) => completed || type === "entry.amend")) return "";
     const saveAnyway = () => {
       this.#skipsPrecheck = true;
       this.#form.requestSubmit();
@@ -393,7 +405,7 @@ class WriteDialog {
     // A retry must keep its body.
     if (this.#beforeCount !== undefined || this.#attempts.length > 0) return true;
     const operations = listOperations(this.#write.buildRequest(values, "").body);
-    // An amendment repeats its movements at their own time.
+    // A decision acts at the time of its target.
     const question = operations.some(({ id }) => id) ? undefined : await findCountQuestion(operations);
     if (!question) return true;
     const buttons = Object.entries(question.answers).map(([label, sites]) =>

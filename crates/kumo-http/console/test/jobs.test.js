@@ -157,7 +157,7 @@ test("a dispatch of 400 instead of 40 is amended from its card", async () => {
   await tapInDialog("Amend");
   await fillDialog({ "Right quantity": "40", Reason: "typo" });
   await tapInDialog("Save");
-  await findDialog().getByText("reversed", { exact: true }).waitFor();
+  await findDialog().getByText("amended to 40", { exact: true }).waitFor();
   await saveScreenshot("card-amended");
   await tapInDialog("Reverse");
   await tapInDialog("Save");
@@ -256,7 +256,7 @@ test("the report adds up to the stock, and names the device that is cut off", as
   await page.getByText(new RegExp(`may be missing: .*${depot.name}`)).waitFor();
   await page.locator("main img").evaluate((/** @type {HTMLImageElement} */ chart) => chart.decode());
   await saveScreenshot("report");
-  assert.match(await downloadText("Download CSV"), /"M34",.*"box",0,40,5,0,3,38,228\n/);
+  assert.match(await downloadText("Download CSV"), /"M34",.*"box",0,12,40,5,0,9,0,38,38,228\n/);
   await page.getByLabel("Last day").fill("2020-01-31");
   await page.getByText("no stock in the period").waitFor();
 });

@@ -8,7 +8,7 @@ use super::get_writer_name;
 use crate::postings::{CARRIED_BALANCE_TAG, Header, Posting, Source};
 use crate::query::convert_text;
 
-/// A corrected movement is shown as its clerk recorded it, and a reversal as its own entry.
+/// A corrected movement is shown as its clerk recorded it, and a reversal or an amendment as its own entry.
 pub(super) fn build_line(
     reader: &ViewReader,
     source: &Source,
@@ -22,11 +22,13 @@ pub(super) fn build_line(
         log: source.log,
         index: header.entry_index,
     };
-    let reversal = posting.decision.filter(|decision| decision.is_void());
+    let own_decision = posting
+        .decision
+        .filter(|decision| !decision.is_correction());
     let conflict = posting
         .decision
         .and_then(|decision| Some((decision.target_id, decision.conflict_writer?)));
-    let (type_tag, time_offset) = reversal
+    let (type_tag, time_offset) = own_decision
         .map_or((posting.type_tag, posting.time_offset), |decision| {
             (decision.type_tag, 0)
         });
@@ -51,7 +53,10 @@ pub(super) fn build_line(
         reason: posting.reason.map(convert_text),
         shipment: posting.shipment.map(convert_text),
         corrected_by: conflict.map(|_| id.to_string()),
-        reverses: reversal.map(|decision| decision.target_id.to_string()),
+        reverses: (own_decision.filter(|decision| decision.is_void()))
+            .map(|decision| decision.target_id.to_string()),
+        amends: (own_decision.filter(|decision| decision.is_amendment()))
+            .map(|decision| decision.target_id.to_string()),
         ..CardLine::default()
     }
 }

@@ -66,6 +66,9 @@ pub struct CardLine {
     /// The id of the entry whose movement this line undoes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reverses: Option<String>,
+    /// The id of the entry whose line this one amends. `change` is the difference.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub amends: Option<String>,
 }
 
 pub fn format_time(time_ms: i64) -> String {

@@ -101,6 +101,7 @@ impl HistorySearch for LotSearch {
         );
         let tail = request.replay_suffix(confirmed.length(), &confirmed, None)?;
         self.add_postings(&tail, reader, &mut result.outflows)?;
+        result.outflows.retain(|outflow| outflow.change < 0);
         self.add_conflicts(reader, &mut result.outflows)?;
         result
             .outflows
@@ -168,8 +169,16 @@ impl LotSearch {
                     }
                     if let Some(reversal) = posting.decision.filter(|decision| decision.is_void()) {
                         reversals.insert(reversal.target_id.to_string());
-                    } else if OUTFLOW_TAGS.contains(&posting.type_tag) && posting.nominal_delta < 0
-                    {
+                    } else if OUTFLOW_TAGS.contains(&posting.type_tag) && posting.is_outflow() {
+                        if let Some(details) =
+                            posting.decision.filter(|details| details.is_amendment())
+                            && let id = details.target_id.to_string()
+                            && let Some(outflow) = (outflows.iter_mut())
+                                .rfind(|outflow| outflow.origin.id == id && outflow.site == site)
+                        {
+                            outflow.change = outflow.change.saturating_add(posting.nominal_delta);
+                            return Ok(());
+                        }
                         let line =
                             build_line(reader, &sources.read_source(header)?, header, posting);
                         outflows.push(RecallOutflow::new(

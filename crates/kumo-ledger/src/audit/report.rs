@@ -14,7 +14,7 @@ use crate::postings::{PostingIndex, SiteIndex, Totals, encode_key_range, get_ite
 use crate::query::{Page, PageRequest, QueryError};
 use crate::rows::{Table, decode_key};
 
-/// One item at one site. `closing` is `opening + received - issued - lost + adjusted`.
+/// One item at one site. `closing` is `opening + imported + received - issued - lost - disposed + adjusted`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PeriodItem {
     /// The site.
@@ -23,13 +23,17 @@ pub struct PeriodItem {
     pub item: String,
     /// The balance at the start. It is negative during a shortfall.
     pub opening: i64,
+    /// Imports of opening stock.
+    pub imported: i64,
     /// Receipts, moves to the site and returns. A shipment counts with what was expected.
     pub received: i64,
     /// Issues, moves from the site and dispatches.
     pub issued: i64,
     /// What shipments to the site lost in transit.
     pub lost: i64,
-    /// Adjustments, and the variances of counts.
+    /// Negative adjustments with the reason `expired` or `damaged`.
+    pub disposed: i64,
+    /// Other adjustments, and the variances of counts.
     pub adjusted: i64,
     /// The balance at the end.
     pub closing: i64,
@@ -249,9 +253,11 @@ impl ItemTotals {
         let (
             [site, item, _],
             Totals {
+                imported,
                 received,
                 issued,
                 lost,
+                disposed,
                 adjusted,
             },
         ) = (decode_key(item_key)?, self.period);
@@ -259,9 +265,11 @@ impl ItemTotals {
             site,
             item,
             opening: self.opening,
+            imported,
             received,
             issued,
             lost,
+            disposed,
             adjusted,
             closing: self.opening.saturating_add(self.period.net_change()),
             unexplained: self.unexplained,

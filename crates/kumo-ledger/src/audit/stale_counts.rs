@@ -9,7 +9,8 @@ use kumo_view::{HistoryItem, Rows, ViewError, ViewReader};
 
 use super::scan::{MAX_SEARCH_DISTANCE, get_operation, take_last_step};
 use crate::operation::{
-    Action, Count, DecisionKind, Operation, decode_operations, visit_operations,
+    Action, Count, Decision, DecisionKind, Operation, TargetLine, decode_operations,
+    visit_operations,
 };
 use crate::rows::{RECORDING_MARGIN_SECONDS, StockKey, StockRow, Table};
 use crate::{has_earlier_rules, tag};
@@ -135,6 +136,19 @@ impl SuffixSearch {
             Action::Reconcile { lines, .. } => lines
                 .iter()
                 .for_each(|line| self.add_delta(line.stock, line.delta, false)),
+            Action::Decide(Decision {
+                kind: DecisionKind::Amend(amendment),
+                target: Some(target),
+                ..
+            }) => {
+                if let Some(TargetLine { mut movement, .. }) = target.find_line(amendment) {
+                    movement.lines[0].quantity = operation.observed.counter.unwrap_or(0);
+                    let amended = amendment.build_movement(&movement);
+                    for (old, new) in movement.postings().zip(amended.postings()) {
+                        self.add_delta(old.key, new.delta - old.delta, false);
+                    }
+                }
+            }
             Action::Decide(decision) => {
                 let sign = if decision.kind == DecisionKind::Correct {
                     1

@@ -8,9 +8,9 @@ use std::ops::{Deref, DerefMut};
 use kumo_ledger_frozen::formats::{self as frozen, FieldReader, Prefix};
 
 use super::{
-    Action, Count, Decision, DecisionKind, EARLIER_RULES_PERIOD, HandoffEnd, Line, Lines,
-    Malformed, Movement, MovementKind, MovementOptions, Mutation, Observed, Operation, Policy,
-    ReconcileLine, Shipment, SiteList, Target, TaskChange, ValueChange,
+    Action, Amendment, Count, Decision, DecisionKind, EARLIER_RULES_PERIOD, HandoffEnd, Line,
+    Lines, Malformed, Movement, MovementKind, MovementOptions, Mutation, Observed, Operation,
+    Policy, ReconcileLine, Shipment, SiteList, Target, TaskChange, ValueChange,
 };
 use crate::rows::{EscrowRow, ItemRow, SiteRow, TransitLine};
 use crate::{
@@ -291,6 +291,10 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             tag::CONFLICT_CORRECT => decide(DecisionKind::Correct, self.read_entry_id()?),
             tag::CONFLICT_RESOLVE => decide(DecisionKind::Resolve, self.read_entry_id()?),
             tag::ENTRY_REVERSE => decide(DecisionKind::Reverse, self.read_entry_id()?),
+            tag::ENTRY_AMEND => {
+                let id = self.read_entry_id()?;
+                decide(DecisionKind::Amend(self.read_amendment()?), id)
+            }
             tag::ESCROW_TRANSFER => Action::TransferEscrow {
                 site: (self.read_optional_name(tag::SITE)?).unwrap_or(EscrowRow::DEFAULT_SITE),
                 from: self.read_name(tag::MEMBER)?,
@@ -458,6 +462,18 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
         })
     }
 
+    fn read_amendment(&mut self) -> Result<Amendment<'a>, Malformed> {
+        let amendment = Amendment {
+            site: self.read_optional_name(tag::SITE)?,
+            item: self.read_name(tag::ITEM)?,
+            lot: read_lot(self)?,
+            quantity: self.read_optional_amount(tag::QUANTITY)?,
+            expected: self.read_optional_amount(tag::BALANCE)?,
+        };
+        let figure = amendment.quantity.or(amendment.expected);
+        figure.map(|_| amendment).ok_or(Malformed)
+    }
+
     fn read_reconcile(&mut self) -> Result<Action<'a>, Malformed> {
         let period = self.read_period()?;
         let lines = read_lines(self, |reader| {
@@ -537,6 +553,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
         Ok(Target {
             operations,
             writer_period: self.read_period()?,
+            timestamp: self.read_occurred_at()?,
         })
     }
 

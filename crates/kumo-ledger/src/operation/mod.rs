@@ -1,5 +1,6 @@
 //! Operations, borrowed from their bytes.
 
+mod amendment;
 mod decode;
 mod movement;
 mod observed;
@@ -7,6 +8,7 @@ mod observed;
 pub use kumo_ledger_frozen::formats::{Condition, Malformed, Mutation, TaskChange, ValueChange};
 use kumo_log::EntryId;
 
+pub use self::amendment::{Amendment, TargetLine};
 pub(crate) use self::decode::visit_entry;
 pub use self::decode::{decode_operations, get_writer_period, is_well_formed, visit_operations};
 pub use self::movement::{
@@ -161,7 +163,7 @@ pub struct ReconcileLine<'a> {
 #[derive(Clone)]
 pub struct Decision<'a> {
     /// Its type.
-    pub kind: DecisionKind,
+    pub kind: DecisionKind<'a>,
     /// The earlier entry.
     pub id: EntryId,
     /// `None` if the entry reports no goods, or the writer did not have it.
@@ -170,13 +172,15 @@ pub struct Decision<'a> {
 
 /// The type of a [`Decision`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DecisionKind {
+pub enum DecisionKind<'a> {
     /// `conflict.correct`.
     Correct,
     /// `conflict.resolve`, which voids its target.
     Resolve,
     /// `entry.reverse`, which voids its target.
     Reverse,
+    /// `entry.amend`, which replaces the figures of one line of its target.
+    Amend(Amendment<'a>),
 }
 
 /// What a [`Decision`] needs of the entry that it decides.
@@ -186,6 +190,8 @@ pub struct Target<'a> {
     pub operations: Vec<Operation<'a>>,
     /// The period in which it was written.
     pub writer_period: i64,
+    /// Its timestamp in Unix seconds, if the node of the decision stored it. Only cards and reports use it.
+    pub timestamp: Option<u64>,
 }
 
 impl<'a> Target<'a> {
@@ -196,6 +202,7 @@ impl<'a> Target<'a> {
         Self {
             operations,
             writer_period: get_writer_period(bytes),
+            timestamp: None,
         }
     }
 }

@@ -270,6 +270,16 @@ impl<'a> Movement<'a> {
         })
     }
 
+    /// What `line` adds to the losses of the row that it posts to.
+    pub(crate) fn compute_loss(&self, line: &Line<'_>) -> i64 {
+        match self.kind {
+            MovementKind::Receipt(shipment) if self.destination == Some(shipment.to) => {
+                line.expected as i64 - line.quantity as i64
+            }
+            _ => 0,
+        }
+    }
+
     /// What it adds to each loss row.
     #[inline]
     pub fn loss_postings(&self) -> impl Iterator<Item = (StockKey<'a>, i64)> {

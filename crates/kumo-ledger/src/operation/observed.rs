@@ -18,7 +18,7 @@ pub struct Observed {
     /// The task or reservation that had the operation's name. For the end of a handoff, only its presence matters.
     pub instance: Option<Instance>,
     /// In the writer period: the reports of a count's row, or the receipts of a receipt's shipment. For a decision,
-    /// the earlier decisions on its target.
+    /// the earlier decisions on its target, and for an amendment the quantity of its line.
     pub counter: Option<u64>,
     /// Why the node flags the operation's rows.
     pub recount_causes: RecountCauses,
@@ -171,6 +171,7 @@ impl Target<'_> {
             output.extend_from_slice(operation.fields);
         }
         write_integer(output, tag::PERIOD, encode_zigzag(self.writer_period));
+        (self.timestamp).inspect(|&time| write_integer(output, tag::OCCURRED_AT, time));
     }
 }
 

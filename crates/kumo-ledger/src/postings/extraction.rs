@@ -4,10 +4,12 @@ use kumo_log::field::Value;
 use kumo_log::{EntryId, Request};
 use kumo_view::{Conflict, Context, OrderedEntry, OutcomeCode, Transaction, ViewError};
 
-use super::posting::DecisionDetails;
+use super::posting::{DecisionDetails, IMPORT_REASON};
 use super::replay::{ExecutedEntry, Replay};
 use super::{Posting, PostingFlags};
-use crate::operation::{Action, Decision, Operation, Target, decode_operations, visit_entry};
+use crate::operation::{
+    Action, Decision, DecisionKind, Operation, Target, decode_operations, visit_entry,
+};
 use crate::rows::{StockKey, Table, decode_key};
 use crate::{StockEffect, tag};
 
@@ -36,6 +38,7 @@ impl Replay<'_> {
     ) -> Result<(), ViewError> {
         let (entry_posting, mut remaining_effects) =
             (describe_entry(&executed.entry), executed.effects);
+        let import_reason = crate::rules::has_import_marker(operations).then_some(IMPORT_REASON);
         for (index, operation) in operations.iter().enumerate() {
             let effects;
             (effects, remaining_effects) = remaining_effects.split_at(
@@ -43,6 +46,7 @@ impl Replay<'_> {
             );
             let posting = Posting {
                 operation_index: index as u32,
+                reason: import_reason,
                 ..annotate_posting(entry_posting, operation)
             };
             match &operation.action {
@@ -50,6 +54,7 @@ impl Replay<'_> {
                     let decision_details = Some(DecisionDetails {
                         type_tag: operation.type_tag,
                         target_id: decision.id,
+                        is_negation: false,
                         conflict_writer: None,
                     });
                     self.add_decision(
@@ -73,7 +78,7 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// A corrected movement has the annotations of its own entry, and a void those of the decision.
+    /// A corrected movement has the annotations of its own entry, and a void or an amendment those of the decision.
     fn add_decision(
         &mut self,
         executed: &ExecutedEntry<'_>,
@@ -91,6 +96,8 @@ impl Replay<'_> {
             .transpose()?;
         let conflict_target = conflict.map(|conflict| Target::from_entry(conflict.operation));
         let target = conflict_target.as_ref().or(decision.target.as_ref());
+        let is_amendment = matches!(decision.kind, DecisionKind::Amend(_));
+        self.target_timestamp = decision.target.as_ref().and_then(|target| target.timestamp);
         for (index, operation) in target
             .iter()
             .flat_map(|target| &target.operations)
@@ -99,7 +106,7 @@ impl Replay<'_> {
             let mut posting = posting;
             if let Some((conflict, details)) = conflict
                 .zip(posting.decision.as_mut())
-                .filter(|(_, details)| !details.is_void())
+                .filter(|(_, details)| details.is_correction())
             {
                 details.conflict_writer = Some(conflict.writer);
                 [posting.note, posting.operator] = read_batch_annotations(conflict.operation);
@@ -109,10 +116,14 @@ impl Replay<'_> {
                 effect.target_index == Some(index) && operation.type_tag != tag::STOCK_COUNT
             };
             let effects = Vec::from_iter(effects.iter().filter(is_own_effect).cloned());
-            posting
-                .flags
-                .set(PostingFlags::NO_EFFECT, effects.is_empty());
-            self.add_operation(operation, posting, &effects, None)?;
+            // The reconciler needs the amendment of an open conflict, although only its correction posts.
+            posting.flags.set(
+                PostingFlags::NO_EFFECT,
+                effects.is_empty() || (is_amendment && conflict.is_some()),
+            );
+            if !is_amendment || !effects.is_empty() {
+                self.add_operation(operation, posting, &effects, None)?;
+            }
         }
         Ok(())
     }
@@ -125,7 +136,10 @@ impl Replay<'_> {
         effects: &[StockEffect],
         conflict_id: Option<EntryId>,
     ) -> Result<(), ViewError> {
-        self.collect_losses(operation);
+        match posting.decision {
+            None => self.collect_losses(operation),
+            Some(_) => self.losses.clear(),
+        }
         // Only the bytes of a movement have its observed counts.
         let effects = if posting.decision.is_none() && matches!(operation.action, Action::Move(_)) {
             &[]
@@ -135,9 +149,17 @@ impl Replay<'_> {
         for effect in effects {
             let names: [String; 3] = decode_key(&effect.key)?;
             let [site, item, lot] = names.each_ref().map(String::as_bytes);
+            let decision = posting.decision.map(|details| DecisionDetails {
+                is_negation: effect.is_negation,
+                ..details
+            });
             self.add_change(
                 operation,
-                posting,
+                Posting {
+                    loss: effect.loss,
+                    decision,
+                    ..posting
+                },
                 (
                     StockKey { site, item, lot },
                     effect.nominal_delta,
@@ -179,7 +201,7 @@ impl Replay<'_> {
         Table::Stock.write_key(&mut key, &change.0.names());
         if self.rows.is_selected(&key) {
             let mut posting = describe_change(posting, operation, change, self.header.timestamp);
-            posting.loss = self.take_loss(change.0);
+            posting.loss += self.take_loss(change.0);
             self.assign_times(&key, &mut posting, conflict_id)?;
             self.push_posting(&key, &posting);
         }
@@ -201,19 +223,20 @@ impl Replay<'_> {
                 history.conflicts.push((id, timestamp))
             })?;
         }
-        if let Some(DecisionDetails { target_id, .. }) = posting.decision {
+        if let Some(details @ DecisionDetails { target_id, .. }) = posting.decision {
             let (conflict, count_times) = self.rows.update_history(key, position, |history| {
                 let conflict = history
                     .conflicts
-                    .extract_if(.., |(id, _)| *id == target_id)
+                    .extract_if(.., |(id, _)| *id == target_id && !details.is_amendment())
                     .next();
                 (conflict, history.count_times.clone())
             })?;
             if has_effect && !posting.flags.contains(PostingFlags::HAS_DATE) {
-                let target_timestamp = conflict.map_or_else(
-                    || self.find_timestamp(target_id, key, posting, &count_times),
-                    |(_, time)| Ok(Some(time)),
-                )?;
+                let recorded_time = self.target_timestamp.map(|time| time as i64);
+                let target_timestamp = match recorded_time.or(conflict.map(|(_, time)| time)) {
+                    None => self.find_timestamp(target_id, key, posting, &count_times)?,
+                    time => time,
+                };
                 posting.time_offset = target_timestamp.map_or(0, |time| time - timestamp);
             }
         }

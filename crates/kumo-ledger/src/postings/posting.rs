@@ -14,6 +14,11 @@ use crate::tag;
 /// A late movement is attributed to one of this many counts of its lot.
 pub(crate) const MAX_RECENT_COUNTS: usize = 16;
 
+/// The `reason` of a count that imports opening stock.
+pub(super) const IMPORT_REASON: &[u8] = b"opening stock";
+/// A negative adjustment with one of these reasons is a disposal.
+const DISPOSAL_REASONS: [&[u8]; 2] = [b"expired", b"damaged"];
+
 /// The fields that are stored as differences from the previous posting of an item.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Header {
@@ -111,13 +116,23 @@ pub struct Posting<'a> {
 pub struct DecisionDetails<'a> {
     pub type_tag: u8,
     pub target_id: EntryId,
+    /// Whether it undoes all or a part of the target's movement.
+    pub is_negation: bool,
     /// The writer of the conflict that it closes.
     pub conflict_writer: Option<&'a str>,
 }
 
 impl DecisionDetails<'_> {
     pub fn is_void(&self) -> bool {
-        self.type_tag != tag::CONFLICT_CORRECT
+        matches!(self.type_tag, tag::CONFLICT_RESOLVE | tag::ENTRY_REVERSE)
+    }
+
+    pub fn is_correction(&self) -> bool {
+        self.type_tag == tag::CONFLICT_CORRECT
+    }
+
+    pub fn is_amendment(&self) -> bool {
+        self.type_tag == tag::ENTRY_AMEND
     }
 }
 
@@ -141,6 +156,14 @@ impl<'a> Posting<'a> {
         later_counts
             .min_by_key(|count| get_time(count))
             .or_else(|| counts.iter().max_by_key(|count| get_time(count)))
+    }
+
+    /// Whether its movement takes goods from the row. A decision may undo that.
+    pub fn is_outflow(&self) -> bool {
+        match self.decision.is_some_and(|decision| decision.is_negation) {
+            true => self.nominal_delta > 0,
+            false => self.nominal_delta < 0,
+        }
     }
 
     /// Whether it is a count to which a later posting may add a [variance](Self::variance).
@@ -214,9 +237,11 @@ pub(super) fn iter_chunk(
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Totals {
+    pub imported: i64,
     pub received: i64,
     pub issued: i64,
     pub lost: i64,
+    pub disposed: i64,
     pub adjusted: i64,
 }
 
@@ -226,21 +251,18 @@ impl Totals {
         header: &Header,
         posting: &Posting<'_>,
     ) -> impl Iterator<Item = (i64, Self)> + use<> {
-        let sign = if posting.decision.is_some_and(|decision| decision.is_void()) {
-            -1
-        } else {
-            1
-        };
         let (mut totals, delta) = (Self::default(), posting.nominal_delta);
+        let reason = posting.reason.unwrap_or_default();
         match posting.type_tag {
             tag::STOCK_RECONCILE => {}
+            tag::STOCK_COUNT if reason == IMPORT_REASON => totals.imported = delta,
+            tag::STOCK_ADJUST if posting.is_outflow() && DISPOSAL_REASONS.contains(&reason) => {
+                totals.disposed = -delta
+            }
             tag::STOCK_COUNT | tag::STOCK_ADJUST => totals.adjusted = delta,
-            _ if sign * delta < 0 => totals.issued = -delta,
+            _ if posting.is_outflow() => totals.issued = -delta,
             _ => {
-                (totals.received, totals.lost) = (
-                    delta.saturating_add(sign * posting.loss),
-                    sign * posting.loss,
-                )
+                (totals.received, totals.lost) = (delta.saturating_add(posting.loss), posting.loss)
             }
         }
         let variance = Self {
@@ -264,6 +286,8 @@ impl Totals {
 
     /// Adds each column of `other`.
     pub fn add_totals(&mut self, other: &Self) {
+        self.imported = self.imported.saturating_add(other.imported);
+        self.disposed = self.disposed.saturating_add(other.disposed);
         self.received = self.received.saturating_add(other.received);
         self.issued = self.issued.saturating_add(other.issued);
         self.lost = self.lost.saturating_add(other.lost);
@@ -272,8 +296,10 @@ impl Totals {
 
     /// The change of the balance.
     pub fn net_change(&self) -> i64 {
-        self.received
+        self.imported
+            .saturating_add(self.received)
             .saturating_sub(self.issued)
+            .saturating_sub(self.disposed)
             .saturating_sub(self.lost)
             .saturating_add(self.adjusted)
     }

@@ -28,7 +28,8 @@ pub(super) struct Replay<'a> {
     pub rows: ReplayRows<'a>,
     /// The header of the current entry's postings.
     pub header: Header,
-
+    /// What the current decision records as the timestamp of its target.
+    pub target_timestamp: Option<u64>,
     /// Each posting's row, header, and range in `bodies`.
     postings: Vec<(u32, Header, Range<usize>)>,
     bodies: Vec<u8>,
@@ -57,7 +58,7 @@ impl<'a> Replay<'a> {
             batch,
             rows,
             header: Header::default(),
-
+            target_timestamp: None,
             postings: Vec::new(),
             bodies: Vec::new(),
             losses: HashMap::default(),

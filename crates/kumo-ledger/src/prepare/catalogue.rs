@@ -58,7 +58,7 @@ impl Preparer<'_> {
         }
     }
 
-    fn check_name(&mut self, table: Table, name: &[u8]) -> Result<(), ViewError> {
+    pub(super) fn check_name(&mut self, table: Table, name: &[u8]) -> Result<(), ViewError> {
         if !self.has_catalogue(table) || self.executor.has_failed() {
             return Ok(());
         }

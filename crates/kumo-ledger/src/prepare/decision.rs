@@ -7,7 +7,7 @@ use kumo_view::{Conflict, ViewError};
 
 use super::Preparer;
 use crate::operation::{
-    Action, Decision, DecisionKind, Movement, Observed, Operation, Posting, Target,
+    Action, Decision, DecisionKind, Movement, Observed, Operation, Posting, Target, TargetLine,
     decode_operations,
 };
 use crate::reason::NOT_FOUND;
@@ -93,17 +93,25 @@ impl Preparer<'_> {
         })
     }
 
-    /// Returns the bytes of the entry that `decision` means, or none if the writer cannot decide that entry.
-    pub(super) fn find_target(&mut self, decision: &Decision<'_>) -> Result<Vec<u8>, ViewError> {
+    /// Returns the bytes of the entry that `decision` means, or none if the writer cannot decide that entry. If the
+    /// node stores the entry, it also returns its timestamp in Unix seconds.
+    pub(super) fn find_target(
+        &mut self,
+        decision: &Decision<'_>,
+    ) -> Result<(Vec<u8>, Option<u64>), ViewError> {
         let (id, key) = (decision.id, Conflict::encode_key(decision.id));
+        let entry = (self.view.read_operation)(id);
+        let timestamp = (entry.as_ref().ok())
+            .and_then(|entry| u64::try_from(entry.as_ref()?.timestamp_ms.div_euclid(1000)).ok())
+            .filter(|&timestamp| timestamp <= crate::MAX_TIME);
         let slot = self.executor.transaction.resolve_key(&key);
         if let Some(value) = self.executor.transaction.get(slot) {
-            return Ok(Conflict::decode(&key, value)?.operation.to_vec());
+            return Ok((Conflict::decode(&key, value)?.operation.to_vec(), timestamp));
         }
-        if decision.kind != DecisionKind::Reverse {
-            return Ok(Vec::new());
+        if matches!(decision.kind, DecisionKind::Correct | DecisionKind::Resolve) {
+            return Ok(Default::default());
         }
-        let problem = match (self.view.read_operation)(id) {
+        let problem = match entry {
             Ok(Some(entry))
                 if entry.outcome.is_applied() || self.find_decision_row(decision).is_some() =>
             {
@@ -116,40 +124,44 @@ impl Preparer<'_> {
                 {
                     "does not record the route of its handoff; adjust the stock instead"
                 } else {
-                    return Ok(entry.bytes.clone());
+                    return Ok((entry.bytes, timestamp));
                 }
             }
             Ok(Some(_)) => "is rejected",
             Ok(None) => "is not in this node's view",
-            Err(ViewError::Pruned(_)) => "is no longer stored on this node; reverse it on a hub",
+            Err(ViewError::Pruned(_)) => {
+                "is no longer stored on this node; reverse or amend it on a hub"
+            }
             Err(error) => return Err(error),
         };
         self.executor
             .reject(NOT_FOUND, || format!("entry {id} {problem}"));
-        Ok(Vec::new())
+        Ok(Default::default())
     }
 
     pub(super) fn observe_decision<'b>(
         &mut self,
         decision: &mut Decision<'b>,
         target_bytes: &'b [u8],
+        timestamp: Option<u64>,
         observed: &mut Observed,
-    ) {
+    ) -> Result<(), ViewError> {
         // A correction without its target still finds an open conflict. A void needs its rows if that is closed.
         let has_room = decision.kind != DecisionKind::Correct
             || self.output.len() + target_bytes.len() <= MAX_EMBEDDING_BYTES;
-        decision.target = Some(Target::from_entry(target_bytes))
-            .filter(|target| has_room && !target.operations.is_empty());
+        let mut target = Target {
+            timestamp,
+            ..Target::from_entry(target_bytes)
+        };
+        decision.target = (has_room && !target.operations.is_empty()).then(|| target.clone());
+        let row = self.find_decision_row(decision);
+        row.iter()
+            .for_each(|row| target.apply_amendments(&row.amended_lines));
         // A concurrent receipt would otherwise hide that the shelf had unrecorded goods.
-        if decision.kind == DecisionKind::Correct
-            && decision
-                .target
-                .as_ref()
-                .is_some_and(|target| self.leaves_shortfall(target))
-        {
+        if decision.kind == DecisionKind::Correct && has_room && self.leaves_shortfall(&target) {
             observed.recount_causes |= RecountCauses::SHORTFALL;
         }
-        if let (DecisionKind::Reverse, Some(target)) = (decision.kind, &decision.target) {
+        if decision.kind == DecisionKind::Reverse {
             for Posting { key, .. } in list_postings(&target.operations) {
                 if self.executor.find_stock(key).balance >= 0 {
                     self.reversed_keys
@@ -157,9 +169,20 @@ impl Preparer<'_> {
                 }
             }
         }
-        observed.counter = self
-            .find_decision_row(decision)
-            .map(|row| row.decision_count);
+        observed.counter = row.map(|row| row.decision_count);
+        if let DecisionKind::Amend(amendment) = &decision.kind
+            && let Some(TargetLine { movement, .. }) = target.find_line(amendment)
+        {
+            let line = &movement.lines[0];
+            observed.counter = Some(line.quantity);
+            if let Some(outflow) = movement.get_outflow(line)
+                && amendment.quantity > Some(line.quantity)
+                && !movement.options.overrides_escrow
+            {
+                self.check_spender(outflow.key, None)?;
+            }
+        }
+        Ok(())
     }
 
     fn find_decision_row(&mut self, decision: &Decision<'_>) -> Option<DecisionRow> {

@@ -14,7 +14,9 @@ use std::convert::Infallible;
 use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Reason, Transaction, ViewError, WriterView};
 
-use crate::operation::{Action, Count, Instance, Movement, Observed, Operation, visit_entry};
+use crate::operation::{
+    Action, Count, Instance, Movement, Observed, Operation, Policy, visit_entry,
+};
 use crate::rows::{RecountCauses, Reservation, StockKey, Table, Task};
 use crate::rules::{Executor, quote_name};
 use crate::{MAX_RECORDING_DELAY_SECONDS, tag};
@@ -110,9 +112,15 @@ impl Preparer<'_> {
                 self.observe_count(count, observed);
             }
             Action::Decide(decision) => {
-                target_bytes = self.find_target(decision)?;
-                self.observe_decision(decision, &target_bytes, observed);
+                let timestamp;
+                (target_bytes, timestamp) = self.find_target(decision)?;
+                self.observe_decision(decision, &target_bytes, timestamp, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
+            }
+            Action::SetPolicy(Policy::SetMemberSites { sites, .. }) => {
+                for site in sites.unwrap_or_default().iter() {
+                    self.check_name(Table::Site, site)?;
+                }
             }
             Action::Reserve { stock, .. } => self.check_spender(*stock, None)?,
             Action::ChangeTask(name, _) => self.observe_task(name, observed),

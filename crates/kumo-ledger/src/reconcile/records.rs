@@ -3,7 +3,7 @@
 //! A count's writer had seen every entry before its `checkpoint_count`, so a row needs none of those. The work
 //! therefore depends on how long the writers were away, and not on the age of the database.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_clock::WriterClock;
 use kumo_log::EntryId;
@@ -44,6 +44,8 @@ pub(super) struct RowRecords {
     pub has_duplicate: bool,
     pub corrected_ids: BTreeSet<EntryId>,
     pub void_ids: BTreeSet<EntryId>,
+    /// What amendments have added to a posting that is not read yet, by its entry and its `occurred_at`.
+    amended_deltas: BTreeMap<(EntryId, Option<i64>), i64>,
     /// The fewest and the most checkpoints that the writer of one of `counts` had seen.
     seen_checkpoints: Option<(u64, u64)>,
     /// The first checkpoint that may have a rejected attempt of an entry that the counts' writers had not seen.
@@ -93,6 +95,15 @@ impl RowRecords {
     }
 
     pub fn add_posting(&mut self, header: &Header, posting: &Posting<'_>, source: &Source) {
+        let occurred_at_ms = (posting.flags)
+            .contains(PostingFlags::HAS_DATE)
+            .then(|| header.compute_time_ms(posting.time_offset));
+        if let Some(amendment) = posting.decision.filter(|decision| decision.is_amendment()) {
+            let key = (amendment.target_id, occurred_at_ms);
+            let delta = self.amended_deltas.entry(key).or_default();
+            *delta = delta.saturating_add(posting.nominal_delta);
+            return;
+        }
         if let Some(decision) = posting.decision {
             let ids = if decision.is_void() {
                 &mut self.void_ids
@@ -126,9 +137,6 @@ impl RowRecords {
             let index = self.first_attempt_index.get_or_insert(u64::MAX);
             *index = origin.checkpoint_count.min(*index);
         }
-        let occurred_at_ms = flags
-            .contains(PostingFlags::HAS_DATE)
-            .then(|| header.compute_time_ms(posting.time_offset));
         match (posting.counted, outcome) {
             (Some(counted), Outcome::Applied | Outcome::Rejected(reason::CONCURRENT_COUNT)) => {
                 // Only a confirmed clock can be compared with a date.
@@ -153,7 +161,10 @@ impl RowRecords {
             (None, _) => self.postings.push(PostingRecord {
                 change: Change {
                     origin,
-                    delta: posting.nominal_delta,
+                    delta: (self.amended_deltas.remove(&(origin.id, occurred_at_ms)))
+                        .map_or(posting.nominal_delta, |delta| {
+                            posting.nominal_delta.saturating_add(delta)
+                        }),
                     occurred_at_ms,
                     follows_counts: flags.contains(PostingFlags::FOLLOWS_COUNTS),
                 },

@@ -4,7 +4,7 @@ use kumo_log::EntryId;
 use serde::{Deserialize, Serialize};
 
 /// A [record](super::decode_record) of the postings of an entry that are in effect.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DecisionRow {
     /// The period of the last decision.
     pub period: i64,
@@ -14,9 +14,27 @@ pub struct DecisionRow {
     pub is_void: bool,
     /// The indexes in [`Target::operations`](crate::operation::Target::operations) that a correction has omitted.
     pub omitted_indexes: Vec<u64>,
+    /// The lines whose figures differ from those in the entry's bytes.
+    pub amended_lines: Vec<AmendedLine>,
+}
+
+/// The figures that the last `entry.amend` of a line has left.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AmendedLine {
+    /// The index in [`Target::operations`](crate::operation::Target::operations), and that in the operation's lines.
+    pub indexes: [usize; 2],
+    /// The line's quantity.
+    pub quantity: u64,
+    /// What the line expected, if it is that of a receipt. Otherwise it equals `quantity`.
+    pub expected: u64,
 }
 
 impl DecisionRow {
+    /// Whether an outdated entry may have had a decision that its `row` lacks, and that has not flagged all its rows.
+    pub(crate) fn may_lack_decisions(row: Option<&Self>) -> bool {
+        row.is_none_or(|row| !row.amended_lines.is_empty())
+    }
+
     /// Returns the key of the row for entry `id`.
     pub fn encode_key(id: EntryId) -> [u8; 25] {
         let mut key = kumo_view::Conflict::encode_key(id);

@@ -16,7 +16,7 @@ pub use kumo_ledger_frozen::formats::{StockKey, decode_key};
 use kumo_log::{DecodeError, codec};
 use serde::{Deserialize, Serialize};
 
-pub use self::decision::{AcceptanceSources, DecisionRow};
+pub use self::decision::{AcceptanceSources, AmendedLine, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};

@@ -46,7 +46,7 @@ impl Executor<'_> {
             Mode::Reject(CONCURRENT_COUNT) => {
                 causes |= RecountCauses::CONCURRENT;
                 // A reconcile may give this count a variance.
-                self.record_effect(count.stock, None, [0; 2]);
+                self.record_effect(count.stock, [0; 2]);
             }
             Mode::Reject(Reason::DUPLICATE) => causes |= RecountCauses::POSSIBLE_RETRY,
             Mode::Reject(_) => causes |= RecountCauses::REJECTED_ENTRY,
@@ -65,7 +65,7 @@ impl Executor<'_> {
                 }
                 let delta = count.counted as i64 - observed_balance;
                 row.balance = self.add_quantity(row.balance, delta);
-                self.record_effect(count.stock, None, [delta; 2]);
+                self.record_effect(count.stock, [delta; 2]);
             }
         }
         row.add_causes(causes, self.context.id);
@@ -116,7 +116,7 @@ impl Executor<'_> {
                     return;
                 }
                 row.balance = this.add_quantity(row.balance, line.delta);
-                this.record_effect(line.stock, None, [line.delta; 2]);
+                this.record_effect(line.stock, [line.delta; 2]);
                 if line.needs_recount {
                     row.add_causes(RecountCauses::CONCURRENT, this.context.id);
                 } else {

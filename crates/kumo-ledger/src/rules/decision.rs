@@ -9,7 +9,7 @@ use crate::operation::{
     Observed, Operation, Posting, Target, decode_operations,
 };
 use crate::reason::NOT_FOUND;
-use crate::rows::{DecisionRow, RecountCauses, TransitLine, TransitRow, WriterPeriod};
+use crate::rows::{DecisionRow, RecountCauses, StockKey, TransitLine, TransitRow, WriterPeriod};
 
 /// The conflict of a decision's target.
 #[derive(Clone, Copy)]
@@ -21,35 +21,54 @@ struct OpenConflict {
 
 /// What a decision does with one operation of its target.
 #[derive(Clone, Copy)]
-struct Repost {
+pub(super) struct Repost {
     /// Multiplies the postings: 1 posts them, and -1 negates them.
-    sign: i64,
-    is_void: bool,
-    flags_every_row: bool,
+    pub sign: i64,
+    /// Whether it withdraws what the target has reported, as a void and the amendment of a quantity do.
+    pub is_void: bool,
+    pub flags_every_row: bool,
     /// Whether a receipt is posted only if its goods are in transit, or in a rejected dispatch.
-    needs_transit: bool,
+    pub needs_transit: bool,
     /// Whether the rows of a handoff's end are flagged through its offer.
-    has_ended_offer: bool,
+    pub has_ended_offer: bool,
     /// Set on each row that the target takes goods from.
-    outflow_causes: RecountCauses,
-    writer_period: WriterPeriod,
-    target_index: usize,
+    pub outflow_causes: RecountCauses,
+    pub writer_period: WriterPeriod,
+    pub target_index: usize,
+}
+
+impl Repost {
+    /// Returns a repost that neither posts nor flags.
+    pub fn new(writer_period: WriterPeriod, target_index: usize) -> Self {
+        Self {
+            sign: 0,
+            is_void: false,
+            flags_every_row: false,
+            needs_transit: false,
+            has_ended_offer: false,
+            outflow_causes: RecountCauses::empty(),
+            writer_period,
+            target_index,
+        }
+    }
 }
 
 /// Whether `bytes` are a batch that imports opening stock.
 fn is_import(bytes: &[u8]) -> bool {
+    has_import_marker(&decode_operations(bytes).unwrap_or_default())
+}
+
+/// Whether `operations` are those of a batch that imports opening stock.
+pub(crate) fn has_import_marker(operations: &[Operation<'_>]) -> bool {
     let is_marker = |condition: &Condition<'_>| {
         condition
             .key
             .starts_with(crate::IMPORT_MARKER_PREFIX.as_bytes())
     };
-    decode_operations(bytes)
-        .into_iter()
-        .flatten()
-        .any(|operation| match operation.action {
-            Action::Transact(conditions, _) => conditions.iter().any(is_marker),
-            _ => false,
-        })
+    operations.iter().any(|operation| match &operation.action {
+        Action::Transact(conditions, _) => conditions.iter().any(is_marker),
+        _ => false,
+    })
 }
 
 impl Executor<'_> {
@@ -61,6 +80,9 @@ impl Executor<'_> {
             return;
         };
         let value = self.transaction.get(conflict_slot).map(<[u8]>::to_vec);
+        if let DecisionKind::Amend(amendment) = &decision.kind {
+            return self.execute_amendment(decision, amendment, observed, value.is_some());
+        }
         match (
             value
                 .as_ref()
@@ -115,13 +137,7 @@ impl Executor<'_> {
                 format!("entry {} has no effect on stock any more", decision.id)
             });
         }
-        let period = target
-            .writer_period
-            .clamp(EARLIER_RULES_PERIOD, self.period);
-        let writer_period = WriterPeriod {
-            period,
-            is_outdated: self.context.writer.periods.is_period_outdated(period),
-        };
+        let writer_period = self.describe_target_period(target);
         let repost = Repost {
             sign: match (is_void, conflict) {
                 _ if self.is_rejected() || is_conflicting => 0,
@@ -133,18 +149,23 @@ impl Executor<'_> {
             // An expired row may have had a decision on an outdated target. A correction that was written under
             // earlier rules embeds no rows, so it could not flag them if it contradicts a void.
             flags_every_row: is_conflicting
-                || (is_void && period == EARLIER_RULES_PERIOD)
+                || (is_void && writer_period.period == EARLIER_RULES_PERIOD)
                 || only_flags
-                || (writer_period.is_outdated && conflict.is_none() && old_row.is_none()),
+                || (writer_period.is_outdated
+                    && conflict.is_none()
+                    && DecisionRow::may_lack_decisions(old_row.as_ref())),
             needs_transit: conflict.is_some_and(|conflict| conflict.reason == NOT_FOUND),
-            has_ended_offer: false,
             outflow_causes: observed.recount_causes,
-            writer_period,
-            target_index: 0,
+            ..Repost::new(writer_period, 0)
         };
-        let (decision_count, mut omitted_indexes) = old_row
-            .map(|row| (row.decision_count, row.omitted_indexes))
-            .unwrap_or_default();
+        let DecisionRow {
+            decision_count,
+            mut omitted_indexes,
+            amended_lines,
+            ..
+        } = old_row.unwrap_or_default();
+        let mut amended_target = target.clone();
+        amended_target.apply_amendments(&amended_lines);
         if only_flags {
             omitted_indexes = (0..target.operations.len() as u64).collect();
         }
@@ -159,7 +180,15 @@ impl Executor<'_> {
                 target_index,
                 ..repost
             };
-            if !self.repost_operation(operation, repost) && repost.sign > 0 {
+            if let Action::Move(receipt) = &operation.action
+                && let (MovementKind::Receipt(shipment), -1) = (receipt.kind, repost.sign)
+            {
+                // The receipt has left the digests of its original figures.
+                self.remove_digests(shipment, receipt);
+            }
+            if !self.repost_operation(&amended_target.operations[target_index], repost)
+                && repost.sign > 0
+            {
                 omitted_indexes.push(target_index as u64);
             }
         }
@@ -169,8 +198,17 @@ impl Executor<'_> {
                 decision_count: decision_count + 1,
                 is_void,
                 omitted_indexes,
+                amended_lines,
             };
             self.transaction.put(slot, &codec::encode(&row));
+        }
+    }
+
+    pub(super) fn describe_target_period(&self, target: &Target<'_>) -> WriterPeriod {
+        let period = (target.writer_period).clamp(EARLIER_RULES_PERIOD, self.period);
+        WriterPeriod {
+            period,
+            is_outdated: self.context.writer.periods.is_period_outdated(period),
         }
     }
 
@@ -272,8 +310,6 @@ impl Executor<'_> {
                 repost.sign = 0;
             } else if repost.sign > 0 {
                 self.mark_return(shipment, movement);
-            } else if is_receipt {
-                self.remove_digests(shipment, movement);
             }
             let postings = movement.transit_postings().map(|line| TransitLine {
                 quantity: repost.sign * line.quantity,
@@ -282,15 +318,24 @@ impl Executor<'_> {
             self.post_transit(slot, shipment.name, waybill, postings);
         }
         self.post_losses(movement, repost.sign);
-        movement
-            .postings()
-            .for_each(|posting| self.repost_stock(posting, repost));
+        for line in movement.lines.iter() {
+            let postings = [movement.get_outflow(line), movement.get_inflow(line)];
+            for posting in postings.into_iter().flatten() {
+                let (delta, sign) = (self.repost_stock(posting, repost), repost.sign);
+                if sign != 0 {
+                    let deltas = [sign * posting.nominal_delta, delta];
+                    let loss = sign * movement.compute_loss(line);
+                    self.record_repost(posting.key, repost, deltas, loss, sign < 0);
+                }
+            }
+        }
         repost.sign != 0
     }
 
     /// A count that the target had not seen either includes what really moved or has flagged the row, so the balance
-    /// then stays.
-    fn repost_stock(&mut self, posting: Posting<'_>, repost: Repost) {
+    /// then stays. Returns the change of the balance.
+    pub(super) fn repost_stock(&mut self, posting: Posting<'_>, repost: Repost) -> i64 {
+        let mut delta = 0;
         self.update_stock(posting.key, &mut |this, row| {
             let is_counted = row.has_missed_count(posting.observed_counts, repost.writer_period);
             let mut causes = this.entry_causes;
@@ -311,20 +356,27 @@ impl Executor<'_> {
             }
             row.add_causes(causes, this.context.id);
             row.reports.current += this.report_weight * u64::from(repost.is_void);
-            if repost.sign != 0 {
-                let delta = if is_counted {
-                    0
-                } else {
-                    repost.sign * posting.delta
-                };
+            if repost.sign != 0 && !is_counted {
+                delta = repost.sign * posting.delta;
                 row.balance = this.add_quantity(row.balance, delta);
-                this.record_effect(
-                    posting.key,
-                    Some(repost.target_index),
-                    [repost.sign * posting.nominal_delta, delta],
-                );
             }
         });
+        delta
+    }
+
+    /// Records the effect of a decision, with the nominal and the applied delta in `deltas`.
+    pub(super) fn record_repost(
+        &mut self,
+        key: StockKey<'_>,
+        repost: Repost,
+        deltas: [i64; 2],
+        loss: i64,
+        is_negation: bool,
+    ) {
+        if let Some(effect) = self.record_effect(key, deltas) {
+            effect.target_index = Some(repost.target_index);
+            (effect.loss, effect.is_negation) = (loss, is_negation);
+        }
     }
 
     /// Records that the entry has posted nothing, for a decision whose writer saw it applied.
@@ -336,7 +388,7 @@ impl Executor<'_> {
             period: self.period,
             decision_count: 1,
             is_void: true,
-            omitted_indexes: Vec::new(),
+            ..DecisionRow::default()
         };
         self.transaction.put(slot, &codec::encode(&row));
     }

@@ -3,6 +3,7 @@
 //! A failed check does not stop an [`Executor`]: it keeps the first reason and goes on, and the engine then discards
 //! its writes. So every operation takes exactly the slots that [`declare_keys`] declared for it, in that order.
 
+mod amendment;
 mod count;
 mod decision;
 pub(crate) mod earlier;
@@ -21,6 +22,7 @@ use kumo_log::codec;
 use kumo_view::{Context, Reason, Slot, Transaction};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::decision::has_import_marker;
 pub(crate) use self::keys::declare_keys;
 pub(crate) use self::transit::compute_digests;
 use crate::MAX_NAMED_VALUE_BYTES;
@@ -58,6 +60,10 @@ pub struct StockEffect {
     pub nominal_delta: i64,
     /// The change of the balance. It is 0 if a count includes the movement.
     pub applied_delta: i64,
+    /// What a decision adds to the row's losses in transit.
+    pub loss: i64,
+    /// Whether a decision undoes all or a part of its target's movement.
+    pub is_negation: bool,
 }
 
 /// Executes the operations of one entry.
@@ -438,19 +444,19 @@ impl<'a> Executor<'a> {
     fn record_effect(
         &mut self,
         key: StockKey<'_>,
-        target_index: Option<usize>,
         [nominal_delta, applied_delta]: [i64; 2],
-    ) {
-        if let Some(effects) = &mut self.effects {
-            let key = Table::Stock.encode_key(&key.names());
-            effects.push(StockEffect {
-                operation_index: self.operation_index,
-                target_index,
-                key,
-                nominal_delta,
-                applied_delta,
-            });
-        }
+    ) -> Option<&mut StockEffect> {
+        let effects = self.effects.as_mut()?;
+        effects.push(StockEffect {
+            operation_index: self.operation_index,
+            target_index: None,
+            key: Table::Stock.encode_key(&key.names()),
+            nominal_delta,
+            applied_delta,
+            loss: 0,
+            is_negation: false,
+        });
+        effects.last_mut()
     }
 }
 

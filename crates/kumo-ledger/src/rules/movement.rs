@@ -90,14 +90,14 @@ impl Executor<'_> {
                 self.withdraw_stock(posting, movement, operation, &mut row);
             }
             row.balance = self.add_quantity(row.balance, posting.delta);
-            self.record_effect(posting.key, None, [posting.nominal_delta, posting.delta]);
+            self.record_effect(posting.key, [posting.nominal_delta, posting.delta]);
         }
         self.write_stock(slot, &row);
     }
 
     /// Draws an outflow from the writer's reservation, and checks the rest if it is a claim.
     #[inline(always)]
-    fn withdraw_stock(
+    pub(super) fn withdraw_stock(
         &mut self,
         posting: &Posting<'_>,
         movement: &Movement<'_>,

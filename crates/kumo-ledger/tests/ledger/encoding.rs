@@ -53,6 +53,7 @@ pub fn list_examples() -> Vec<Value> {
             build_count(2),
         ]),
         json!({"type": "site.set", "site": "north", "name": "North", "escrow_owner": "ana"}),
+        json!({"type": "site.set", "site": "south"}),
         json!({"type": "member.set_sites", "member": "bo", "sites": ["north", "south"]}),
         json!({"type": "clock.verify"}),
     ]
@@ -201,6 +202,9 @@ fn mutated_entries_never_panic_and_have_exact_json_unless_malformed() {
             ),
         ),
     );
+    let figures = json!({"site": "south", "item": "rice", "lot": "", "quantity": 2, "expected": 3});
+    let amendment = merge_objects(build_decision("entry.amend", &entries[3]), figures);
+    entries.push(view.force("admin", amendment).0);
     let (mut random, mut well_formed_count) = (rand_chacha::ChaCha8Rng::seed_from_u64(5), 0);
     for index in 0..30_000 {
         let mut entry = entries[index % entries.len()].clone();

@@ -204,6 +204,7 @@ impl View {
                 bytes: signed.bytes.clone(),
                 writer: writer.key,
                 checkpoint_count,
+                timestamp_ms: context.timestamp_ms,
                 outcome,
             },
         );

@@ -35,11 +35,11 @@ fn entries_and_rows_of_every_table_are_unchanged() {
             "admin",
             build_batch([hold, build_decision("entry.reverse", &entries[2])]),
         ));
-        assert_eq!(view.list_tables(), "EHILLMPRRRSXhhklrsst");
+        assert_eq!(view.list_tables(), "EHILLMPRRRSSXhhklrsst");
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [8089239575391699264, 3693285513965830398]);
+    assert_eq!(hashes, [5794608379843032335, 12477399836840985190]);
 }
 
 #[test]

@@ -28,5 +28,5 @@ macro_rules! define_row {
 
 define_row! {
     site item lot position id time change lot_balance balance counted other_site shipment reason writer operator note
-    reverses corrected_by quantity reserved expires_on needs_recount held name unit barcode protected
+    reverses amends corrected_by quantity reserved expires_on needs_recount held name unit barcode protected
 }

@@ -221,6 +221,7 @@ impl Fleet {
             bytes: bytes.to_vec(),
             writer: get_node_key(self.logs[get_log_index(id)].node),
             checkpoint_count: entry.checkpoint_count,
+            timestamp_ms: entry.timestamp_ms,
             outcome: outcome.or_else(|| self.find_confirmed_outcome(id))?,
         })
     }

@@ -88,6 +88,7 @@ impl World {
             self.write_retry();
             self.write_late_record();
             self.reverse_erroneous_entry();
+            self.amend_mistyped_entry();
         }
         self.check_merge()?;
         (0..self.fleet.nodes.len()).for_each(|node| self.fleet.synchronize_with_hub(node));
@@ -143,7 +144,7 @@ impl World {
         let conflicts = list_conflicts(self.fleet.confirmed_view());
         let is_excused = |record: &&Record| {
             let is_incomplete = match record.kind {
-                RecordKind::Movement => !self.is_saved(record),
+                RecordKind::Movement => !self.is_saved(record) || self.is_mistyped(record),
                 RecordKind::Erroneous => self.is_saved(record) && !self.is_reversed(record),
                 RecordKind::Count | RecordKind::FalseReceipt => false,
             };
@@ -183,6 +184,17 @@ impl World {
             }
         }
         keys
+    }
+
+    /// Whether `record` has a wrong quantity that no member with the right to do so has amended.
+    fn is_mistyped(&self, record: &Record) -> bool {
+        let is_amended = record.amendments.iter().any(|&id| {
+            matches!(
+                self.fleet.find_confirmed_outcome(id),
+                Some(Outcome::Applied | Outcome::Rejected(reason::NOT_FOUND))
+            )
+        });
+        record.right_quantity.is_some() && !is_amended
     }
 
     /// Whether a member with the right to do so has voided `record`.

@@ -6,6 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
 
 use super::checks::list_conflicts;
+use super::movements::Draft;
 use super::{Feature, RecordKind, World};
 use crate::fleet::Precheck;
 
@@ -31,12 +32,7 @@ impl World {
         }) else {
             return;
         };
-        let mut candidates = Vec::new();
-        for &id in &self.records[index].attempts {
-            let nodes = (0..self.fleet.nodes.len())
-                .filter(|&node| self.fleet.is_held(node, id) && self.has_current_rules(node));
-            candidates.extend(nodes.map(|node| (node, id)));
-        }
+        let candidates = self.list_holders(index);
         let reversal_count = 1 + usize::from(self.fleet.random.random_bool(0.3));
         for &(node, id) in candidates.sample(&mut self.fleet.random, reversal_count) {
             let reversal = self.fleet.write_entry(
@@ -48,6 +44,51 @@ impl World {
                 .reversals
                 .extend(reversal.map(|id| (id, true)));
         }
+    }
+
+    /// Saves the only movement of `draft` with a wrong quantity.
+    pub(super) fn save_mistyped_draft(&mut self, mut draft: Draft) {
+        let operation = &mut draft.operations[0];
+        let field = if operation["delta"].is_null() {
+            "quantity"
+        } else {
+            "delta"
+        };
+        let figure = operation[field].as_i64().unwrap();
+        operation[field] = json!(figure.signum() * (figure.abs() % 3 + 1));
+        if self.save_draft(&draft, RecordKind::Movement, Precheck::On) {
+            self.records.last_mut().unwrap().right_quantity = Some(figure.unsigned_abs());
+        }
+    }
+
+    /// One or two clerks amend a mistyped entry that they see.
+    pub(super) fn amend_mistyped_entry(&mut self) {
+        let Some(index) = self.choose_record(|_, record| {
+            record.right_quantity.is_some() && record.amendments.is_empty()
+        }) else {
+            return;
+        };
+        let record = self.records[index].clone();
+        let amendment_count = 1 + usize::from(self.fleet.random.random_bool(0.3));
+        for &(node, id) in self
+            .list_holders(index)
+            .sample(&mut self.fleet.random, amendment_count)
+        {
+            let amendment = json!({"type": "entry.amend", "id": id.to_string(), "item": record.operation["item"], "quantity": record.right_quantity});
+            let id = self.fleet.write_entry(node, &amendment, Precheck::On);
+            self.records[index].amendments.extend(id);
+        }
+    }
+
+    /// Returns each node with the current rules that holds an attempt of the record at `index`, with that attempt.
+    fn list_holders(&self, index: usize) -> Vec<(usize, EntryId)> {
+        let mut holders = Vec::new();
+        for &id in &self.records[index].attempts {
+            let nodes = (0..self.fleet.nodes.len())
+                .filter(|&node| self.fleet.is_held(node, id) && self.has_current_rules(node));
+            holders.extend(nodes.map(|node| (node, id)));
+        }
+        holders
     }
 
     fn write_decision(&mut self, node: usize, id: EntryId, is_right: bool) -> Option<EntryId> {

@@ -59,6 +59,7 @@ pub enum Feature {
     Reconciles,
     WrongClocks,
     Reboots,
+    MistypedQuantities,
 }
 
 const FEATURE_PROBABILITIES: [(Feature, f64); 26] = [
@@ -109,6 +110,10 @@ struct Record {
     attempts: Vec<EntryId>,
     /// The decisions that void it, and whether each embeds it. Those of earlier rules do not.
     reversals: Vec<(EntryId, bool)>,
+    /// The quantity that has moved, if `operation` has another.
+    right_quantity: Option<u64>,
+    /// The amendments to that quantity.
+    amendments: Vec<EntryId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -161,6 +166,8 @@ impl World {
                 random.random_bool(probability).then_some(feature)
             })
             .collect();
+        // It takes no random number, so it changes only the histories that have it.
+        features.extend((seed % 4 == 3).then_some(Feature::MistypedQuantities));
         features.extend(fault.iter().flat_map(|fault| fault.list_needed_features()));
         let rules_version = match features.contains(&Feature::EarlierRules) {
             true => choose_value(&mut random, &[1, 2, 3, 4, 4, 4]),
@@ -204,6 +211,9 @@ impl World {
         for step in (0..self.step_count).filter(|step| !skipped_steps.contains(step)) {
             self.start_step(step);
             self.run_random_action();
+            if self.has_feature(Feature::MistypedQuantities) && step % 3 == 0 {
+                self.amend_mistyped_entry();
+            }
             if self.fleet.is_raised() && self.fleet.random.random_bool(0.1) {
                 self.check_alternative(Self::check_merge)?;
             }

@@ -88,6 +88,8 @@ impl World {
             rules_version: self.fleet.get_rules_version(draft.node),
             attempts: Vec::new(),
             reversals: Vec::new(),
+            right_quantity: None,
+            amendments: Vec::new(),
         }
     }
 
@@ -165,6 +167,9 @@ impl World {
         }
         if self.records.len().is_multiple_of(4) && self.has_current_rules(node) {
             draft.operations[0]["before_count"] = json!([]);
+        }
+        if self.has_feature(Feature::MistypedQuantities) && self.fleet.random.random_bool(0.4) {
+            return self.save_mistyped_draft(draft);
         }
         if self.is_sampled(Feature::Batches, 0.4) {
             self.add_movement(&mut draft, site);

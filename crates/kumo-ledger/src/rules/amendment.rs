@@ -1,0 +1,153 @@
+//! Amendments, which replace the figures of one line of an entry and post only the difference.
+
+use kumo_log::codec;
+
+use super::decision::Repost;
+use super::{Executor, quote_name};
+use crate::operation::{
+    Amendment, Decision, EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Observed,
+    Operation, Posting, TargetLine,
+};
+use crate::reason::NOT_FOUND;
+use crate::rows::{AmendedLine, DecisionRow, RecountCauses, TransitLine};
+
+impl Executor<'_> {
+    /// If the target `is_open_conflict`, the amendment changes only what a correction will post.
+    pub(super) fn execute_amendment(
+        &mut self,
+        decision: &Decision<'_>,
+        amendment: &Amendment<'_>,
+        observed: &Observed,
+        is_open_conflict: bool,
+    ) {
+        let id = decision.id;
+        let slot = self.transaction.resolve_key(&DecisionRow::encode_key(id));
+        let old_row = self.read_decision_row(slot);
+        let lacks_decisions = DecisionRow::may_lack_decisions(old_row.as_ref());
+        let (mut row, mut target) = (old_row.unwrap_or_default(), decision.target.clone());
+        let line = target.as_mut().and_then(|target| {
+            target.apply_amendments(&row.amended_lines);
+            target.find_line(amendment)
+        });
+        let Some((target, line)) = target.zip(line) else {
+            return self.reject(NOT_FOUND, || {
+                let [item, lot] = [amendment.item, amendment.lot].map(quote_name);
+                format!("entry {id} has no single line of {item} with the lot {lot}; give its `site`, `item` and `lot`")
+            });
+        };
+        let TargetLine {
+            operation_index,
+            line_index,
+            movement: old,
+        } = line;
+        let new = amendment.build_movement(&old);
+        self.check_amendment(amendment, &old);
+        if row.is_void {
+            self.reject(NOT_FOUND, || {
+                format!("entry {id} has no effect on stock any more")
+            });
+        }
+        let writer_period = self.describe_target_period(&target);
+        let [old_line, new_line] = [&old, &new].map(|movement| movement.lines[0]);
+        let is_omitted = row.omitted_indexes.contains(&(operation_index as u64));
+        // Its writer has missed an amendment to another quantity.
+        let is_contradiction =
+            old_line.quantity != new_line.quantity && observed.counter != Some(old_line.quantity);
+        let is_valid = !self.is_rejected() && !row.is_void && !is_omitted;
+        let repost = Repost {
+            sign: i64::from(is_valid && !is_open_conflict),
+            is_void: amendment.quantity.is_some(),
+            flags_every_row: row.is_void
+                || is_omitted
+                || is_contradiction
+                || writer_period.period == EARLIER_RULES_PERIOD
+                || (writer_period.is_outdated && !is_open_conflict && lacks_decisions),
+            ..Repost::new(writer_period, operation_index)
+        };
+        if repost.sign != 0 {
+            self.post_transit_difference(&old, &new);
+            if new_line.quantity > new_line.expected && old_line.quantity <= old_line.expected {
+                self.flag_route(&new, RecountCauses::EXCESS_GOODS);
+            }
+        }
+        for (old_posting, new_posting) in old.postings().zip(new.postings()) {
+            let difference = Posting {
+                nominal_delta: new_posting.nominal_delta - old_posting.nominal_delta,
+                delta: new_posting.delta - old_posting.delta,
+                ..old_posting
+            };
+            let loss = new.compute_loss(&new_line) - old.compute_loss(&old_line);
+            if repost.sign != 0 && new_posting.nominal_delta < old_posting.nominal_delta.min(0) {
+                self.withdraw_difference(&difference, &new, &target.operations[operation_index]);
+            }
+            let delta = self.repost_stock(difference, repost);
+            if is_valid && (difference.nominal_delta != 0 || loss != 0) {
+                let deltas = [difference.nominal_delta, delta];
+                let is_reduction = new_line.quantity < old_line.quantity;
+                self.record_repost(difference.key, repost, deltas, loss, is_reduction);
+            }
+        }
+        if !self.is_rejected() {
+            let indexes = [operation_index, line_index];
+            row.amended_lines.retain(|line| line.indexes != indexes);
+            row.amended_lines.push(AmendedLine {
+                indexes,
+                quantity: new_line.quantity,
+                expected: new_line.expected,
+            });
+            (row.period, row.decision_count) = (self.period, row.decision_count + 1);
+            self.transaction.put(slot, &codec::encode(&row));
+        }
+    }
+
+    /// What a receipt expected is no stock, so either end of its shipment may amend that.
+    fn check_amendment(&mut self, amendment: &Amendment<'_>, movement: &Movement<'_>) {
+        if amendment.quantity.is_some() {
+            self.check_movement_sites(movement);
+        }
+        match movement.kind {
+            _ if amendment.expected.is_none() => {}
+            MovementKind::Receipt(shipment) if self.is_site_allowed(shipment.from) => {}
+            MovementKind::Receipt(shipment) => self.check_site(shipment.to),
+            _ => self.reject(NOT_FOUND, || {
+                "`expected` is given, but the line is not that of a shipment's receipt".into()
+            }),
+        }
+    }
+
+    /// Changes transit and losses from the line of `old` to that of `new`.
+    fn post_transit_difference(&mut self, old: &Movement<'_>, new: &Movement<'_>) {
+        if let Some(shipment) = old.shipment()
+            && let Some((slot, _)) = self.copy_transit(shipment.name)
+        {
+            let lines = old.transit_postings().zip(new.transit_postings());
+            let differences = lines.map(|(old, new)| TransitLine {
+                quantity: new.quantity - old.quantity,
+                ..old
+            });
+            self.post_transit(slot, shipment.name, None, differences);
+        }
+        self.post_losses(old, -1);
+        self.post_losses(new, 1);
+    }
+
+    /// Treats the increase of an outflow as a completed movement: it draws on a share, and the precheck checks the rest.
+    fn withdraw_difference(
+        &mut self,
+        difference: &Posting<'_>,
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+    ) {
+        let movement = Movement {
+            reservation: None,
+            options: MovementOptions {
+                is_completed: true,
+                ..movement.options
+            },
+            ..movement.clone()
+        };
+        self.update_stock(difference.key, &mut |this, row| {
+            this.withdraw_stock(difference, &movement, operation, row)
+        });
+    }
+}

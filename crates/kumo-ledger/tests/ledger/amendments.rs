@@ -1,0 +1,99 @@
+//! `entry.amend` with other decisions, counts and merges.
+
+use kumo_ledger::rows::RecountCauses;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+fn build_amendment(target: &Signed, quantity: u64) -> Value {
+    let fields = json!({"item": "rice", "quantity": quantity});
+    merge_objects(build_decision("entry.amend", target), fields)
+}
+
+#[test]
+fn reversal_undoes_the_amended_figures() {
+    let mut view = View::new().with_stock(100);
+    let offer = view.write("ana", build_handoff("offer", "S-1", 40));
+    view.write("ana", build_amendment(&offer, 50));
+    assert_eq!(view.list_transit("S-1"), [50]);
+    let receipt = view.write("bo", build_handoff("accept", "S-1", 50));
+    view.write("bo", build_amendment(&receipt, 45));
+    assert_eq!(
+        (view.get_exact_balances(), view.get_loss()),
+        ([50, 45], Some(5))
+    );
+    view.write("bo", build_decision("entry.reverse", &receipt));
+    view.write("ana", build_decision("entry.reverse", &offer));
+    assert_eq!(
+        (view.get_exact_balances(), view.get_loss()),
+        ([100, 0], None)
+    );
+    assert!(view.list_transit("S-1").is_empty());
+    view.assert_refused("ana", build_amendment(&offer, 1), "not_found");
+}
+
+#[test]
+fn concurrent_amendments_flag_their_row_only_if_they_differ() {
+    for (quantity, causes) in [(4, RecountCauses::empty()), (5, RecountCauses::DECISION)] {
+        let mut view = View::new().with_stock(100);
+        let issue = view.write("ana", build_issue(40));
+        let second = view.write_offline("bo", build_amendment(&issue, quantity));
+        view.write("ana", build_amendment(&issue, 4));
+        assert_eq!(view.merge(&second), APPLIED);
+        assert_eq!(view.get_state("north"), (100 - quantity as i64, causes));
+    }
+}
+
+#[test]
+fn amendment_and_concurrent_reversal_flag_their_row_in_both_orders() {
+    for (first_index, balance) in [(0, 96), (1, 100)] {
+        let mut view = View::new().with_stock(100);
+        let issue = view.write("ana", build_issue(40));
+        let decisions = [
+            view.write_offline("ana", build_amendment(&issue, 4)),
+            view.write_offline("bo", build_decision("entry.reverse", &issue)),
+        ];
+        assert_eq!(view.merge(&decisions[first_index]), APPLIED);
+        assert_eq!(view.merge(&decisions[1 - first_index]), "not_found");
+        let (actual_balance, causes) = view.get_state("north");
+        assert_eq!(actual_balance, balance);
+        assert!(causes.contains(RecountCauses::DECISION));
+    }
+}
+
+#[test]
+fn correction_of_an_amended_conflict_posts_the_amended_quantity() {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write_offline("bo", build_issue(90));
+    view.write("ana", build_issue(50));
+    assert_eq!(view.merge(&issue), "insufficient_stock");
+    view.write("bo", build_amendment(&issue, 9));
+    assert!(view.is_conflict(&issue));
+    assert_eq!(view.get_state("north"), (50, RecountCauses::empty()));
+    view.write("bo", build_decision("conflict.correct", &issue));
+    assert_eq!(view.get_state("north"), (41, RecountCauses::empty()));
+}
+
+#[test]
+fn amendment_keeps_the_figure_of_a_later_count() {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write("ana", build_issue(40));
+    view.write("ana", build_count(96));
+    view.write("ana", build_amendment(&issue, 4));
+    assert_eq!(view.get_state("north").0, 96);
+}
+
+#[test]
+fn precheck_refuses_an_amendment_without_stock_or_without_a_single_line() {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write("ana", build_issue(40));
+    view.assert_refused("ana", build_amendment(&issue, 101), "insufficient_stock");
+    let batch = view.write("ana", build_batch([build_issue(1), build_issue(2)]));
+    for operation in [
+        build_amendment(&batch, 3),
+        merge_objects(build_amendment(&issue, 3), json!({"lot": "other"})),
+        merge_objects(build_amendment(&issue, 3), json!({"expected": 3})),
+    ] {
+        view.assert_refused("ana", operation, "not_found");
+    }
+}
