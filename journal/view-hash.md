@@ -33,16 +33,17 @@ A hub's CPU time for one request, with a million stock rows, at a load average o
 
 ## The order
 
-`order_hash` is a sum too, and programs rely on its being equal for equal orders, whatever part of them is confirmed.
+`order_hash` was a sum too. It was equal for equal orders, whatever part of them was confirmed.
 
 | Option | Result |
 | --- | --- |
 | A hash chain over the entries | Not built. It takes one BLAKE3 compression per applied entry, again in each reorder, and a chain value per undo record. |
 | Ranges, hashed on request as for the rows | Impossible. A device that has fast-forwarded has none of those entries. |
 | The hubs compute it, and each checkpoint states it | Not built. It adds 32 bytes to each checkpoint on a thin link, and a hash per entry to each vote. The history of earlier releases has none. |
-| Mix the last checkpoint's hash into it | Free, but a view's hash would change when its entries are confirmed in the same order. |
-| **Report that hash beside it** | Chosen |
+| Report the last checkpoint's hash beside it | Built first, as `checkpoint_hash`. A program that compared `order_hash` could still be misled. |
+| Remove it | It is the only evidence that a node has applied the order that its entries imply. The fault check relies on that. |
+| **Hash the sum with the last checkpoint's hash and the heads' hash** | Chosen. It is free, but a view's hash changes when its entries are confirmed in the same order. |
 
 A hash that ignores the checkpoints' boundaries must be continued entry by entry from a stored value, so some node pays per entry. One that may
 depend on them exists already: a checkpoint's hash covers its parent, its cuts and each log's hash chain. `checkpoint_hash` therefore proves an equal
-confirmed order, and `heads_hash` an equal tail. No decision to confirm, accept or skip an entry rests on `order_hash`.
+confirmed order, and `heads_hash` an equal tail. The sum adds the detection of a faulty node.

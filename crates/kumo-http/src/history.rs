@@ -140,7 +140,7 @@ pub async fn list_checkpoints(
 /// Hashes for comparing nodes.
 #[derive(Serialize, ToSchema)]
 struct Digest {
-    /// A checksum that is equal in views with the same order, however much of it is confirmed.
+    /// Equal exactly in views with the same order and the same confirmed prefix.
     order_hash: String,
     /// The hash of the last checkpoint. It is equal exactly in views with the same confirmed prefix.
     #[schema(value_type = String)]
@@ -160,17 +160,20 @@ pub async fn get_digest(State(state): State<ApiState>, parameters: Parameters) -
         parameters.read.open_view(&state).await?,
         Cost::Heavy,
         move |reader| {
-            let digest = reader.digest();
+            let (digest, checkpoint_hash) = (reader.digest(), reader.chain().last_hash());
+            let heads_hash = reader.compute_heads_hash()?;
+            let tail_hash = (reader.length() > reader.confirmed_length()).then_some(heads_hash);
             Ok(Digest {
-                order_hash: digest.order_hash.to_string(),
-                checkpoint_hash: reader.chain().last_hash(),
+                order_hash: kumo_ledger::format_order_hash(
+                    reader,
+                    digest,
+                    (checkpoint_hash, tail_hash),
+                ),
+                checkpoint_hash,
                 view_hash: kumo_ledger::format_view_hash(reader, digest, || {
                     reader.compute_rows_hash()
                 })?,
-                heads_hash: match (
-                    reader.compute_heads_hash()?,
-                    reader.find_effective_revocation(),
-                ) {
+                heads_hash: match (heads_hash, reader.find_effective_revocation()) {
                     // Equal hashes promise equal views, and a removed node's revocation changes its view.
                     (hash, Some(revocation)) => kumo_log::Hash::compute(
                         "kumo revoked heads 1",

@@ -46,7 +46,7 @@ pub use kumo_schema::limits::*;
 pub use outdated::list_outdated_writers;
 pub use rules::{Executor, StockEffect};
 pub use shipment_code::ShipmentCodeGenerator;
-pub use view_hash::format_view_hash;
+pub use view_hash::{format_order_hash, format_view_hash};
 
 /// The largest row of the lines that are in transit under one name.
 pub const MAX_TRANSIT_ROW_BYTES: usize = 512 << 10;

@@ -17,6 +17,18 @@ pub fn format_view_hash(
     }
 }
 
+/// Binds the order's checksum in `digest` to the cryptographic `hashes` of the view's last checkpoint and, if it has
+/// unconfirmed entries, of its heads. Until the raise, `rows` keep the checksum that earlier releases report.
+pub fn format_order_hash(rows: &dyn Rows, digest: Digest, hashes: (Hash, Option<Hash>)) -> String {
+    match crate::has_earlier_rules(rows) {
+        true => digest.order_hash.to_string(),
+        false => {
+            let content = kumo_log::codec::encode(&(digest.order_hash, hashes));
+            Hash::compute("kumo order 1", &[&content]).to_string()
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use kumo_view::{AdditiveHash, RowVisitor};
@@ -60,5 +72,18 @@ mod tests {
         });
         assert_eq!(first.0, second.0);
         assert_ne!(first.1, second.1);
+    }
+
+    #[test]
+    fn orders_with_an_equal_checksum_have_different_order_hashes() {
+        let [first, second] = [Hash([1; 32]), Hash([2; 32])];
+        let hashes = [
+            (first, None),
+            (second, None),
+            (first, Some(first)),
+            (first, Some(second)),
+        ]
+        .map(|hashes| format_order_hash(&SingleRow(Vec::new()), Digest::default(), hashes));
+        assert_eq!(std::collections::BTreeSet::from(hashes).len(), 4);
     }
 }
