@@ -260,8 +260,8 @@ impl Cluster {
                     // The node has a record of each write that it has saved.
                     RequestError::RetryUndecidable { .. } => {
                         *previous == WriteState::Unknown
-                            || state.is_disk_failing
-                            || self.may_lack_untagged_entries(node)
+                            || (*previous == WriteState::Pending
+                                && (state.is_disk_failing || self.may_lack_untagged_entries(node)))
                     }
                     RequestError::Storage(_) => {
                         is_stopped

@@ -1,5 +1,6 @@
 //! The event loop: it gives each replica its inputs and carries out its outputs.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -100,11 +101,20 @@ impl Cluster {
         limit.mul_f64(self.random.random::<f64>().powi(3)) + STEP_DURATION
     }
 
+    /// Ignores a panic after a simulated crash: every read then fails, and a real process would have ended already.
     pub(super) fn handle_event(
         &mut self,
         node: NodeId,
         event: ProcessEvent,
     ) -> Result<(), Violation> {
+        match catch_unwind(AssertUnwindSafe(|| self.dispatch_event(node, event))) {
+            Ok(result) => result,
+            Err(_) if self.nodes[node].disk.has_crashed() => self.finish_step(node, Step::Busy),
+            Err(payload) => resume_unwind(payload),
+        }
+    }
+
+    fn dispatch_event(&mut self, node: NodeId, event: ProcessEvent) -> Result<(), Violation> {
         let time = self.nodes[node].get_time(self.now);
         let _span = tracing::error_span!("node", node, now = ?self.now).entered();
         let Some(process) = &mut self.nodes[node].process else {

@@ -95,10 +95,20 @@ impl Cluster {
                     .and_then(|view| view.read(ViewKind::Latest));
                 view.is_some_and(|view| view.has_staged_writes())
             };
+            // A removed node learns of no checkpoint, so only a hub can say that its writes are blocked.
+            let is_waivable = |node: NodeId| {
+                let status = self.get_status(self.list_confirmers()[0]);
+                (status.iter().flat_map(|status| &status.blocked_writers))
+                    .any(|writer| writer.name == self.nodes[node].name && writer.is_waivable())
+            };
             let is_blocked = |node: &NodeId| {
-                self.is_member(*node)
-                    && !self.nodes[*node].is_forked
-                    && (self.find_stalled_write(*node).is_some() || has_staged_writes(*node))
+                !self.nodes[*node].is_forked
+                    && match self.is_member(*node) {
+                        true => {
+                            self.find_stalled_write(*node).is_some() || has_staged_writes(*node)
+                        }
+                        false => is_waivable(*node),
+                    }
             };
             let Some(node) = (0..self.nodes.len()).find(is_blocked) else {
                 break;

@@ -221,21 +221,27 @@ fn a_cloned_process_skips_the_incarnation_that_its_twin_has_opened() -> TestResu
 
 #[test]
 fn a_cloned_process_relays_the_winning_branch_beyond_its_own_length() -> TestResult {
-    relay_winning_branch(ClusterConfig::new(1, 2), 0)
+    (0..30).try_for_each(|seed| {
+        let config = ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 3)
+        };
+        relay_winning_branch(config, 0)
+    })
 }
 
 #[test]
 fn a_cloned_process_relays_the_winning_branch_after_a_fast_forward_that_hid_the_fork() -> TestResult
 {
-    let mut config = ClusterConfig::new(1, 2);
-    config.snapshots = create_config(2).snapshots;
+    let mut config = ClusterConfig::new(1, 3);
+    config.snapshots = create_config(3).snapshots;
     relay_winning_branch(config, 40)
 }
 
 /// The clone of node 1 wins. Node 1 misses `checkpoint_count` more checkpoints, and then carries a write of it.
 fn relay_winning_branch(config: ClusterConfig, checkpoint_count: u64) -> TestResult {
     let mut cluster = start_cluster_with(config)?;
-    let (clone, carrier) = (cluster.fork_node(1)?, 2);
+    let (clone, carrier, receiver) = (cluster.fork_node(1)?, 2, 3);
     run_seconds(&mut cluster, 6)?;
     cluster.isolate_nodes(&[1]);
     save_operations(&mut cluster, 1, &[PUT])?;
@@ -251,7 +257,7 @@ fn relay_winning_branch(config: ClusterConfig, checkpoint_count: u64) -> TestRes
         get_status(cluster, carrier).checkpoint_count == cluster.chain().checkpoint_count()
     })?;
     // Node 1 drops its branch, and then gets a later entry of the other one.
-    cluster.isolate_nodes(&[0]);
+    cluster.isolate_nodes(&[0, receiver]);
     let relayed = save_operations(&mut cluster, clone, &[PUT])?;
     cluster.run_until(TIMEOUT, |cluster| {
         find_receipt(cluster, carrier, relayed).is_some()
@@ -263,9 +269,13 @@ fn relay_winning_branch(config: ClusterConfig, checkpoint_count: u64) -> TestRes
         find_receipt(cluster, 1, relayed).is_some()
     })?;
     cluster.heal_network();
-    cluster.isolate_nodes(&[0, 1]);
+    // A hub could confirm the fork proof of node 1 first, which closes the log.
+    cluster.isolate_nodes(&[1, receiver]);
     assert_eq!(count_fast_forwards(&cluster, 1) > 0, checkpoint_count > 0);
-    wait_until_confirmed(&mut cluster, relayed)?;
+    assert_eq!(find_receipt(&cluster, receiver, relayed), None);
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, receiver, relayed).is_some()
+    })?;
     finish_scenario(&mut cluster)
 }
 
