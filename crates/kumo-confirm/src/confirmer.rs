@@ -73,6 +73,7 @@ pub struct Confirmer {
     pub(crate) halt_reason: Option<WaitReason>,
     /// Whether the last pre-vote was refused by [`Host::covers_known_checkpoints`].
     pub(crate) is_catching_up: bool,
+    pub(crate) stands_last: bool,
     pub(crate) outputs: VecDeque<Output>,
     /// Messages to this node itself, which it handles like those of any confirmer.
     loopback: VecDeque<Message>,
@@ -155,6 +156,7 @@ impl Confirmer {
             transfer_cooldown_ends_at: Duration::ZERO,
             halt_reason: None,
             is_catching_up: false,
+            stands_last: false,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             longer_chain: None,
@@ -228,6 +230,11 @@ impl Confirmer {
     /// becomes `current` only then. Call it before each [`Confirmer::advance`].
     pub fn set_history_stored(&mut self, is_stored: bool) {
         self.is_history_stored = is_stored;
+    }
+
+    /// Reports whether the node is unable to do a leader's other work. It then stands for election after all others.
+    pub fn set_stands_last(&mut self, stands_last: bool) {
+        self.stands_last = stands_last;
     }
 
     /// Makes the node `current`, unless it lacks history. A restored image looks like a reboot, so both wait.

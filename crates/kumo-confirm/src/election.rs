@@ -120,7 +120,9 @@ impl Confirmer {
 
     /// The stagger of this node's candidacy when the confirmer at `first_index` goes first.
     pub(crate) fn get_candidacy_delay(&self, first_index: usize) -> Duration {
-        self.timing.config.candidacy_stagger * self.get_candidacy_rank(first_index)
+        let config = &self.timing.config;
+        config.candidacy_stagger * self.get_candidacy_rank(first_index)
+            + config.min_election_timeout * u32::from(self.stands_last)
     }
 
     /// The number of confirmers that stand before this node when the one at `first_index` goes first.

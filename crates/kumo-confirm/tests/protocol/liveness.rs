@@ -121,6 +121,23 @@ fn failover_takes_under_two_seconds() {
 }
 
 #[test]
+fn confirmer_that_stands_last_leads_only_if_no_other_can() {
+    let (mut simulation, leader) = start_cluster(3, 100);
+    let [next, last] = [1, 2].map(|offset| (leader + offset) % 3);
+    simulation.nodes[next].confirmer.set_stands_last(true);
+    simulation.run_for(SECOND);
+    simulation.isolate(leader);
+    expect_confirmation(&mut simulation, next, 1500 * MILLISECOND);
+    assert!(simulation.nodes[last].confirmer.is_leader());
+
+    simulation.cut_links.clear();
+    simulation.nodes[leader].confirmer.set_stands_last(true);
+    simulation.run_for(30 * SECOND);
+    simulation.isolate(last);
+    expect_confirmation(&mut simulation, next, 2500 * MILLISECOND);
+}
+
+#[test]
 fn slow_network_keeps_one_leader() {
     for round_trip_ms in [2000, 6000] {
         let (mut simulation, leader) = start_cluster(15, round_trip_ms);

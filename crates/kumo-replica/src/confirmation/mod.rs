@@ -134,6 +134,11 @@ impl ConfirmationDriver {
         }
     }
 
+    /// See [`Confirmer::set_stands_last`].
+    pub fn set_stands_last(&mut self, stands_last: bool) {
+        (self.machine.iter_mut()).for_each(|machine| machine.set_stands_last(stands_last));
+    }
+
     pub fn machine(&self) -> Option<&Confirmer> {
         self.machine.as_deref()
     }

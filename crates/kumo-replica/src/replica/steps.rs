@@ -197,7 +197,11 @@ impl Replica {
                 );
                 self.replicator.set_paused_subscribers(links);
             }
-            Step::RepairOutcomes => self.snapshots.repair_outcomes(context),
+            Step::RepairOutcomes => {
+                // A leader reconciles counts, which needs every outcome.
+                let is_incomplete = self.snapshots.repair_outcomes(context);
+                self.confirmation.set_stands_last(is_incomplete);
+            }
             Step::SupplyCheckpoints => self
                 .replicator
                 .supply_checkpoints(self.confirmation.get_role(&context.env), context),

@@ -348,9 +348,11 @@ impl SnapshotManager {
         paused
     }
 
-    pub fn repair_outcomes(&mut self, context: &mut Context) {
+    /// Returns whether the view is known to lack outcomes.
+    pub fn repair_outcomes(&mut self, context: &mut Context) -> bool {
         self.outcome_repair
             .advance(context, &self.catalog, self.config.retained_entry_count);
+        self.outcome_repair.is_incomplete
     }
 
     /// Signs the manifest with `hash`, whose history is durable.

@@ -92,6 +92,8 @@ pub(crate) struct OutcomeRepair {
     /// Whether the last scan began on a candidate with all history, and so covers every log.
     is_candidate_scan: bool,
     is_scanning: bool,
+    /// Whether the scan in progress has found missing outcomes.
+    pub is_incomplete: bool,
     missing: Vec<LogRange>,
     request: RequestTracker,
     skipped: Option<SkippedOutcomes>,
@@ -112,6 +114,7 @@ impl OutcomeRepair {
             scanned_state: None,
             is_candidate_scan: false,
             is_scanning: false,
+            is_incomplete: false,
             missing: Vec::new(),
             request: RequestTracker::default(),
             skipped: None,
@@ -227,6 +230,8 @@ impl OutcomeRepair {
                 index: 0,
             });
         }
+        self.is_incomplete &= self.cursor.is_some() || self.is_scanning;
+        self.is_incomplete |= !self.missing.is_empty();
         if self.missing.is_empty() {
             self.progressed_at = context.env.now();
             return self.start_outcome_scan(
