@@ -59,6 +59,37 @@ request applied twice, with no flag. A write's first operation and its others ha
 separately. A wiped node evaluated only the first, saw `duplicate`, and saved the whole write again. It now does that only if the view
 recognizes every surviving operation, and otherwise returns the reloaded first attempt.
 
-**Open, found by a model from reading.** If a nearly full disk refuses to rewrite the mirror after a reload, a later write mirrors the
-request count without the reloaded keys. Damage to the WAL file with those keys then starts no second reload, and the retry of a key
-older than the newest 256 applies twice. Reloading after any WAL damage would fix it.
+A retry that completes such a write starts with `Request::Duplicate` entries, which have no tag. After a second wipe, the reload found only the
+partial attempt, and the view could remember its prefix but not the retry's suffix. The reload now derives an attempt's start from any of its
+tagged entries, records every attempt, and checks the longest. The test is `a_write_that_a_retry_has_completed_counts_once_after_a_second_wipe`.
+
+## Reloaded keys and the mirror
+
+Reloaded keys reached the mirror only through its next replacement. If a nearly full disk refused that, a later write mirrored the request count
+without them. Damage to their WAL frames then started no second reload, and a retry applied twice.
+
+| Option | Result |
+| --- | --- |
+| Reload after any WAL damage | Not built. An offline device with pruned history would refuse its clients' task and value writes, although its mirror has every key. |
+| Refuse writes until the replacement | Not built. It takes the last free space from the writes. |
+| **Append the keys to the mirror, with reserved space** | Chosen. A full disk fails the reload instead, and the count stays low. |
+
+A crash between the two fsyncs still leaves records in the WAL only. A start that finds such a record together with WAL damage reloads.
+The test is `a_retry_counts_once_after_a_wipe_a_nearly_full_disk_and_damage_to_the_wal`.
+
+## Another body under a lost key
+
+After a wipe, another body under a client's old key applies, once, as a new write. With its disk, the node answers 422. The entries cannot show
+the reuse: a tag hashes the key together with the body, so in one execution the key is old, in the other it is new, and no node's bytes differ
+in a way that it can compute. Showing it among N keys, with a false refusal for a share p of new keys, takes log2(N / p) bits of the key alone in each entry.
+
+| Option | Bytes per write | Result |
+| --- | --- | --- |
+| **The tag as it is** | 4 | Chosen. A client that keeps its keys unique is never refused. |
+| A tag of the key alone | 4 | With 28,000 reloaded keys, one wiped device in ten refuses a new key within 8 days. A retry also no longer matches an attempt of rules 3 or 4, whose hash covers the body, so it can count twice. |
+| A further hash of the key, of 40 bits | 9 | Every camp downloads it, for a budget of 4.5 bytes. An offline node that has only a snapshot still cannot check it. |
+
+The figures are computed, not measured. An issued key has a checksum of its body, and is refused on any disk.
+
+`kumo check` reported three such requests as P5 violations, because a wiped node refused them as `retry_undecidable`. That node takes the request
+for a new write, which may repeat a lost one, so the refusal is right. The checker now accepts it if the node has lost its disk since the key's first use.

@@ -15,7 +15,7 @@ A model tester found it on real processes, before [rules version 3](../ledger-ru
 - **No fix if the node lacks that attempt.** A device is restored from before an issue, upgraded, and gets an equal issue while offline.
   In one execution its key is that of the lost issue, and in the other it is new. The first key is on no disk, so every node has the same
   bytes in both. `known_issue_a_retry_from_a_backup_that_precedes_the_rules_upgrade_counts_twice` shows it.
-- **A wiped node that has only a snapshot** lacks the attempt too, but knows that it lacks entries. It flags stock rows and refuses additions.
-  Refusing every task and value write as well failed the simulator's check of P5: it refused new writes of any such device without a hub.
-  Those still apply, so a retry can overwrite a newer value. Not built: once the reload ends, the node could compare its writes since
-  the wipe with the reloaded entries, and list the matches.
+- **A wiped node that has only a snapshot** lacks the attempt too, but knows that it lacks entries. It flags stock rows, and refuses every other
+  operation with a client's key. It first accepted task and value writes, since a repetition of those looked harmless. But a retry could
+  overwrite a newer value, and a refusal only costs time: an issued key still saves the write. The test is
+  `a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_repeat_one`.

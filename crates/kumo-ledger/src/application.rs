@@ -210,10 +210,6 @@ impl Application for Ledger {
         crate::retries::tolerates_duplicate(bytes, rules_version)
     }
 
-    fn tolerates_untagged_duplicate(&self, bytes: &[u8], rules_version: u32) -> bool {
-        crate::retries::tolerates_untagged_duplicate(bytes, rules_version)
-    }
-
     fn hash_untagged_operation(&self, bytes: &[u8], rules_version: u32) -> Option<u64> {
         crate::retries::hash_untagged_operation(bytes, rules_version)
     }

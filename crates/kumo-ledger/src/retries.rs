@@ -4,7 +4,7 @@ use kumo_ledger_frozen::formats::Prefix;
 use serde_json::Value;
 
 use crate::RULES_VERSION;
-use crate::operation::{Action, MovementKind, ValueChange, visit_operations};
+use crate::operation::{Action, MovementKind, visit_operations};
 
 /// The first version of the rules that records idempotency keys in its operations.
 const FIRST_VERSION_WITH_REQUESTS: u32 = 3;
@@ -26,23 +26,6 @@ pub(crate) fn tolerates_duplicate(bytes: &[u8], rules_version: u32) -> bool {
         };
     });
     result.is_err() || is_tolerated
-}
-
-/// Whether applying `bytes` twice in succession flags its rows, or has the effect of applying it once. A stricter test
-/// would stop every wiped offline device after an upgrade; see `journal/bugs/raise-5.md`.
-pub(crate) fn tolerates_untagged_duplicate(bytes: &[u8], rules_version: u32) -> bool {
-    if rules_version < RULES_VERSION {
-        return tolerates_duplicate(bytes, rules_version);
-    }
-    let mut has_addition = false;
-    let result = visit_operations(bytes, |operation| {
-        if let Action::Transact(_, mutations) = &operation.action {
-            has_addition |= mutations
-                .iter()
-                .any(|mutation| matches!(mutation.change, ValueChange::Add(_)));
-        }
-    });
-    result.is_err() || !has_addition
 }
 
 /// Hashes the JSON of `bytes` without the fields that its writer's node adds.

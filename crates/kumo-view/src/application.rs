@@ -154,12 +154,6 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
-    /// Like [`tolerates_duplicate`](Self::tolerates_duplicate), if the only possible first attempt is an entry of a
-    /// release before 0.3.0 that the writer's node does not store.
-    fn tolerates_untagged_duplicate(&self, operation: &[u8], rules_version: u32) -> bool {
-        self.tolerates_duplicate(operation, rules_version)
-    }
-
     /// Hashes `operation` so that its prepared form has the same hash. Returns `None` if `rules_version` attaches
     /// requests. Entries of releases before 0.3.0 otherwise have no request, so a wiped node compares a retry with
     /// those by this hash. Only that node asks, so this is no part of the rules.

@@ -26,7 +26,7 @@ pub struct TagRequest {
 /// One member's requests in a range of checkpoints, or in the tail.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TagPage {
-    /// By log, the index and the fingerprint of each write's first entry.
+    /// By log, the index of each write's first entry, and the write's fingerprint.
     pub writes: Vec<(LogId, Vec<(u64, Fingerprint)>)>,
     /// By log, the index and the hash of each untagged entry.
     pub untagged_entries: BTreeMap<LogId, Vec<(u64, u64)>>,
@@ -45,6 +45,7 @@ impl TagPage {
     fn push_slice(&mut self, view: &ViewReader, slice: &Slice) {
         let (application, membership) = (view.application(), view.chain().membership());
         let tagged_start = membership.find_protocol_start(TAGGED_PROTOCOL_VERSION);
+        let mut last_start = None;
         for (entry, index) in slice.entries.iter().zip(slice.start..) {
             let Payload::Operation { bytes, request, .. } = entry.payload else {
                 continue;
@@ -62,13 +63,16 @@ impl TagPage {
                 continue;
             };
             self.request_count += u64::from(crate::is_counted_request(request));
-            let Some(fingerprint) = Fingerprint::from_first_operation(application, request, bytes)
-            else {
-                continue;
-            };
-            match self.writes.last_mut() {
-                Some((log, writes)) if *log == slice.log => writes.push((index, fingerprint)),
-                _ => self.writes.push((slice.log, vec![(index, fingerprint)])),
+            // The first entries of a retry may be duplicates, which have no tag.
+            if let Some((fingerprint, offset)) =
+                Fingerprint::from_operation(application, request, bytes)
+                && let Some(start) = index.checked_sub(offset)
+                && last_start.replace(start) != Some(start)
+            {
+                match self.writes.last_mut() {
+                    Some((log, writes)) if *log == slice.log => writes.push((start, fingerprint)),
+                    _ => self.writes.push((slice.log, vec![(start, fingerprint)])),
+                }
             }
         }
     }

@@ -92,7 +92,7 @@ pub(crate) fn inspect_disk(
     let mut changes =
         (pending_loss.filter(|_| has_lost_data)).map_or(Vec::new(), LossKind::build_records);
     let report = storage.recovery_report();
-    if !report.is_mirror_intact && (is_replaced || !report.wal_damage.is_empty()) {
+    if !storage.has_mirror_kept_records() && (is_replaced || !report.wal_damage.is_empty()) {
         changes.extend(super::idempotency::records::build_reload_records(storage));
     }
     let votes = (marker.votes()).filter(|_| !(is_damaged || is_shorter || is_replaced));

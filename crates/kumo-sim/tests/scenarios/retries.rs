@@ -265,3 +265,98 @@ fn a_wiped_hub_reloads_its_keys_from_the_history_that_it_has_refetched() -> Test
     assert_eq!(receive_units(cluster, build_client_key(0), 1)?, first_id);
     Ok(())
 }
+
+#[test]
+fn a_write_that_a_retry_has_completed_counts_once_after_a_second_wipe() -> TestResult {
+    const REQUEST_COUNT: u64 = 30;
+    let cluster = &mut start_cluster(3, 1)?;
+    // Only the first line of each write has survived. A shorter write with the same key and body hash has its entry.
+    for number in 0..REQUEST_COUNT {
+        receive_units(cluster, build_client_key(number), 1)?;
+        restart_node(cluster, DEVICE, false)?;
+    }
+    wipe_device(cluster)?;
+    for number in 0..REQUEST_COUNT {
+        receive_units(cluster, build_client_key(number), 3)?;
+    }
+    for number in REQUEST_COUNT..REQUEST_COUNT + REQUEST_WINDOW_LENGTH {
+        receive_units(cluster, build_client_key(number), 1)?;
+    }
+    wipe_device(cluster)?;
+    let mut errors = Vec::new();
+    for number in (0..REQUEST_COUNT).rev() {
+        let request = build_write(build_client_key(number), 3);
+        errors.extend(cluster.run_command(DEVICE, request)?.err());
+    }
+    finish_scenario(cluster)?;
+    assert_eq!(
+        sum_stock(cluster, 0, "north"),
+        3 * REQUEST_COUNT + REQUEST_WINDOW_LENGTH
+    );
+    assert_eq!(errors, []);
+    Ok(())
+}
+
+#[test]
+fn a_retry_counts_once_after_a_wipe_a_nearly_full_disk_and_damage_to_the_wal() -> TestResult {
+    const WRITE_COUNT: u64 = 2 * REQUEST_WINDOW_LENGTH;
+    // The reloaded keys take about 45 KB in the WAL, and as much in the mirror.
+    for free_bytes in [70_000, 200_000] {
+        let mut config = ClusterConfig::new(3, 1);
+        config.storage.wal_segment_bytes = 64 << 10;
+        let cluster = &mut start_cluster_with(config)?;
+        let backup = cluster.back_up_disk(DEVICE);
+        let first_id = receive_units(cluster, build_client_key(0), 1)?;
+        for number in 1..WRITE_COUNT {
+            receive_units(cluster, build_client_key(number), 1)?;
+        }
+        cluster.converge()?;
+        cluster.restore_disk(DEVICE, &backup);
+        restart_node(cluster, DEVICE, true)?;
+        run_seconds(cluster, 5)?;
+        cluster.set_free_bytes(DEVICE, Some(free_bytes));
+        let _ = cluster.run_command(DEVICE, build_write(build_client_key(WRITE_COUNT), 1))?;
+        run_seconds(cluster, 5)?;
+        // A reloaded record has an empty body hash before the id of its write.
+        cluster.damage_bytes(DEVICE, "wal/", &[&[0; 32], &first_id.log.0[..]].concat());
+        cluster.converge()?;
+        receive_units(cluster, build_client_key(WRITE_COUNT), 1)?;
+        assert_eq!(receive_units(cluster, build_client_key(0), 1)?, first_id);
+        finish_scenario(cluster)?;
+        assert_eq!(sum_stock(cluster, 0, "north"), WRITE_COUNT + 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_repeat_one()
+-> TestResult {
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        rules_version: Some(2),
+        parameters: kumo_chain::Parameters::FIRST,
+        ..create_config(1)
+    })?;
+    let build_put = |idempotency| Request::Write {
+        operations: vec![kumo_ledger::parse_operation(PUT.as_bytes()).unwrap()],
+        precheck: true,
+        idempotency,
+    };
+    cluster.run_command(DEVICE, build_put(None))?.unwrap();
+    let changes = vec![kumo_chain::Change::SetRulesVersion(5)];
+    let request = Request::ChangeMembership(changes, Default::default());
+    cluster.run_command(0, request)?.unwrap();
+    write_history(cluster, 40)?;
+    wipe_device(cluster)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    run_seconds(cluster, 60)?;
+    let reply = cluster.run_command(DEVICE, build_put(Some(build_client_key(0))))?;
+    assert!(
+        matches!(reply, Err(RequestError::RetryUndecidable { .. })),
+        "{reply:?}"
+    );
+    receive_units(cluster, build_client_key(1), 1)?;
+    cluster.run_command(DEVICE, build_put(None))?.unwrap();
+    finish_scenario(cluster)?;
+    (cluster.run_command(DEVICE, build_put(Some(build_client_key(0))))?).unwrap();
+    Ok(())
+}

@@ -25,7 +25,7 @@ const MAX_RETRY_INTERVAL: u32 = 256;
 pub struct MirrorFilter {
     /// The unconfirmed runs of this key are mirrored.
     pub writer: PublicKey,
-    /// Whether the record with this key is mirrored. A change that has no run is mirrored only by the next replacement.
+    /// Whether the record with this key is mirrored. [`Storage::change_records`] leaves that to the next replacement.
     pub is_mirrored_record: fn(&[u8]) -> bool,
 }
 
@@ -37,6 +37,8 @@ pub(super) struct MirrorState {
     scan: MirrorScan,
     /// Whether the file lacks nothing but `pending_writes` and those of the running job.
     is_complete: bool,
+    /// Whether the file had the current value of each mirrored record at the start.
+    had_all_records: bool,
     is_replacement_due: bool,
     pending_writes: Vec<MirrorWrite>,
     /// The parts of the file's reservation that `pending_writes` need, and that no write needs yet.
@@ -111,7 +113,11 @@ impl Storage {
     /// Mirrors what `filter` selects, from the next sync on. Call it before any run is stored.
     pub fn start_mirror(&mut self, filter: MirrorFilter) {
         let scan = std::mem::take(&mut self.mirror.scan);
-        self.mirror.is_complete &= self.is_covered_by(&scan, filter);
+        let had_all_records = self.iter_mirrored_records(filter).all(|(key, value)| {
+            (scan.records.get(key)).is_some_and(|(_, mirrored)| mirrored.as_ref() == Some(value))
+        });
+        self.mirror.had_all_records = had_all_records;
+        self.mirror.is_complete &= had_all_records && self.has_mirrored_runs(&scan, filter);
         self.mirror.filter = Some(filter);
         self.mirror.record_bytes = self.count_record_bytes(filter);
         // A crash between the two fsyncs leaves a write in the WAL only.
@@ -126,9 +132,15 @@ impl Storage {
         }
     }
 
-    /// Has the next sync copy the mirrored records that have changed without a run.
-    pub fn request_mirror_replacement(&mut self) {
-        self.mirror.is_replacement_due = true;
+    /// Like [`Self::change_records`], but the next sync also mirrors `changes`. A full disk may refuse the last of them.
+    pub fn change_mirrored_records(&mut self, changes: &[RecordChange]) -> Result<(), StoreError> {
+        for changes in changes.chunks(MAX_FRAME_RECORDS) {
+            let byte_count = mirror::compute_max_frame_length(changes, &[]);
+            self.run_write(|storage| storage.reserve_mirror_space(byte_count))?;
+            (self.change_records(changes.to_vec())).inspect_err(|_| self.release_spare_space())?;
+            self.queue_mirror_write(changes.to_vec(), Bytes::new(), byte_count);
+        }
+        Ok(())
     }
 
     /// Whether every synced own run has a second copy. Only a disk that refuses writes keeps this false.
@@ -136,8 +148,14 @@ impl Storage {
         self.mirror.is_complete
     }
 
-    /// Whether `scan` has all that `filter` selects.
-    fn is_covered_by(&self, scan: &MirrorScan, filter: MirrorFilter) -> bool {
+    /// Whether the mirror was intact at [`Self::start_mirror`], and had each of its records that the WAL had. Damage to
+    /// the WAL has then taken none of them.
+    pub fn has_mirror_kept_records(&self) -> bool {
+        self.report.is_mirror_intact && self.mirror.had_all_records
+    }
+
+    /// Whether `scan` has every run that `filter` selects.
+    fn has_mirrored_runs(&self, scan: &MirrorScan, filter: MirrorFilter) -> bool {
         let Some(graph) = self.graph() else {
             return false;
         };
@@ -152,11 +170,7 @@ impl Storage {
                 range.start = run.end;
             }
         }
-        let has_record = |(key, value): (&Bytes, &Bytes)| {
-            (scan.records.get(key)).is_some_and(|(_, mirrored)| mirrored.as_ref() == Some(value))
-        };
         missing_ranges.values().all(|range| range.is_empty())
-            && self.iter_mirrored_records(filter).all(has_record)
     }
 
     fn iter_mirrored_records(
@@ -182,16 +196,18 @@ impl Storage {
         changes: &[RecordChange],
     ) -> Result<Option<OwnRuns>, StoreError> {
         let runs = self.select_own_runs(batch, changes);
-        if let Some(runs) = runs
-            .as_ref()
-            .filter(|runs| runs.reserved_bytes > self.mirror.spare_bytes)
-        {
-            let byte_count = (runs.reserved_bytes - self.mirror.spare_bytes)
-                .next_multiple_of(self.mirror.get_allocation_bytes());
-            self.synced_end.lock().reserve_space(byte_count)?;
-            self.mirror.spare_bytes += byte_count;
-        }
+        self.reserve_mirror_space(runs.as_ref().map_or(0, |runs| runs.reserved_bytes))?;
         Ok(runs)
+    }
+
+    fn reserve_mirror_space(&mut self, byte_count: u64) -> Result<(), StoreError> {
+        if byte_count > self.mirror.spare_bytes {
+            let added_bytes = (byte_count - self.mirror.spare_bytes)
+                .next_multiple_of(self.mirror.get_allocation_bytes());
+            self.synced_end.lock().reserve_space(added_bytes)?;
+            self.mirror.spare_bytes += added_bytes;
+        }
+        Ok(())
     }
 
     /// Frees the space of a large write that the WAL has refused, since smaller writes may need it.
@@ -229,16 +245,20 @@ impl Storage {
     /// Has the next sync job mirror runs that the WAL has just taken.
     pub(super) fn queue_own_runs(&mut self, own_runs: OwnRuns) {
         let (mirror, (batch, runs)) = (&mut self.mirror, own_runs.batch.into_parts());
-        mirror.spare_bytes -= own_runs.reserved_bytes;
-        mirror.pending_bytes += own_runs.reserved_bytes;
         for run in runs {
             mirror.logs.insert(run.slice.log);
             mirror.entry_count =
                 (mirror.entry_count).saturating_add(run.slice.entries.len() as u64);
         }
-        mirror.pending_writes.push(MirrorWrite {
+        self.queue_mirror_write(own_runs.changes, batch, own_runs.reserved_bytes);
+    }
+
+    fn queue_mirror_write(&mut self, changes: Vec<RecordChange>, batch: Bytes, byte_count: u64) {
+        self.mirror.spare_bytes -= byte_count;
+        self.mirror.pending_bytes += byte_count;
+        self.mirror.pending_writes.push(MirrorWrite {
             wal_end: self.wal.get_end(),
-            changes: own_runs.changes,
+            changes,
             batch,
         });
     }

@@ -23,19 +23,23 @@ const BLOCK_LENGTH: u64 = 1024;
 pub struct Fingerprint([u8; 4], [u8; 2]);
 
 impl Fingerprint {
-    /// Returns `None` unless `operation` with `request` is the first of such a write.
-    pub fn from_first_operation(
+    /// Returns the fingerprint that `operation` with `request` gives its write, and its index in that write.
+    ///
+    /// All operations of a write give the same one, except for a first operation with a short tag.
+    pub fn from_operation(
         application: &dyn Application,
         request: Request,
         operation: &[u8],
-    ) -> Option<Self> {
-        let hash_operation = || application.hash_client_fields(operation).unwrap_or(0);
-        match Kind::new(LogId::default(), request, hash_operation) {
-            Kind::Tagged(tagged) if !matches!(request, Request::LongTag { index: 1.., .. }) => {
-                Some(tagged.to_fingerprint())
+    ) -> Option<(Self, u64)> {
+        let (request, index) = match request {
+            Request::ShortTag { tag, .. } => {
+                let hash = application.hash_client_fields(operation).unwrap_or(0);
+                (TaggedRequest::from_short_tag(tag, hash, 0), 0)
             }
-            _ => None,
-        }
+            Request::LongTag { tag, index, .. } => (TaggedRequest::from_long_tag(tag, 0, 0), index),
+            _ => return None,
+        };
+        Some((request.to_fingerprint(), index))
     }
 }
 
@@ -51,8 +55,6 @@ pub(crate) enum Attempt {
     Duplicate,
     /// The view has no earlier attempt, but may have deleted the record of one.
     Undecidable,
-    /// The view has no earlier attempt, but the writer lacks entries of its member that may have no request.
-    PossiblyUntagged,
     /// A placeholder, or the first late copy of its operation.
     Waived,
 }
@@ -61,7 +63,7 @@ impl Attempt {
     /// The value of [`Context::may_be_duplicate`].
     #[inline]
     pub fn may_be_duplicate(self) -> bool {
-        matches!(self, Self::Undecidable | Self::PossiblyUntagged)
+        self == Self::Undecidable
     }
 
     /// The reason for which the engine rejects such an attempt of `operation`.
@@ -76,9 +78,6 @@ impl Attempt {
             Self::First => None,
             Self::Undecidable => (!application
                 .tolerates_duplicate(operation, context.rules_version()))
-            .then_some(Reason::RETRY_UNDECIDABLE),
-            Self::PossiblyUntagged => (!application
-                .tolerates_untagged_duplicate(operation, context.rules_version()))
             .then_some(Reason::RETRY_UNDECIDABLE),
             Self::Duplicate => Some(Reason::DUPLICATE),
             Self::Waived => Some(Reason::WAIVED),

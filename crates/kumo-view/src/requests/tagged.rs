@@ -16,7 +16,7 @@ use crate::{
 
 /// A view remembers a request with a client's key until its member has made this many more.
 pub const REQUEST_WINDOW_LENGTH: u64 = 256;
-/// Added to a request's `observed_count`, it states that the write may repeat an entry without a request.
+/// Added to a request's `observed_count`, it makes undecidable a write that may repeat an entry without a request.
 pub const UNTAGGED_COUNT_OFFSET: u64 = 1 << 40;
 /// A member's fingerprints are in this many rows, so that a request copies only a few.
 const BUCKET_COUNT: u32 = 32;
@@ -85,11 +85,7 @@ impl TaggedRequest {
         [count_slot, bucket_slot]: [Slot; 2],
     ) -> Attempt {
         let request_count = decode_request_count(rows.get(count_slot));
-        let mut attempt = match request_count.abs_diff(self.observed_count % UNTAGGED_COUNT_OFFSET)
-        {
-            ..=REQUEST_WINDOW_LENGTH if self.observed_count >= UNTAGGED_COUNT_OFFSET => {
-                Attempt::PossiblyUntagged
-            }
+        let mut attempt = match request_count.abs_diff(self.observed_count) {
             ..=REQUEST_WINDOW_LENGTH => Attempt::First,
             _ => Attempt::Undecidable,
         };

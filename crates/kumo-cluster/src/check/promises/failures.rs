@@ -130,10 +130,14 @@ impl FailedRequest<'_> {
             (Membership { .. }, _, "no_quorum") => {
                 end - start <= NO_QUORUM_SECONDS || is_unresponsive
             }
-            // The view of an admin that lost its disk may be from before its appointment.
+            // A restore of a whole machine leaves no sign, and may precede the admin's appointment.
             (Membership { .. }, _, "not_admin") => self.find_confirmed_length().is_none(),
             // After the loss of the key, a mismatched retry may have taken it.
             (Write { key }, _, "idempotency_mismatch") => self.has_lost_disk_since_write(*key),
+            // A node that has lost the key takes the request for a new write, which may repeat a lost one.
+            (MismatchedRetry { key }, Some(409), "retry_undecidable") => {
+                self.has_lost_disk_since_write(*key)
+            }
             (Write { .. }, Some(409), _)
             | (MismatchedRetry { .. }, Some(422), _)
             | (Membership { .. }, Some(404 | 409 | 422), _)

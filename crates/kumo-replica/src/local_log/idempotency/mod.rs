@@ -10,7 +10,7 @@ pub(crate) mod untagged;
 
 use std::{borrow::Cow, collections::BTreeSet};
 
-use kumo_log::{Hash, PublicKey, Request};
+use kumo_log::{EntryId, Hash, PublicKey, Request};
 use kumo_order::TailSnapshot;
 use kumo_store::RecordChange;
 use kumo_sync::replication::LogRange;
@@ -125,20 +125,25 @@ impl RequestEncoder {
         Ok((operation.into(), Some(request)))
     }
 
-    /// Returns the first attempt of `write`, if only its reloaded fingerprint shows that there was one.
+    /// Returns the longest earlier attempt of `write`, if only its reloaded fingerprint shows that there was one.
     pub fn find_reloaded_write(
         &self,
         storage: &ChainStorage,
         guard: &mut WriteGuard<'_>,
         write: &Write<'_>,
     ) -> Result<Option<Reply>, RequestError> {
-        let (operation, request) = self.encode_request(guard, &write.operations[0], 0)?;
-        let Some(first) = request
-            .and_then(|request| {
-                Fingerprint::from_first_operation(guard.application(), request, &operation)
-            })
-            .and_then(|fingerprint| records::find_reloaded_entry(storage, fingerprint))
-        else {
+        let mut attempts = Vec::new();
+        for (index, operation) in (0..2).zip(write.operations) {
+            let (operation, request) = self.encode_request(guard, operation, index)?;
+            if let Some((fingerprint, _)) = request.and_then(|request| {
+                Fingerprint::from_operation(guard.application(), request, &operation)
+            }) {
+                attempts.extend(records::list_reloaded_attempts(storage, fingerprint));
+            }
+        }
+        // Each attempt has a prefix of the operations, and one that lacks the others ends its log.
+        let count_entries = |id: &EntryId| guard.get_log_length(&id.log).saturating_sub(id.index);
+        let Some(first) = attempts.into_iter().max_by_key(count_entries) else {
             return self
                 .check_untagged_entries(storage, guard, write)
                 .map(|()| None);
@@ -149,7 +154,11 @@ impl RequestEncoder {
         );
         // The view forgets the blocks of one write separately, so it must recognize each surviving operation.
         let mut is_recognized = true;
-        let surviving_indexes = 0..length.saturating_sub(first.index).max(1);
+        let surviving_indexes = match length.saturating_sub(first.index) {
+            // The view has forgotten that log.
+            0 => 0..entry_count,
+            count => 0..count,
+        };
         for (index, operation) in surviving_indexes.zip(write.operations) {
             let (operation, request) = self.encode_request(guard, operation, index)?;
             let outcome = guard.evaluate_request(&operation, request)?.outcome;

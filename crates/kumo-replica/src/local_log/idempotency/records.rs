@@ -59,22 +59,20 @@ impl IdempotencyRecords {
         (reloaded_count, scanned_ends): (u64, &[Head]),
     ) -> Result<(), StoreError> {
         let Context { storage, env, .. } = context;
-        let mut changes = Vec::new();
+        let (mut changes, timestamp_ms) = (Vec::new(), self.read_clock_ms(storage, env));
         for (log, writes) in page.writes {
             for (index, fingerprint) in writes {
-                let idempotency = Idempotency {
-                    key: hash_fingerprint(fingerprint),
+                let first = EntryId { log, index };
+                let record = IdempotencyRecord {
                     body: Hash::default(),
+                    first,
+                    entry_count: 1,
+                    timestamp_ms,
                 };
-                changes.push(self.build_record(
-                    storage,
-                    env,
-                    idempotency,
-                    (EntryId { log, index }, 1),
-                ));
+                let key = [build_reloaded_prefix(fingerprint), codec::encode(&first)].concat();
+                changes.push(RecordChange::put(&key, codec::encode(&record)));
             }
         }
-        let now_ms = codec::encode(&self.read_clock_ms(storage, env));
         for (log, entries) in page.untagged_entries {
             let known_length = untagged::get_known_length(storage, log);
             for (index, hash) in entries
@@ -84,7 +82,7 @@ impl IdempotencyRecords {
                 let key = codec::encode(&(hash, EntryId { log, index }));
                 changes.push(RecordChange::put(
                     &RecordKind::UntaggedEntry.build_key(&key),
-                    now_ms.clone(),
+                    codec::encode(&timestamp_ms),
                 ));
             }
         }
@@ -98,11 +96,7 @@ impl IdempotencyRecords {
             count_known_requests(storage) + reloaded_count,
         ));
         // The next write mirrors the count, which must not cover a record that only the WAL has.
-        if reloaded_count > 0 || !scanned_ends.is_empty() {
-            storage.request_mirror_replacement();
-        }
-        (changes.chunks(MAX_CHANGES_PER_WRITE))
-            .try_for_each(|changes| storage.change_records(changes.to_vec()))
+        storage.change_mirrored_records(&changes)
     }
 
     /// The clock of idempotency records. It continues from the newest record and counts only running time, so no
@@ -215,14 +209,17 @@ pub(crate) fn find_earlier_write(
     }
 }
 
-/// The first entry of the reloaded write with `fingerprint`.
-pub(super) fn find_reloaded_entry(storage: &Storage, fingerprint: Fingerprint) -> Option<EntryId> {
-    let record = RecordKind::Idempotency.read(storage, &hash_fingerprint(fingerprint).0);
-    record.map(|record: IdempotencyRecord| record.first)
+/// The first entry of each reloaded attempt with `fingerprint`.
+pub(super) fn list_reloaded_attempts(storage: &Storage, fingerprint: Fingerprint) -> Vec<EntryId> {
+    let prefix = build_reloaded_prefix(fingerprint);
+    (storage.iter_records(&prefix))
+        .filter_map(|(key, _)| codec::decode("record key", &key[prefix.len()..]).ok())
+        .collect()
 }
 
-fn hash_fingerprint(fingerprint: Fingerprint) -> Hash {
-    Hash::compute("kumo reloaded key 1", &[&codec::encode(&fingerprint)])
+fn build_reloaded_prefix(fingerprint: Fingerprint) -> Vec<u8> {
+    let hash = Hash::compute("kumo reloaded key 1", &[&codec::encode(&fingerprint)]);
+    RecordKind::Idempotency.build_key(&hash.0[..16])
 }
 
 /// The number of this member's tagged requests that this disk has, or has had, a record of.

@@ -525,6 +525,20 @@ fn device_may_answer_not_writer_only_until_it_has_shown_its_enrolment() {
 }
 
 #[test]
+fn mismatched_retry_may_be_undecidable_only_after_a_disk_loss() {
+    let refuse_retry = |kind| {
+        move |record: &mut Record| {
+            let start = record.events[1].interval.end;
+            let request = Request::MismatchedRetry { key: 1 };
+            record.add_failure(request, Some(409), "retry_undecidable");
+            record.add_fault(kind, start + 0.1, start + 0.2);
+        }
+    };
+    assert_passes(refuse_retry(FaultKind::Wipe));
+    assert_violates(Promise::P5, refuse_retry(FaultKind::Kill));
+}
+
+#[test]
 fn confirmation_or_membership_change_without_a_majority_violates_p5() {
     assert_violates(Promise::P5, |record| {
         record.events[1]
