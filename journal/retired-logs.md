@@ -108,3 +108,8 @@ snapshot, it discarded every response and stayed behind. Seeds 11000206 and 2000
 
 The scripted test then showed a second case: a lagging *hub* got no member update, and so took the new hub for a stranger. It now gets one with
 a recommended snapshot, and learns from it only that the sender is a confirmer. The three tests are `*_at_a_hub_that_is_newer_than_the_snapshot`.
+
+A node first accepted a signer of its chain's epoch, or of any that proofs led to from there, even if it had verified a later epoch without that
+signer. A removed hub's key could then answer it. It now starts from the newest verified epoch only, and remembers the one that a response proves.
+A node that knows of no later epoch cannot tell such a response from one that was sent before the removal. The test is
+`a_response_is_refused_once_a_later_epoch_without_its_signer_is_proven`.

@@ -192,13 +192,7 @@ impl QuorumReports {
         confirmation: &ConfirmationDriver,
         names: &[String],
     ) -> Result<(), RequestError> {
-        if !context
-            .storage
-            .get_roles(&context.env.key())
-            .contains(Role::Admin)
-        {
-            return Err(RequestError::NotAdmin);
-        }
+        context.storage.require_admin(&context.env.key())?;
         if !(1..=MAX_CONFIRMERS).contains(&names.len()) {
             return Err(RequestError::ItemCount(names.len()));
         }

@@ -5,14 +5,17 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
-use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Genesis, Roles};
+use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Genesis, Role, Roles};
 use kumo_log::{Head, LogId, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
 use kumo_store::{ChosenCheckpoint, HistoryRecord, Storage, StoreError};
 use kumo_sync::fetch::DownloadBackoff;
 use kumo_view::{DisplacedRange, Displacement};
 
-use crate::context::{environment::Environment, event::Event};
+use crate::{
+    RequestError,
+    context::{environment::Environment, event::Event, records::RecordKind},
+};
 
 /// The number of confirmed entries whose history a device keeps by default.
 pub(crate) const RETAINED_ENTRY_COUNT: u64 = 100_000;
@@ -27,7 +30,7 @@ pub(crate) struct ChainStorage {
     pub unknown_logs: BTreeMap<LogId, u64>,
     /// Whether the stored or the expected history has retired logs that the chain does not know yet.
     pub has_unscanned_logs: bool,
-    /// The newest confirmers that a snapshot or a member update has proven.
+    /// The newest confirmers that a snapshot, a member update or a response has proven.
     proven_confirmers: Option<ConfirmerSet>,
 }
 
@@ -120,23 +123,36 @@ impl ChainStorage {
         }
     }
 
-    /// The confirmers of the chain, and then those of a later epoch if one is proven.
-    pub fn iter_verified_confirmers(&self) -> impl Iterator<Item = &ConfirmerSet> {
+    /// The newest confirmers that the chain or a proof shows. Those of an earlier epoch may have been removed.
+    pub fn get_verified_confirmers(&self) -> &ConfirmerSet {
         let stored = self.chain().confirmers();
-        let proven = self.proven_confirmers.iter();
-        std::iter::once(stored).chain(proven.filter(|set| set.epoch > stored.epoch))
+        (self.proven_confirmers.as_ref())
+            .filter(|set| set.epoch > stored.epoch && set.first_index > self.checkpoint_count())
+            .unwrap_or(stored)
     }
 
     pub fn get_verified_epoch(&self) -> u64 {
-        (self.iter_verified_confirmers()).fold(0, |_, set| set.epoch)
+        self.get_verified_confirmers().epoch
     }
 
     pub fn is_verified_confirmer(&self, key: &PublicKey) -> bool {
-        (self.iter_verified_confirmers()).any(|set| set.find_index(key).is_some())
+        self.get_verified_confirmers().find_index(key).is_some()
     }
 
     pub fn get_roles(&self, key: &PublicKey) -> Roles {
         self.chain().membership().get_roles(key)
+    }
+
+    /// Fails unless this node's `key` has the admin role.
+    pub fn require_admin(&self, key: &PublicKey) -> Result<(), RequestError> {
+        match self.get_roles(key).contains(Role::Admin) {
+            true => Ok(()),
+            // A lost checkpoint may have granted the role.
+            _ if self.lacks_lost_checkpoints() || RecordKind::PendingLoss.is_present(self) => {
+                Err(RequestError::CatchingUp)
+            }
+            _ => Err(RequestError::NotAdmin),
+        }
     }
 
     /// The name of the present or former member with `key`.

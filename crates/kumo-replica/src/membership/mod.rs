@@ -745,9 +745,7 @@ fn find_new_confirmers(
     planned_count: Option<u8>,
 ) -> Result<(Membership, Vec<Member>), RequestError> {
     let chain = storage.chain();
-    if !storage.get_roles(&env.key()).contains(Role::Admin) {
-        return Err(RequestError::NotAdmin);
-    }
+    storage.require_admin(&env.key())?;
     let next = chain
         .membership()
         .apply(changes, chain.checkpoint_count() + 1)?;

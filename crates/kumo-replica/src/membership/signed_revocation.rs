@@ -84,7 +84,7 @@ impl SignedRevocation {
     /// Whether the signature is that of a known or a proven confirmer.
     pub(super) fn verify(&self, context: &Context) -> bool {
         let content = codec::encode(&(&*self.revocation, &self.branch_hashes, &self.pages));
-        (context.storage.is_confirmer(&self.signer)
+        (context.storage.is_verified_confirmer(&self.signer)
             || verify_confirmer(context, &self.proofs, &self.signer).is_some())
             && (self.signer).verify(
                 Domain::Revocation,

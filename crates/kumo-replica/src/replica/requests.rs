@@ -75,9 +75,6 @@ impl Replica {
                 request.trust_disk(context, accepts_data_loss)?;
                 Reply::Done
             }
-            Request::WaiveLogs(_) | Request::TrustHubs(_) if !has_chain => {
-                return Err(RequestError::NotAdmin);
-            }
             _ if !has_chain => return Err(RequestError::CatchingUp),
 
             Request::Write {

@@ -29,17 +29,14 @@ pub(crate) fn collect_confirmer_proofs(
         .collect()
 }
 
-/// The confirmers to which `proofs` lead from a set that this node has verified, if `signer` is one of them.
+/// The confirmers to which `proofs` lead from the newest set that this node has verified, if `signer` is one of them.
 pub(crate) fn verify_confirmer(
     Context { storage, env, .. }: &Context,
     proofs: &[ConfirmerProof],
     signer: &PublicKey,
 ) -> Option<ConfirmerSet> {
-    storage.iter_verified_confirmers().find_map(|known| {
-        let proofs = &proofs[proofs.partition_point(|proof| proof.epoch() < known.epoch)..];
-        let confirmers = known.follow_proofs(&env.database(), proofs, env.accepted_takeovers());
-        confirmers
-            .ok()
-            .filter(|set| set.find_index(signer).is_some())
-    })
+    let known = storage.get_verified_confirmers();
+    let proofs = &proofs[proofs.partition_point(|proof| proof.epoch() < known.epoch)..];
+    let confirmers = known.follow_proofs(&env.database(), proofs, env.accepted_takeovers());
+    (confirmers.ok()).filter(|set| set.find_index(signer).is_some())
 }

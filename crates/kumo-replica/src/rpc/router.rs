@@ -252,8 +252,9 @@ impl RpcRouter {
             let is_expected_signer = match &call.destination {
                 Destination::Member(key) => response.signer == *key,
                 Destination::NearestConfirmer | Destination::ConfirmerBehind(_) => {
-                    context.storage.is_verified_confirmer(&response.signer)
-                        || verify_confirmer(context, &response.proofs, &response.signer).is_some()
+                    verify_confirmer(context, &response.proofs, &response.signer)
+                        .inspect(|set| context.storage.record_proven_confirmers(set))
+                        .is_some()
                 }
             };
             is_expected_signer && response.verify(&context.env.database(), request_hash)

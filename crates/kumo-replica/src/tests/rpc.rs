@@ -133,6 +133,34 @@ fn only_a_confirmers_unchanged_response_to_the_same_request_is_accepted() {
 }
 
 #[test]
+fn a_response_is_refused_once_a_later_epoch_without_its_signer_is_proven() {
+    for (signer, is_accepted) in [(HUB, false), (NON_MEMBER, true)] {
+        let (mut node, mut router) = create_device();
+        (node.context.storage).record_proven_confirmers(&kumo_chain::ConfirmerSet {
+            epoch: 2,
+            first_index: 100,
+            keys: vec![get_keypair(NON_MEMBER).public_key()],
+        });
+        send_query(&mut node, &mut router);
+        let RpcMessage::Request { request, .. } = take_message(&mut node) else {
+            panic!("expected a request");
+        };
+        let (request_hash, database) = (request.compute_hash(), node.context.env.database());
+        let response =
+            crate::SignedResponse::sign(&get_keypair(signer), &database, request_hash, "".into());
+        let message = RpcMessage::Response {
+            request_hash,
+            response: Some(response),
+            link_ids: Vec::new(),
+        };
+        deliver_message(&mut node, &mut router, UPLINK, message);
+        assert!(
+            matches!(&node.take_outputs()[..], [Output::Reply { reply: Ok(Reply::Answer(answer)), .. }] if answer.is_some() == is_accepted)
+        );
+    }
+}
+
+#[test]
 fn a_request_above_the_limit_fails_the_oldest_and_a_lost_link_fails_all() {
     let (mut node, mut router) = create_device();
     for index in 0..=MAX_PENDING_CALLS {

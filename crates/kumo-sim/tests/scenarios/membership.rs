@@ -333,3 +333,30 @@ fn a_removed_device_keeps_its_revocation_after_checkpoints_from_a_lagging_peer()
     }
     Ok(())
 }
+
+#[test]
+fn an_offline_admin_that_has_lost_its_appointment_answers_catching_up() -> TestResult {
+    let [admin, device] = [1, 2];
+    for is_restored in [false, true] {
+        let cluster = &mut start_cluster(1, 2)?;
+        let backup = cluster.back_up_disk(admin);
+        confirm_roles(cluster, 0, &[(admin, ADMIN_ROLES)])?;
+        cluster.converge()?;
+        cluster.isolate_nodes(&[admin]);
+        if is_restored {
+            cluster.restore_disk(admin, &backup);
+        } else {
+            cluster.delete_file(admin, "history/");
+            cluster.delete_file(admin, "wal/");
+        }
+        cluster.start_node(admin)?;
+        run_seconds(cluster, 60)?;
+        let change = cluster.change_membership(admin, build_changes(cluster, &[(device, &[])]))?;
+        assert_eq!(
+            wait_for_reply(cluster, change)?,
+            WriteState::Refused(RequestError::CatchingUp)
+        );
+        finish_scenario(cluster)?;
+    }
+    Ok(())
+}

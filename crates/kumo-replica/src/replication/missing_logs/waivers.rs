@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use kumo_chain::Role;
 use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, pack};
 use kumo_order::build_waiver_heads;
 use kumo_store::{HistoryReader, StoreError};
@@ -52,13 +51,7 @@ impl MissingLogs {
         }
         // Only a confirmer is sent the staged entries, and linked to the other confirmers.
         let is_confirmer = context.storage.is_confirmer(&context.env.key());
-        if !context
-            .storage
-            .get_roles(&context.env.key())
-            .contains(Role::Admin)
-        {
-            return Err(RequestError::NotAdmin);
-        }
+        context.storage.require_admin(&context.env.key())?;
         if context.peers.local_status().quorum_distance.is_none() {
             return Err(RequestError::NoQuorum);
         }
