@@ -23,7 +23,7 @@ pub use costs::{Costs, Part};
 use dictionary::Dictionaries;
 pub use dictionary::ValueList;
 pub use literal::MAX_REFERENCE_BYTES;
-pub use math::{count_bits, hash_parts};
+pub use math::{compute_logarithm, count_bits, hash_parts};
 pub use predictor::{Contexts, NO_CONTEXT, Predictor};
 
 const FORMAT_VERSION: u8 = 2;

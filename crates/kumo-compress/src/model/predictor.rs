@@ -24,6 +24,8 @@ const MIN_GAIN: i32 = 3;
 const SHORTCUT_GAIN: i32 = 256;
 /// The top bits of a magnitude that are modelled.
 const SIGNIFICANT_BITS: u64 = 6;
+/// The lowest bits of a flagged magnitude that are modelled.
+const FLAG_BITS: u64 = 2;
 /// The integers below this are symbols of their own.
 const EXACT_INTEGER_COUNT: u64 = 1 << 12;
 
@@ -243,6 +245,29 @@ impl Predictor {
         self.code_low_bits(symbol, value)
     }
 
+    /// Codes a `value` like [`Self::code_magnitude`], but predicts its lowest bits from `flag_context`. They may be a
+    /// sign or a flag.
+    pub fn code_flagged_magnitude<const D: usize, const S: usize>(
+        &mut self,
+        contexts: &Contexts<D, S>,
+        flag_context: u64,
+        value: u64,
+    ) -> u64 {
+        let symbol = self.code_symbol(Alphabet::Index, contexts, quantize_magnitude(value));
+        let (prefix, shift) = split_magnitude(symbol);
+        let flag_count = shift.min(FLAG_BITS);
+        if flag_count == 0 {
+            return prefix;
+        }
+        let high_bits = self.code_bits(prefix, shift - flag_count, value >> flag_count);
+        let flags = self.code_unmixed_symbol(
+            Alphabet::Bits(flag_count as u32),
+            hash_parts([contexts.class, flag_context, flag_count]),
+            (value % (1 << flag_count)) as u32,
+        );
+        high_bits << flag_count | u64::from(flags)
+    }
+
     /// Codes a `value` that may recur exactly.
     pub fn code_integer<const D: usize, const S: usize>(
         &mut self,
@@ -296,11 +321,8 @@ impl Predictor {
     }
 
     fn code_low_bits(&mut self, symbol: u32, value: u64) -> u64 {
-        let half = 1 << (SIGNIFICANT_BITS - 1);
-        let shift = (u64::from(symbol) / half)
-            .saturating_sub(1)
-            .min(64 - SIGNIFICANT_BITS);
-        self.code_bits(u64::from(symbol) - shift * half, shift, value)
+        let (prefix, shift) = split_magnitude(symbol);
+        self.code_bits(prefix, shift, value)
     }
 
     /// Codes the low `bit_count` bits of `value` as random ones, and returns `prefix` followed by them.
@@ -333,4 +355,13 @@ impl Predictor {
 fn quantize_magnitude(value: u64) -> u32 {
     let shift = count_bits(value).saturating_sub(SIGNIFICANT_BITS);
     ((shift << (SIGNIFICANT_BITS - 1)) + (value >> shift)) as u32
+}
+
+/// Returns the top bits that `symbol` of [`quantize_magnitude`] stands for, and the number of bits below them.
+fn split_magnitude(symbol: u32) -> (u64, u64) {
+    let half = 1 << (SIGNIFICANT_BITS - 1);
+    let shift = (u64::from(symbol) / half)
+        .saturating_sub(1)
+        .min(64 - SIGNIFICANT_BITS);
+    (u64::from(symbol) - shift * half, shift)
 }

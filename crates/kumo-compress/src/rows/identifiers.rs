@@ -1,19 +1,17 @@
-//! Codes large integers that recur, such as the hash of a member's name, by their ids in a dictionary.
+//! Codes large integers that recur, such as the time of a stocktake, by their ids in a dictionary.
 
 use kumo_log::DecodeError;
 
 use super::keys::KeyFeatures;
-use crate::model::{Alphabet, Contexts, Model, Origin, hash_parts};
+use crate::model::{Contexts, Model, Origin, hash_parts};
 
-/// The low bits of an identifier, which may be flags and are coded by themselves.
-const FLAG_BITS: u32 = 4;
 const FILTER_INDEX_BITS: u32 = 12;
 /// The assumed cost of an identifier that has occurred before.
-const RECURRENCE_BITS: u64 = (FILTER_INDEX_BITS + FLAG_BITS) as u64;
+const RECURRENCE_BITS: u64 = FILTER_INDEX_BITS as u64;
 /// What a new one is assumed to cost more than a number.
 const NEW_IDENTIFIER_BITS: i32 = 4;
 
-/// A direct-mapped set of recent integers, without their flags.
+/// A direct-mapped set of recent integers.
 pub struct RecurrenceFilter(Vec<u32>);
 
 impl Default for RecurrenceFilter {
@@ -29,7 +27,7 @@ impl RecurrenceFilter {
         if bit_count <= RECURRENCE_BITS {
             return 0;
         }
-        let hash = hash_parts([integer >> FLAG_BITS]);
+        let hash = hash_parts([integer]);
         let slot = &mut self.0[(hash >> (64 - FILTER_INDEX_BITS)) as usize];
         match std::mem::replace(slot, hash as u32) == hash as u32 {
             true => (bit_count - RECURRENCE_BITS) as i32,
@@ -46,14 +44,9 @@ pub fn code_identifier(
     integer: u64,
 ) -> Result<u64, DecodeError> {
     let contexts = Contexts::new(column, [0, features.prefix], [features.prefix]);
-    let (input, mut output) = ((integer >> FLAG_BITS).to_le_bytes(), Vec::new());
+    let (input, mut output) = (integer.to_le_bytes(), Vec::new());
     model.code_value(Origin::from_column(column), &contexts, &input, &mut output)?;
     model.release_output(output.len() as u64);
     let bytes = (output.try_into()).map_err(|_| DecodeError::Invalid("length of an identifier"))?;
-    let flags = (model.predictor).code_unmixed_symbol(
-        Alphabet::Bits(FLAG_BITS),
-        column,
-        integer as u32 % (1 << FLAG_BITS),
-    );
-    Ok(u64::from_le_bytes(bytes) << FLAG_BITS | u64::from(flags))
+    Ok(u64::from_le_bytes(bytes))
 }

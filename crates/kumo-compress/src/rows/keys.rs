@@ -66,6 +66,8 @@ pub struct KeyModel {
     header: u32,
     /// Whether the key was coded as a number. The other fields then describe the last one that was not.
     is_number: bool,
+    /// Whether the last difference of two numbers was small, as between serial numbers.
+    is_in_run: bool,
 }
 
 impl KeyModel {
@@ -85,9 +87,14 @@ impl KeyModel {
         let to_number =
             |key: &[u8]| (key.iter()).fold(0, |number, &byte| number << 8 | u64::from(byte));
         let previous = to_number(&self.key);
-        let context = [Domain::Key.hash_member(3), self.table];
+        let context = [
+            Domain::Key.hash_member(3),
+            self.table,
+            self.is_in_run.into(),
+        ];
         let difference =
             (model.predictor).code_count(context, to_number(key).wrapping_sub(previous));
+        self.is_in_run = difference <= u8::MAX.into();
         let bytes = previous.wrapping_add(difference).to_be_bytes();
         self.key.copy_from_slice(&bytes[bytes.len() - length..]);
         Ok(&self.key)

@@ -1,5 +1,6 @@
 //! Codes sorted rows as their difference from base rows that both sides have.
 
+mod activity;
 mod identifiers;
 mod keys;
 mod layout;
@@ -9,6 +10,7 @@ use kumo_log::DecodeError;
 use kumo_log::codec::check_limit;
 
 use crate::model::{Alphabet, Contexts, Costs, Domain, Model, Part, ValueList, hash_parts};
+use activity::{ActivityModel, count_events};
 use keys::{KeyFeatures, KeyModel};
 use values::ValueModel;
 
@@ -154,6 +156,7 @@ const DELETED: u32 = 2;
 #[derive(Default)]
 struct RowCodec {
     model: Model,
+    activity: ActivityModel,
     keys: KeyModel,
     values: ValueModel,
 }
@@ -197,12 +200,14 @@ impl RowCodec {
             let features = KeyFeatures::new(key);
             let class = hash_parts([Domain::Piece.hash_member(1), features.table]);
             let length = base_value.len().min(64) as u64;
+            let levels = self.activity.predict_levels(features);
             let dense = [
                 history & 0xff,
-                features.suffix,
+                levels[0],
                 hash_parts([features.prefix, length]),
-                features.middle,
+                hash_parts([levels[1], history & 3]),
             ];
+            let mut event_count = 0;
             let contexts = Contexts::new(class, dense, []);
             let part = Part::Actions {
                 table: features.table as u8,
@@ -224,16 +229,16 @@ impl RowCodec {
                     model.reserve_output(key.len() as u64)?;
                     model.record_cost(part);
                     let value = value.unwrap_or_default();
-                    visit((
-                        key,
-                        self.values
-                            .code_value(model, key, features, Some(base_value), value)?,
-                    ))?;
+                    let base = Some((base_value, levels));
+                    let value = self.values.code_value(model, key, features, base, value)?;
+                    event_count = count_events(base_value, value);
+                    visit((key, value))?;
                     CHANGED
                 } else {
                     DELETED
                 };
             model.record_cost(part);
+            self.activity.record_row(event_count);
             history = history << 2 | u64::from(action);
         }
         Ok(())

@@ -3,6 +3,7 @@
 use kumo_log::DecodeError;
 use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag, write_varint};
 
+use super::activity::ActivityLevels;
 use super::identifiers::{RecurrenceFilter, code_identifier};
 use super::keys::KeyFeatures;
 use super::layout::{
@@ -50,6 +51,9 @@ enum Relation {
 /// What predicts the next segment of a row.
 struct RowState {
     features: KeyFeatures,
+    levels: ActivityLevels,
+    /// The bit count of the last coded number.
+    number_bits: u64,
     relation: Relation,
     /// Identifies the series, or is [`NO_CONTEXT`].
     scope: u64,
@@ -83,11 +87,12 @@ impl ValueModel {
         model: &mut Model,
         key: &[u8],
         features: KeyFeatures,
-        mut base_value: Option<&[u8]>,
+        base: Option<(&[u8], ActivityLevels)>,
         mut value: &[u8],
     ) -> Result<&[u8], DecodeError> {
         model.clear_if_full();
-        let mut row = self.start_row(key, features, base_value.is_some());
+        let (mut base_value, levels) = base.unzip();
+        let mut row = self.start_row(key, features, levels);
         let base_integers = BaseIntegers::new(base_value.unwrap_or_default());
         self.code_layout(model, &mut row, &base_integers, value)?;
         let table = features.table as u8;
@@ -116,7 +121,7 @@ impl ValueModel {
                     Some(integer) => integer,
                     None => self.code_integer(
                         model,
-                        &row,
+                        &mut row,
                         position,
                         base.map(|base| base.integer),
                         segment.integer,
@@ -160,15 +165,24 @@ impl ValueModel {
         Ok(&self.value)
     }
 
-    fn start_row(&mut self, key: &[u8], features: KeyFeatures, has_base: bool) -> RowState {
+    fn start_row(
+        &mut self,
+        key: &[u8],
+        features: KeyFeatures,
+        levels: Option<ActivityLevels>,
+    ) -> RowState {
         let stem = &key[..key.len().saturating_sub(MAX_SERIAL_BYTES)];
         let is_in_series = key.len().abs_diff(self.previous_key.len()) < MAX_SERIAL_BYTES
             && self.previous_key.starts_with(stem);
         self.series_number += u64::from(!is_in_series);
+        let is_adjacent = key.split_last().map(|(_, stem)| stem)
+            == self.previous_key.split_last().map(|(_, stem)| stem);
         key.clone_into(&mut self.previous_key);
         RowState {
             features,
-            relation: match (has_base, is_in_series) {
+            levels: levels.unwrap_or_default(),
+            number_bits: 0,
+            relation: match (levels.is_some(), is_in_series) {
                 (true, _) => Relation::Base,
                 (false, true) => Relation::PreviousInSeries,
                 (false, false) => Relation::None,
@@ -179,7 +193,7 @@ impl ValueModel {
                 NO_CONTEXT
             },
             format: if features.suffix == 0 {
-                key.len() as u64
+                2 * key.len() as u64 + u64::from(is_adjacent)
             } else {
                 0
             },
@@ -205,7 +219,7 @@ impl ValueModel {
         let column = hash_parts([Domain::Segment.hash_member(0), table]);
         let contexts = Contexts::new(
             column,
-            [row.format],
+            [row.format, row.levels[0], row.levels[1]],
             [hash_parts([row.format, self.layout_hash])],
         );
         self.layout.clear();
@@ -226,7 +240,7 @@ impl ValueModel {
     fn code_integer(
         &mut self,
         model: &mut Model,
-        row: &RowState,
+        row: &mut RowState,
         position: usize,
         base: Option<u64>,
         integer: u64,
@@ -261,13 +275,20 @@ impl ValueModel {
             code_identifier(model, column, row.features, integer)?
         } else {
             let (predictor, number) = (&mut model.predictor, compute_number(integer));
-            let number = match suffix {
-                0 => predictor
-                    .code_magnitude(&Contexts::new(class, [row.format, recent], []), number),
-                _ => predictor.code_magnitude(
-                    &Contexts::new(class, [row.format, recent, suffix, prefix], []),
-                    number,
-                ),
+            let flags = hash_parts([row.format, reference & u64::from(is_difference)]);
+            let number = if suffix == 0 {
+                let contexts = Contexts::new(class, [row.format, recent], []);
+                predictor.code_flagged_magnitude(&contexts, flags, number)
+            } else {
+                let [second, third] = match base {
+                    Some(_) => [
+                        hash_parts([row.format, row.levels[0]]),
+                        hash_parts([row.levels[1], row.number_bits]),
+                    ],
+                    None => [recent, prefix],
+                };
+                let contexts = Contexts::new(class, [row.format, second, third, suffix], []);
+                predictor.code_flagged_magnitude(&contexts, flags, number)
             };
             match is_difference {
                 true => reference.wrapping_add(decode_zigzag(number) as u64),
@@ -282,6 +303,7 @@ impl ValueModel {
         *gain += count_bits(integer) as i32
             - count_bits(compute_difference(integer)) as i32
             - *gain / 256;
+        row.number_bits = count_bits(number);
         state.previous = integer;
         state.previous_numbers = [number, state.previous_numbers[0]];
         Ok(integer)

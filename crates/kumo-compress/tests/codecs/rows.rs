@@ -163,3 +163,65 @@ fn a_large_integer_with_few_distinct_values_takes_few_bits() {
     let bit_count = measure_row_bits(&(0..10_000).map(generate_row).collect());
     assert!(bit_count < 8.0, "{bit_count}");
 }
+
+#[test]
+fn serial_keys_among_hashes_take_a_few_bits() {
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    let mut rows = RowMap::new();
+    for _ in 0..64 {
+        let (start, mut serial) = (random.random::<u64>(), 0);
+        for _ in 0..128 {
+            serial += random.random_range(1..=4);
+            for number in [start.wrapping_add(serial), random.random()] {
+                rows.insert([b"R", &number.to_be_bytes()[3..]].concat(), vec![1]);
+            }
+        }
+    }
+    let bit_count = measure_row_bits(&rows);
+    let entropy = (2.0 + 40.0 - 13.0 + std::f64::consts::LOG2_E) / 2.0;
+    assert!(bit_count < entropy + 0.5, "{bit_count}");
+}
+
+#[test]
+fn the_sign_and_the_flag_of_an_ascending_integer_take_no_bits() {
+    let (random, mut stamp) = (&mut ChaCha8Rng::seed_from_u64(0), 1_u64 << 30);
+    let generate_row = |index: u32| {
+        stamp += random.random_range(4_096..8_192);
+        let value = kumo_log::codec::encode(&(stamp << 1));
+        (format!("t{index:06}").into_bytes(), value)
+    };
+    let bit_count = measure_row_bits(&(0..10_000).map(generate_row).collect());
+    assert!(bit_count < 13.0, "{bit_count}");
+}
+
+#[test]
+fn counters_with_a_rate_per_site_and_item_take_about_their_entropy() {
+    for seed in 0..3 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut draw_rate = |_| 2_f64.powf(random.random_range(-3.0..3.0));
+        let site_rates = Vec::from_iter((0..60).map(&mut draw_rate));
+        let item_rates = Vec::from_iter((0..500).map(&mut draw_rate));
+        let (mut base, mut rows, mut entropy) = (RowMap::new(), RowMap::new(), 0.0);
+        for (site, site_rate) in site_rates.iter().enumerate() {
+            for (item, item_rate) in item_rates.iter().enumerate() {
+                // Draws from the Poisson distribution by inversion.
+                let (rate, mut remainder) = (site_rate * item_rate, random.random::<f64>());
+                let (mut count, mut probability) = (0_u32, f64::exp(-rate));
+                while remainder > probability {
+                    (count, remainder) = (count + 1, remainder - probability);
+                    probability *= rate / f64::from(count);
+                }
+                entropy -= probability.log2();
+                let key = format!("s{site:02}\0{item:03}\0lot").into_bytes();
+                let encode_row = |count: u32| kumo_log::codec::encode(&(7, count, 0, 0, 2));
+                base.insert(key.clone(), encode_row(1));
+                rows.insert(key, encode_row(1 + count));
+            }
+        }
+        let bytes = RowEncoder::new().encode_piece(&list_rows(&base), &list_rows(&rows));
+        let decoded = RowDecoder::new().decode_piece(&list_rows(&base), &bytes);
+        assert!(decoded.unwrap().iter().eq(list_rows(&rows)), "seed {seed}");
+        let ratio = 8.0 * bytes.len() as f64 / entropy;
+        assert!(ratio < 1.15, "ratio {ratio} for seed {seed}");
+    }
+}
