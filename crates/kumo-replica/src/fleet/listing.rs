@@ -183,6 +183,10 @@ impl MemberReports for FleetMonitor {
             .is_some_and(|record| !record.is_connected && record.get_age_ms(0).is_some())
     }
 
+    fn is_connected(&self, key: &PublicKey) -> bool {
+        (self.table.records().get(key)).is_some_and(|record| record.is_connected)
+    }
+
     fn collect_announced_logs<'a>(
         &self,
         storage: &'a ChainStorage,

@@ -32,6 +32,9 @@ pub(crate) trait MemberReports {
     /// Whether the member `key` has been in contact, and is not now.
     fn has_lost_contact(&self, key: &PublicKey) -> bool;
 
+    /// Whether the member `key` is in contact.
+    fn is_connected(&self, key: &PublicKey) -> bool;
+
     /// The length and the writer's name of each log of a current member that a site has announced for upload.
     fn collect_announced_logs<'a>(
         &self,
@@ -174,6 +177,18 @@ impl<'a> HolderSearch<'a> {
         (id.index < length).then_some(name)
     }
 
+    /// Whether a site has announced the entry `id`, and its writer is in contact. No answer would make it waivable.
+    fn is_uploading(&self, id: EntryId) -> bool {
+        self.find_announced_member(id)
+            .is_some_and(|key| self.fleet.is_connected(&key))
+    }
+
+    fn find_announced_member(&self, id: EntryId) -> Option<PublicKey> {
+        let name = self.find_announced_writer(id)?;
+        let mut members = self.context.storage.chain().membership().members();
+        Some(members.find(|member| member.name == name)?.key)
+    }
+
     /// The members whose answers this node needs about `log`. A confirmer answers a device for the other devices.
     fn list_queried_members(&self, log: &LogId) -> Vec<PublicKey> {
         let mut keys = Vec::new();
@@ -262,6 +277,8 @@ impl MissingLogs {
             return;
         }
         let holders = HolderSearch::new(context, fleet);
+        // The queries would take a twentieth of a slow link, for as long as the upload lasts.
+        ids.retain(|id| !is_confirmer || !holders.is_uploading(*id));
         let mut queries = BTreeMap::<_, Vec<_>>::new();
         for id in ids {
             for member in holders.list_queried_members(&id.log) {
@@ -294,11 +311,8 @@ impl MissingLogs {
             {
                 return Some(context.env.key());
             }
-            if let Some(name) = holders.find_announced_writer(id) {
-                let mut members = context.storage.chain().membership().members();
-                return members
-                    .find(|member| member.name == name)
-                    .map(|member| member.key);
+            if let Some(key) = holders.find_announced_member(id) {
+                return Some(key);
             }
             if context.storage.is_confirmer(&sender) {
                 return None;

@@ -76,6 +76,9 @@ impl Statistics {
             Ok(Message::CodedBatch { .. }) => self.count_event("coded batch"),
             Ok(Message::CodedCheckpoint { .. }) => self.count_event("coded checkpoint"),
             Ok(Message::MergedCheckpoints(_)) => self.merged_checkpoint_bytes += bytes.len() as u64,
+            Ok(Message::Topic { topic, .. }) if topic == kumo_sync::replication::Topic::RPC => {
+                self.count_event("request or response");
+            }
             Ok(Message::StreamRefused) => self.count_event("stream refused"),
             _ => {}
         }

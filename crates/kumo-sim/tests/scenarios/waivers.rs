@@ -161,6 +161,30 @@ fn an_interrupted_upload_can_be_waived_only_after_its_writer_is_removed_or_wiped
 }
 
 #[test]
+fn hubs_do_not_ask_for_the_holders_of_a_running_upload() -> TestResult {
+    let mut cluster = start_cluster(HUBS.len(), 1)?;
+    let (mut announced, mut blocked) = (open_log(&cluster, 0), open_log(&cluster, 1));
+    cluster.isolate_nodes(&[DEVICE]);
+    run_seconds(&mut cluster, 30)?;
+    for _ in 0..300 {
+        let batch = sign_operation(&mut announced, &[], b"announced");
+        assert_eq!(cluster.import_batch(DEVICE, &batch)?, Ok(()));
+    }
+    cluster.heal_network();
+    cluster.stall_bulk_lane(DEVICE);
+    run_seconds(&mut cluster, 15)?;
+    let count_requests =
+        |cluster: &Cluster| (cluster.statistics().counts.get("request or response")).copied();
+    let expected_count = count_requests(&cluster);
+    let batch = sign_operation(&mut blocked, &[announced.head()], b"blocked");
+    assert_eq!(cluster.import_batch(0, &batch)?, Ok(()));
+    run_seconds(&mut cluster, 15)?;
+    assert_eq!(count_requests(&cluster), expected_count);
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked.head()))
+}
+
+#[test]
 fn a_destroyed_writer_does_not_override_the_announcement_of_a_relay() -> TestResult {
     for is_relay_destroyed in [false, true] {
         let (mut cluster, relay) = (start_cluster(HUBS.len(), 2)?, DEVICE + 1);
