@@ -1,6 +1,7 @@
 //! The record of every operation that a node acknowledged.
 
 use std::collections::{HashMap, VecDeque};
+use std::future::ready;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -91,8 +92,27 @@ impl SavedOperations {
         client: &NodeClient,
         lines: OperationLines,
     ) -> anyhow::Result<u64> {
+        self.write_confirmed_in_requests(client, lines, MAX_PAGE_SIZE, || ready(Ok(())))
+            .await
+    }
+
+    /// Like [`Self::write_confirmed`], with up to `batch_length` lines in a request. It awaits `prepare_request` before each.
+    pub async fn write_confirmed_in_requests<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        client: &NodeClient,
+        lines: OperationLines,
+        batch_length: usize,
+        prepare_request: impl Fn() -> F,
+    ) -> anyhow::Result<u64> {
+        let max_unconfirmed_batches = MAX_UNCONFIRMED_BATCHES * MAX_PAGE_SIZE / batch_length;
         let (operation_count, last_id) = self
-            .write_lines(client, lines, MAX_UNCONFIRMED_BATCHES)
+            .write_requests(
+                client,
+                lines,
+                batch_length,
+                max_unconfirmed_batches,
+                prepare_request,
+            )
             .await?;
         if let Some(id) = last_id {
             client.wait_for_confirmation(&id.to_string()).await?;
@@ -105,12 +125,30 @@ impl SavedOperations {
     pub async fn write_lines(
         &self,
         client: &NodeClient,
-        mut lines: OperationLines,
+        lines: OperationLines,
         max_unconfirmed_batches: usize,
+    ) -> anyhow::Result<(u64, Option<EntryId>)> {
+        self.write_requests(
+            client,
+            lines,
+            MAX_PAGE_SIZE,
+            max_unconfirmed_batches,
+            || ready(Ok(())),
+        )
+        .await
+    }
+
+    async fn write_requests<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        client: &NodeClient,
+        mut lines: OperationLines,
+        batch_length: usize,
+        max_unconfirmed_batches: usize,
+        prepare_request: impl Fn() -> F,
     ) -> anyhow::Result<(u64, Option<EntryId>)> {
         let (sender, mut batches) = tokio::sync::mpsc::channel(1);
         let reader = tokio::task::spawn_blocking(move || {
-            while let Some(batch) = read_batch(&mut lines, MAX_PAGE_SIZE)?
+            while let Some(batch) = read_batch(&mut lines, batch_length)?
                 && sender.blocking_send(batch).is_ok()
             {}
             anyhow::Ok(())
@@ -123,6 +161,7 @@ impl SavedOperations {
             {
                 client.wait_for_confirmation(&id.to_string()).await?;
             }
+            prepare_request().await?;
             operation_count += batch.len() as u64;
             let (mut operations, mut reversals) = (Vec::new(), Vec::new());
             for line in batch {

@@ -26,6 +26,10 @@ const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
 /// minutes as the first batches, whose inflows those counts might include.
 const SETUP_AGE_SECONDS: f64 = 3600.0;
 
+/// The operations of one request share a timestamp. At full size, this many in each of 8 shards are 10 minutes of work,
+/// which is below the margin in which a movement may precede a count.
+const FLEET_BATCH_LENGTH: usize = 2_000;
+
 type OpenLines = fn(&dyn Workload, &str) -> io::Result<OperationLines>;
 
 /// The result of the setup.
@@ -189,28 +193,46 @@ impl Benchmark {
                 .or_default()
                 .push(client.clone());
         }
+        let (start_seconds, interval_seconds) = (
+            self.clocks.get_fleet_seconds(),
+            self.size.compute_interval_seconds(),
+        );
         let write_shard = |clients: Vec<NodeClient>| {
             let (workload, saved, line_count) = (
                 self.workload.clone(),
                 self.saved.clone(),
                 line_count.clone(),
             );
+            let clocks = self.clocks.clone();
             async move {
                 let mut length = start_length;
                 for client in clients {
                     client.wait_for_confirmed_length(length).await?;
+                    let advance_clock = || async {
+                        let seconds = line_count.load(Ordering::Relaxed) as f64 * interval_seconds;
+                        clocks
+                            .advance_node(&client, start_seconds + seconds)
+                            .await
+                            .map(drop)
+                    };
                     let line_count = line_count.clone();
                     let lines = open_lines(&*workload, client.get_name())?
                         .inspect(move |_| _ = line_count.fetch_add(1, Ordering::Relaxed));
-                    saved.write_confirmed(&client, Box::new(lines)).await?;
+                    saved
+                        .write_confirmed_in_requests(
+                            &client,
+                            Box::new(lines),
+                            FLEET_BATCH_LENGTH,
+                            advance_clock,
+                        )
+                        .await?;
                     length = client.wait_for_confirmed_length(0).await?.confirmed_length;
                 }
                 Ok(length)
             }
         };
         let write = map_concurrently(shards.into_values(), usize::MAX, write_shard);
-        let count_seconds =
-            || line_count.load(Ordering::Relaxed) as f64 * self.size.compute_interval_seconds();
+        let count_seconds = || line_count.load(Ordering::Relaxed) as f64 * interval_seconds;
         let nodes = Vec::from_iter(self.cluster.list_hubs().chain(self.fleet.iter().copied()));
         let length = self
             .clocks
