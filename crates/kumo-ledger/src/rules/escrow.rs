@@ -78,11 +78,14 @@ impl Executor<'_> {
         let writer = self.writer();
         let is_successor = (self.find_record::<SiteRow<'_>>(Table::Site, &[key.site]))
             .is_some_and(|site| site.escrow_owner == Some(writer));
+        let slot = self.resolve_row(Table::MemberSites, &[writer]);
+        let is_limited = self.transaction.get(slot).is_some();
         let owner = quote_name(self.find_escrow(key.site).map_or(b"", |row| row.owner));
         self.reject(NOT_OWNER, || {
             let advice = match is_successor {
                 true => format!("wait until the previous escrow owner {owner} has reconnected or is removed"),
-                false => format!("ask the site's escrow owner {owner}"),
+                false if is_limited => format!("ask the site's escrow owner {owner}"),
+                false => format!("ask the site's escrow owner {owner}, or an admin for `member.set_sites`, which ensures a share"),
             };
             format!(
                 "{} is protected, and this member's share lacks {quantity}; {advice}, or set `override_escrow`",
