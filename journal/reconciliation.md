@@ -63,6 +63,25 @@ a minute earlier. In one, the issue came first and the shelf has 70. In the othe
 
 The last two lines are counted from the model's work, and were not built. The third would miss the goal too, and hide real losses.
 
+### The half that a count decides
+
+The first two options ignore the counted quantity, and the third trusts it too much. But a shelf cannot gain goods without a record, which
+the rules [already assume](late-records.md) for connected tablets. A count that equals the greatest possible balance therefore has only one order.
+
+| Flagged, at 1; 8; 40 movements a day | Before | After |
+| --- | --- | --- |
+| Shelves in use | 4.3%; 27%; 81% | 2.1%; 17.7%; 71% |
+| Stocktake at closing time | 0.1%; 0.9%; 3.4% | 0.1%; 0.7%; 2.8% |
+
+No row is wrong without a flag. What remains is mostly an issue just before the count, which equals a loss and an issue just after it.
+At 6 movements on other tablets in 10 hours, 2% would need a margin of one minute, for the clerk and both clocks together.
+
+- **Deciding by an inequality,** for each movement that exceeds the count's distance from that greatest balance, was not built. Yesterday's
+  miscount of 1 would then misplace an issue of 5. With equality, only a miscount of exactly 5 does.
+- **A sample after the return** would cut the clocks' error by about 100 of 840 s. Not built: it needs an entry from each returning device.
+- The first version put every uncertain outflow after the count. With unverified clocks, one may precede both counts: 3 of 400 histories failed.
+- A late inflow, or a cause that the count itself cleared, raises the greatest balance. The row records both, in bits that it already had.
+
 ## Wrong guesses
 
 The [goods model](goods-model.md) found these.

@@ -108,6 +108,7 @@ const RECONCILED_LINES: Field = define_lines(&[
     Field::new("counts", tag::COUNTS, AMOUNT),
     Field::new("flags", tag::COUNTER, AMOUNT),
     Field::new("needs_recount", tag::BOOLEAN, Kind::Boolean),
+    define_optional("inferred", tag::BOOLEAN, Kind::Boolean),
 ]);
 const NAME: Field = TITLE.with_name("name").into_optional();
 const UNIT: Field = Field::new_name("unit", tag::UNIT).into_optional();

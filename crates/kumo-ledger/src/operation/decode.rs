@@ -483,6 +483,8 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                 counts: reader.read_integer(tag::COUNTS, 0, MAX_QUANTITY)?,
                 flags: reader.read_integer(tag::COUNTER, 0, MAX_QUANTITY)?,
                 needs_recount: reader.read_integer(tag::BOOLEAN, 0, 1)? == 1,
+                is_inferred: reader.has_next(tag::BOOLEAN)
+                    && reader.read_integer(tag::BOOLEAN, 0, 1)? == 1,
             })
         })?;
         Ok(Action::Reconcile { period, lines })

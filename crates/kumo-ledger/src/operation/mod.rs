@@ -157,6 +157,8 @@ pub struct ReconcileLine<'a> {
     pub flags: u64,
     /// The new value of [`RecountCauses::CONCURRENT`](crate::rows::RecountCauses::CONCURRENT).
     pub needs_recount: bool,
+    /// Whether the result assumes that every inflow before the last count is recorded.
+    pub is_inferred: bool,
 }
 
 /// An operation that says whether the goods of an earlier entry have moved.

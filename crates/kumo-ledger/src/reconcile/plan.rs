@@ -141,6 +141,19 @@ impl Plan {
                 is_certain: true,
             },
         };
+        let has_complete_history = row.causes == RecountCauses::CONCURRENT
+            && !(row.last_count.has_doubtful_history()
+                || records.has_undated_inflow
+                || records.has_duplicate);
+        let inferred_balance = (has_complete_history && !estimate.is_certain)
+            .then(|| timeline.infer_balance(&records.counts, &changes))
+            .flatten();
+        if let Some(balance) = inferred_balance {
+            estimate = Estimate {
+                balance,
+                is_certain: true,
+            };
+        }
         estimate.is_certain &= !records.has_duplicate;
         self.unverified_clocks
             .insert(key.to_vec(), timeline.unverified_clocks);
@@ -154,6 +167,7 @@ impl Plan {
                 RowVersion::new(row, history.writer.periods.current()),
                 delta,
                 needs_recount,
+                inferred_balance.is_some(),
             )?);
             self.reconciled_keys.insert(key.to_vec());
         }
@@ -218,6 +232,7 @@ fn encode_line(
     version: RowVersion,
     delta: i64,
     needs_recount: bool,
+    is_inferred: bool,
 ) -> Result<Vec<u8>, ViewError> {
     let mut line = Vec::new();
     let [site, item, lot] = decode_key(key)?;
@@ -230,6 +245,9 @@ fn encode_line(
     write_integer(&mut line, tag::COUNTS, version.counts);
     write_integer(&mut line, tag::COUNTER, version.flags);
     write_integer(&mut line, tag::BOOLEAN, needs_recount.into());
+    if is_inferred {
+        write_integer(&mut line, tag::BOOLEAN, 1);
+    }
     Ok(line)
 }
 

@@ -42,6 +42,8 @@ pub(super) struct RowRecords {
     pub postings: Vec<PostingRecord>,
     /// Whether an entry may have two attempts. The attempt that counts may then have the time of the retry.
     pub has_duplicate: bool,
+    /// Whether `postings` lacks an inflow that precedes one of the counts.
+    pub has_undated_inflow: bool,
     pub corrected_ids: BTreeSet<EntryId>,
     pub void_ids: BTreeSet<EntryId>,
     /// What amendments have added to a posting that is not read yet, by its entry and its `occurred_at`.
@@ -157,7 +159,9 @@ impl RowRecords {
             }
             (Some(_), _) | (None, Outcome::Rejected(Reason::DUPLICATE)) => {}
             // Only a clerk's `before_count` is kept. The writer's node derived its own from two wall clocks.
-            (None, _) if flags.contains(PostingFlags::BEFORE_COUNT) => {}
+            (None, _) if flags.contains(PostingFlags::BEFORE_COUNT) => {
+                self.has_undated_inflow |= posting.nominal_delta > 0
+            }
             (None, _) => self.postings.push(PostingRecord {
                 change: Change {
                     origin,

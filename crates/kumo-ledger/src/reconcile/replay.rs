@@ -99,27 +99,65 @@ impl<'a> Timeline<'a> {
 
     /// Estimates the balance from the physically latest of `counts`. Returns `None` without a count.
     pub fn estimate_balance(&mut self, counts: &[Count], changes: &[Change]) -> Option<Estimate> {
-        let latest = counts.iter().reduce(|latest, count| {
+        let (latest, alternatives) = self.find_latest_count(counts.iter())?;
+        let mut estimate = self.replay_changes(latest, changes);
+        estimate.is_certain &= alternatives.len() < MAX_BASE_COUNT;
+        for &count in alternatives.iter().take(MAX_BASE_COUNT) {
+            let alternative = self.replay_changes(count, changes);
+            estimate.is_certain &=
+                alternative.is_certain && alternative.balance == estimate.balance;
+        }
+        Some(estimate)
+    }
+
+    /// Returns the balance if the last count found the most that the previous count and any order of `changes` allow.
+    /// It then includes every inflow of uncertain order and no such outflow, since a loss can only lower a count.
+    pub fn infer_balance(&mut self, counts: &[Count], changes: &[Change]) -> Option<i128> {
+        let is_unique = |(_, alternatives): &(_, Vec<_>)| alternatives.is_empty();
+        let (last, _) = self.find_latest_count(counts.iter()).filter(is_unique)?;
+        let earlier_counts = counts.iter().filter(|&count| !std::ptr::eq(count, last));
+        let (previous, _) = self.find_latest_count(earlier_counts).filter(is_unique)?;
+        let (mut max_counted, mut balance) = (i128::from(previous.counted), last.counted.into());
+        for change in changes {
+            let [to_previous, to_last] =
+                [previous, last].map(|count| self.order_change(count, change));
+            // An outflow may precede both counts. An open conflict has the delta 0 until its correction.
+            let follows_previous = to_previous.is_later && to_previous.is_certain;
+            if !to_last.is_certain && (change.delta == 0 || !follows_previous) {
+                return None;
+            }
+            let choose_order = |order: Order, default| {
+                if order.is_certain {
+                    order.is_later
+                } else {
+                    default
+                }
+            };
+            if choose_order(to_last, change.delta < 0) {
+                balance += i128::from(change.delta);
+            } else if choose_order(to_previous, change.delta > 0) {
+                max_counted += i128::from(change.delta);
+            }
+        }
+        (max_counted == last.counted.into()).then_some(balance)
+    }
+
+    /// Returns the physically latest of `counts` by the clocks' estimates, and the others that may be the latest.
+    fn find_latest_count<'b>(
+        &mut self,
+        counts: impl Iterator<Item = &'b Count> + Clone,
+    ) -> Option<(&'b Count, Vec<&'b Count>)> {
+        let latest = counts.clone().reduce(|latest, count| {
             match self.compare_entries(&latest.origin, &count.origin).is_later {
                 true => count,
                 false => latest,
             }
         })?;
-        let mut bases = Vec::from_iter(counts);
-        bases.retain(|count| {
+        let alternatives = counts.filter(|&count| {
             let order = self.compare_entries(&count.origin, &latest.origin);
-            !(order.is_later && order.is_certain)
+            !(std::ptr::eq(count, latest) || (order.is_later && order.is_certain))
         });
-        let mut estimate = self.replay_changes(latest, changes);
-        estimate.is_certain &= bases.len() <= MAX_BASE_COUNT;
-        for &count in bases.iter().take(MAX_BASE_COUNT) {
-            if !std::ptr::eq(count, latest) {
-                let alternative = self.replay_changes(count, changes);
-                estimate.is_certain &=
-                    alternative.is_certain && alternative.balance == estimate.balance;
-            }
-        }
-        Some(estimate)
+        Some((latest, alternatives.collect()))
     }
 
     fn replay_changes(&mut self, count: &Count, changes: &[Change]) -> Estimate {
@@ -128,25 +166,31 @@ impl<'a> Timeline<'a> {
             is_certain: true,
         };
         for change in changes {
-            let mut order = self.compare_entries(&count.origin, &change.origin);
-            // A movement precedes its entry, so its date matters only if the entry may follow the count.
-            if let Some(occurred_at_ms) = change.occurred_at_ms
-                && (order.is_later || !order.is_certain)
-            {
-                let date_order = self.compare_date(&count.origin, &change.origin, occurred_at_ms);
-                order = date_order.unwrap_or(Order {
-                    is_later: occurred_at_ms >= count.origin.timestamp_ms,
-                    is_certain: false,
-                });
-            } else if change.origin.follows(&count.origin) && !change.follows_counts {
-                // The goods may have moved before the count, although their clerk saw it before recording that.
-                let time_order = self.compare_times(&count.origin, &change.origin);
-                order.is_certain = time_order.is_later && time_order.is_certain;
-            }
+            let order = self.order_change(count, change);
             estimate.balance += i128::from(if order.is_later { change.delta } else { 0 });
             estimate.is_certain &= order.is_certain;
         }
         estimate
+    }
+
+    /// Whether the goods of `change` moved after `count`.
+    fn order_change(&mut self, count: &Count, change: &Change) -> Order {
+        let mut order = self.compare_entries(&count.origin, &change.origin);
+        // A movement precedes its entry, so its date matters only if the entry may follow the count.
+        if let Some(occurred_at_ms) = change.occurred_at_ms
+            && (order.is_later || !order.is_certain)
+        {
+            let date_order = self.compare_date(&count.origin, &change.origin, occurred_at_ms);
+            order = date_order.unwrap_or(Order {
+                is_later: occurred_at_ms >= count.origin.timestamp_ms,
+                is_certain: false,
+            });
+        } else if change.origin.follows(&count.origin) && !change.follows_counts {
+            // The goods may have moved before the count, although their clerk saw it before recording that.
+            let time_order = self.compare_times(&count.origin, &change.origin);
+            order.is_certain = time_order.is_later && time_order.is_certain;
+        }
+        order
     }
 
     /// Whether the entry `second` followed `first`. A count includes whatever its writer had seen.

@@ -12,6 +12,8 @@ const UNKNOWN_TIME: u64 = 1;
 const STATE_BITS: u32 = 3;
 /// The value of `outflow_bits` for a count that may include an outflow of any quantity.
 const MAX_OUTFLOW_BITS: u32 = 15;
+/// Like [`MAX_OUTFLOW_BITS`], if the last exact count also cleared a cause that no order of the entries explains.
+const DOUBTFUL_HISTORY: u32 = MAX_OUTFLOW_BITS + 1;
 
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -179,9 +181,24 @@ impl LastCount {
         self.state.contains(CountState::HAS_EXEMPTED_MOVEMENT)
     }
 
+    /// Records that a reconcile has taken the order of a movement from the count's quantity.
+    pub fn record_inferred_order(&mut self) {
+        self.record_included_movement();
+        self.state |= CountState::HAS_EXEMPTED_MOVEMENT;
+    }
+
+    /// Records that the entries before the count may lack an inflow, or repeat an outflow.
+    pub fn record_doubtful_history(&mut self) {
+        self.outflow_bits = DOUBTFUL_HISTORY;
+    }
+
+    pub fn has_doubtful_history(&self) -> bool {
+        self.outflow_bits == DOUBTFUL_HISTORY
+    }
+
     fn forget_variance(&mut self) {
         self.state |= CountState::MAY_INCLUDE_INFLOW;
-        self.outflow_bits = MAX_OUTFLOW_BITS;
+        self.outflow_bits = self.outflow_bits.max(MAX_OUTFLOW_BITS);
     }
 
     /// Whether the clock of the count or that of `movement` may be wrong by any amount.

@@ -59,6 +59,9 @@ impl Executor<'_> {
                         (!row.needs_recount()).then_some(count.counted as i64 - row.balance);
                     row.last_count = previous_count;
                     row.last_count.record_exact_count(recording, variance);
+                    if !RecountCauses::CONCURRENT.contains(row.recount_causes()) {
+                        row.last_count.record_doubtful_history();
+                    }
                     observed_balance = row.balance;
                     row.remove_causes(RecountCauses::all());
                     (row.may_have_stray_receipt, row.has_rejected_inflow) = (false, false);
@@ -122,6 +125,9 @@ impl Executor<'_> {
                 } else {
                     row.remove_causes(RecountCauses::CONCURRENT);
                     row.flags.current += 1;
+                }
+                if line.is_inferred {
+                    row.last_count.record_inferred_order();
                 }
             });
         }

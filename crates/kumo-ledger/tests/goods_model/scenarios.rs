@@ -543,3 +543,58 @@ fn a_rejected_delivery_that_is_no_conflict_flags_its_source() {
     scenario.fleet.write_entry(FIRST, &batch, Precheck::Off);
     assert_eq!(scenario.reconcile_row(&[FIRST]), (100, true));
 }
+
+/// Counts 100, and a day later `counted`. Another tablet records an issue of 30 a minute after that.
+fn count_twice_beside_an_issue(scenario: &mut Scenario, counted: i64) {
+    scenario.write_after(60, FIRST, build_count(100), None);
+    scenario.write_after(24 * 60, FIRST, build_count(counted), None);
+    scenario.write_after(1, SECOND, build_issue(), None);
+}
+
+#[test]
+fn a_close_issue_follows_a_count_that_found_all_of_the_goods() {
+    for (counted, expected) in [
+        (100, (70, false)),
+        (99, (69, true)),
+        (70, (40, true)),
+        (101, (71, true)),
+    ] {
+        for nodes in [[FIRST, SECOND], [SECOND, FIRST]] {
+            let mut scenario = Scenario::new();
+            count_twice_beside_an_issue(&mut scenario, counted);
+            assert_eq!(scenario.reconcile_row(&nodes), expected);
+        }
+    }
+}
+
+#[test]
+fn a_late_inflow_flags_a_row_whose_order_was_inferred_without_it() {
+    for has_date in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.fleet.now_ms += 12 * HOUR_MS;
+        let mut receipt = match has_date {
+            true => scenario.build_paper_record(),
+            false => {
+                json!({"site": "camp", "item": "rice", "quantity": 30, "before_count": ["camp"]})
+            }
+        };
+        receipt["type"] = json!("stock.receive");
+        scenario.fleet.now_ms -= 12 * HOUR_MS;
+        count_twice_beside_an_issue(&mut scenario, 100);
+        assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (70, false));
+        scenario.fleet.synchronize_with_hub(FIRST);
+        scenario.write_after(60, FIRST, receipt, None);
+        assert_eq!(scenario.read_latest_row(FIRST), (70, true));
+    }
+}
+
+#[test]
+fn no_order_is_inferred_from_a_count_that_cleared_another_cause() {
+    let mut scenario = Scenario::new();
+    let mut stale_count = build_count(100);
+    stale_count["instance"] = json!(1);
+    scenario.write_after(60, FIRST, stale_count, None);
+    scenario.write_after(24 * 60, FIRST, build_count(100), None);
+    scenario.write_after(1, SECOND, build_issue(), None);
+    assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (70, true));
+}

@@ -39,7 +39,7 @@ fn entries_and_rows_of_every_table_are_unchanged() {
         let bytes: Vec<_> = entries.into_iter().flat_map(|entry| entry.bytes).collect();
         [xxhash_rust::xxh3::xxh3_64(&bytes), hash_rows(&view)]
     });
-    assert_eq!(hashes, [5794608379843032335, 12477399836840985190]);
+    assert_eq!(hashes, [5794608379843032335, 10620399520696014395]);
 }
 
 #[test]
