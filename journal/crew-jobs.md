@@ -53,6 +53,7 @@ Reading `Batch` as the lot would have doubled a file that an earlier release had
 
 One batch reverses the entry and repeats it. The first version flagged every row of a partly issued receipt, since the balance is
 negative between the two. One excess line also flagged all 50 rows of a 25-line waybill. Both were fixed in the ledger.
+That design was later [replaced](amendments.md).
 
 ## Speed at 1,000,000 stock rows
 

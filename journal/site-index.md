@@ -41,16 +41,25 @@ A carried balance also has the header of the last reduced posting, so a search f
 
 Options that were not built:
 
-- The target's timestamp in each decision needs no download, and would also cover tentative decisions. It changes the operation format.
 - The timestamp of every reduced entry, or the counts of every empty lot, grow with history.
-- An immediate download needs a replay at each poll, once a second. So the 410 can last for 8,192 entries; a connected device asks a hub.
+- An immediate download needs a replay at each poll, once a second. So a 410 can last for 8,192 entries; a connected device asks a hub.
 
-Still open, from reading the code, and not reproduced:
+That fix made a site's offline reports `pruned` after any such reversal, even for recent days. Each decision now records its target's
+timestamp, which costs 6 bytes. The search remains for the decision of a conflict whose entry its writer has pruned.
 
-- A tentative decision whose target the device has pruned gets its own time until it is confirmed, unless the row's history has the conflict.
-- A hub drops a row's history after 16 million idle positions or more, and a device after 67 million. In between, their reports can put a
-  variance at different times.
-- A download removes later counts from a hub's row history, but cannot restore those that the limit of 16 has evicted.
+## Three more differences from a hub
+
+These were first found by reading the code. Each was then reproduced by a seeded test.
+
+| Difference | Cause | Fix |
+| --- | --- | --- |
+| A tentative correction got its own time. | A pruned target was treated like one that the order lacks. The row's history has only 16 conflicts. | The replay fails with `pruned` until the correction is confirmed. |
+| A variance had different times on a hub, another hub and a device. | Each dropped an idle row's count times at another position. | A hub keeps them. A device derives them from its postings at each compaction. |
+| A download lacked count times. | It removed the later counts from the hub's last 16, and could not restore the evicted ones. | The same derivation |
+
+The goods model had tolerated the second one, with the comment that a sealed run forgets old counts. It now compares the reports exactly.
+A fixed idle limit on every node would also have made them agree, and would not grow. But a report would then disagree with the card, which
+reads the counts from the postings. So each sealed run of a hub has one record for each lot that was ever counted.
 
 ## Not built
 

@@ -46,6 +46,7 @@ pub fn explain_history_error(node: &Node, error: ViewError) -> ApiError {
             ApiError::pruned(format!(
                 "{error}; it has history from position {position} on, and a hub has all of it"
             ))
+            .mark_pruned_read()
         }
         _ => error.into(),
     }

@@ -1,4 +1,4 @@
-//! Makes a hub's lack of old outcomes a temporary error. It fetches them after a promotion or a fast-forward.
+//! Makes a hub's lack of old history a temporary error. It fetches that after a promotion, a wipe or a fast-forward.
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;
@@ -35,8 +35,16 @@ pub async fn convert_pruned_read(
     }
 }
 
-/// A confirmer with every checkpoint fetches each missing outcome, or recomputes it. A gap may be permanent.
+/// A confirmer fetches each missing checkpoint that a peer has, and then each outcome. Another gap may be permanent.
 async fn is_restoring_outcomes(node: &Node) -> bool {
-    node.get_first_checkpoint_index() == 0
-        && (node.get_status().await).is_ok_and(|status| status.confirmer_state.is_some())
+    let Ok(status) = node.get_status().await else {
+        return false;
+    };
+    let first_index = node.get_first_checkpoint_index();
+    let mut peer_indexes = status
+        .peers
+        .iter()
+        .filter_map(|peer| peer.first_checkpoint_index);
+    status.confirmer_state.is_some()
+        && (first_index == 0 || peer_indexes.any(|index| index < first_index))
 }

@@ -11,7 +11,7 @@ use kumo_ledger::reason::{INSUFFICIENT_STOCK, NOT_FOUND};
 use kumo_log::{EntryId, Hash};
 use kumo_node::{
     Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, check_attachment,
-    is_confirmed, read_own_receipt, read_own_receipts, read_receipt,
+    is_confirmed, is_settled, read_own_receipt, read_own_receipts, read_receipt,
 };
 use kumo_view::{Outcome, Reason, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
@@ -457,13 +457,14 @@ pub async fn wait_for_saved_entry(
     }
     if let Some(timeout) = confirmation_timeout {
         node.wait_until(timeout, || {
-            read_latest().filter(|reader| is_confirmed(reader, id))
+            read_latest().filter(|reader| is_settled(reader, id))
         })
         .await;
     }
     // After a restart, a retry can precede the view that has the first attempt's entry.
     let reader = node.wait_until(DEFAULT_TIMEOUT, || {
-        read_latest().filter(|reader| reader.get_log_length(&id.log) > id.index)
+        read_latest()
+            .filter(|reader| reader.get_log_length(&id.log) > id.index || is_settled(reader, id))
     });
     reader.await.ok_or_else(|| {
         ApiError::catching_up(format!(
@@ -508,12 +509,12 @@ pub async fn get_receipt(
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
     let Parameters { read, route, .. } = parameters;
     let mut reader = read.open_view(&state).await?;
-    if route.wait.is_some() && !is_confirmed(&reader, id) {
+    if route.wait.is_some() && !is_settled(&reader, id) {
         drop(reader);
         reader = state
             .node
             .wait_for_view(read.view_kind(), read.timeout(), |reader| {
-                is_confirmed(reader, id)
+                is_settled(reader, id)
             })
             .await?;
     }

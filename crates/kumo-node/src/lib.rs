@@ -83,7 +83,8 @@ pub use kumo_replica::{
 pub use kumo_transport::{MAX_SITE_BYTES, is_hub_site};
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions};
 pub use receipts::{
-    ReceiptError, check_attachment, is_confirmed, read_own_receipt, read_own_receipts, read_receipt,
+    ReceiptError, check_attachment, is_confirmed, is_settled, read_own_receipt, read_own_receipts,
+    read_receipt,
 };
 pub use recovery::{
     FollowSummary, MergeSummary, RecoveryError, Takeover, export_without_key, follow_chain,

@@ -43,7 +43,7 @@ impl Node {
         let own_key = self.public_key();
         let is_final = |reader: &ViewReader| {
             check_attachment(reader, id).is_err()
-                || (is_confirmed(reader, id)
+                || (is_settled(reader, id)
                     && !matches!(
                         read_receipt(reader, id, own_key),
                         Err(NodeError::Receipt(
@@ -59,6 +59,11 @@ impl Node {
 /// Whether entry `id` is in the confirmed prefix of `reader`'s view, or a hub has told this removed node its position.
 pub fn is_confirmed(reader: &ViewReader, id: EntryId) -> bool {
     reader.chain().get_log_length(&id.log) > id.index || reader.find_reported_outcome(id).is_some()
+}
+
+/// Whether no later view confirms entry `id`, because it [is confirmed](is_confirmed) or has lost a fork.
+pub fn is_settled(reader: &ViewReader, id: EntryId) -> bool {
+    is_confirmed(reader, id) || reader.find_displacement(id) == Some(Displacement::Discarded)
 }
 
 /// The receipt of any member's entry, on the node with `own_key`.

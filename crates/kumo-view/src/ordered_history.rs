@@ -105,7 +105,8 @@ pub trait OrderedHistory {
     /// Describes the member `key` as the writer of an entry with `checkpoint_index`.
     fn describe_writer(&self, key: PublicKey, checkpoint_index: u64) -> Writer;
 
-    /// Returns the timestamp of the entry `id`, if the node stores it.
+    /// Returns the timestamp of the entry `id`, if the order has it. It fails with [`ViewError::Pruned`] if the node
+    /// does not store that entry.
     fn find_timestamp_ms(&self, id: EntryId) -> Result<Option<i64>, ViewError>;
 }
 
@@ -155,13 +156,15 @@ impl OrderedHistory for ViewReader {
     }
 
     fn find_timestamp_ms(&self, id: EntryId) -> Result<Option<i64>, ViewError> {
-        let outcomes = self.find_outcomes(id.log, id.index..id.index.saturating_add(1))?;
-        let Some(Some(outcome)) = outcomes.first() else {
+        let outcomes = self.read_outcomes(id.log, id.index..id.index.saturating_add(1))?;
+        let Some(outcome) = outcomes.first() else {
+            // Only a node with all history knows every retired log.
+            if !self.chain().is_log_known(&id.log, 0) {
+                self.read_history(0, 1)?;
+            }
             return Ok(None);
         };
-        match self.read_history(outcome.position, 1) {
-            Err(ViewError::Pruned(_)) => Ok(None),
-            items => Ok(items?.first().map(|item| item.entry().timestamp_ms)),
-        }
+        let items = self.read_history(outcome.position, 1)?;
+        Ok(items.first().map(|item| item.entry().timestamp_ms))
     }
 }

@@ -67,8 +67,9 @@ fn check_losing_write(prepare_hub: impl FnOnce(&TestNode)) {
     wait_until("the losing copy reports the fork", || {
         losing.get(&path).status == 409
     });
+    // The timeout exceeds that of the client.
     losing
-        .get(&path)
+        .get(&format!("{path}?wait=confirmed&timeout_ms=300000"))
         .assert_error(409, "log_forked", "may be lost");
     let retry = put_value(&losing, "losing");
     retry.assert_error(503, "log_forked", "may be lost");

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::corrections::build_count;
+use crate::corrections::{build_count, start_offline_devices};
 use crate::ledger_operations::add_fields;
 use crate::reports::write_random_operations;
 use crate::stock_repairs::shift_clock;
@@ -290,4 +290,47 @@ fn a_device_dates_the_reversal_of_a_carried_entry_without_a_download() {
         list_changes(&tablet, "rice", first_position),
         list_changes(&hub, "rice", first_position)
     );
+}
+
+#[test]
+fn tentative_corrections_of_pruned_conflicts_have_the_dates_of_a_hub_or_are_pruned() {
+    let (hub, mut random) = (TestNode::start_with_rules(5), ChaCha8Rng::seed_from_u64(2));
+    shift_clock(&hub, -80);
+    // The history of a row has the times of 16 conflicts, so that of `salt` lacks the first ones.
+    let (items, conflict_counts) = (["rice", "salt"], [3, 18]);
+    hub.write_confirmed(&items.map(|item| build_receive("a", item, 1000)));
+    let [mut camp] = start_offline_devices(&hub);
+    let ids = [0, 1].map(|index| {
+        Vec::from_iter((0..conflict_counts[index]).map(|_| {
+            shift_clock(&camp, -random.random_range(25..50));
+            camp.write(build_issue("a", items[index], random.random_range(1..30)))["id"].take()
+        }))
+    });
+    hub.write_confirmed(&items.map(|item| build_issue("a", item, 1000)));
+    camp.reconnect(&hub);
+    camp.kill();
+    shift_clock(&hub, 0);
+    hub.write_until_snapshot();
+    let token = hub.run_text(&["invite", "--name", "tablet", "--site", "a"], b"");
+    let mut tablet = TestNode::create();
+    tablet.set_up(&["join", token.trim()]);
+    tablet.start(&[]);
+    tablet.wait_for_same_view(&hub);
+    wait_for_index(&tablet, &hub);
+
+    let path = format_report_path(55);
+    for (id, has_time) in [(&ids[0][0], true), (&ids[1][17], true), (&ids[1][0], false)] {
+        tablet.disconnect();
+        tablet.write(json!({"type": "conflict.correct", "id": id}));
+        let response = tablet.get(&path);
+        tablet.reconnect(&hub);
+        let expected = read_items(&hub, &path);
+        match has_time || response.status == 200 {
+            true => assert_eq!(response.expect_ok()["items"], json!(expected)),
+            false => response.assert_error(410, "pruned", "the timestamp of entry"),
+        }
+        tablet.disconnect();
+        assert_eq!(read_items(&tablet, &path), expected);
+        tablet.reconnect(&hub);
+    }
 }

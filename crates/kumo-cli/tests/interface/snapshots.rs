@@ -33,6 +33,32 @@ fn a_new_device_verifies_a_snapshot_from_another_device_across_confirmer_changes
 }
 
 #[test]
+fn a_wiped_hub_answers_catching_up_while_it_fetches_its_history() {
+    let founder = TestNode::start_founder();
+    let mut hub = founder.start_member("hub-1", &["writer"]);
+    let member = json!({"name": "hub-1", "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
+    wait_until("the promotion is confirmed", || {
+        founder.post("/v1/members", &member).status == 200
+    });
+    founder.write_until_snapshot();
+    hub.terminate();
+    for name in ["history", "wal", "view", "integrity"] {
+        std::fs::remove_dir_all(hub.data_directory().join("data").join(name)).unwrap();
+    }
+    hub.start(&["--peer", &founder.listen_address]);
+    let deadline = std::time::Instant::now() + crate::support::TIMEOUT;
+    loop {
+        let response = hub.get("/v1/history?from=0&limit=1");
+        if response.status == 200 && response.body["items"][0].is_object() {
+            break;
+        }
+        assert!(matches!(response.status, 200 | 503), "{}", response.body);
+        assert!(std::time::Instant::now() < deadline, "{}", response.body);
+    }
+    assert_eq!(hub.get("/v1/status").body["counters"]["snapshot_jumps"], 1);
+}
+
+#[test]
 fn a_promoted_hub_without_old_outcomes_answers_catching_up_until_it_has_them() {
     let mut founder = TestNode::start_founder();
     let receipts = founder.write_confirmed(&[build_receive("north", "rice", 5)]);

@@ -223,7 +223,7 @@ fn an_acceptance_that_lost_to_a_cancellation_counts_once_that_is_reversed() {
     );
     let repetition = add_fields(offer, json!({"type": "handoff.accept", "quantity": 18}));
     hub.post("/v1/operations", &repetition)
-        .assert_error(409, "not_found", "precheck=false");
+        .assert_error(409, "not_found", "`additional`");
 }
 
 #[test]

@@ -301,11 +301,8 @@ impl PartialCard {
                 .counts
                 .get(&*lot)
                 .and_then(|counts| posting.find_count(time, counts, |&(time, _)| time));
-            if self.omitted_count_time.is_some()
-                && count.map(|&(count_time, _)| count_time.min(time)) <= self.omitted_count_time
-            {
-                return Err(ViewError::Pruned(format!("a count of lot {lot:?}")));
-            }
+            let count_time = count.map(|&(count_time, _)| count_time);
+            posting.check_count_is_known(time, count_time, self.omitted_count_time)?;
             match count {
                 Some(&(_, line_index)) => {
                     self.page

@@ -239,10 +239,10 @@ impl LotSearch {
             std::ops::ControlFlow::Continue(())
         })?;
         for (id, outflow) in ids.into_iter().zip(&mut outflows[first_index..]) {
-            outflow.origin.time = reader
-                .find_timestamp_ms(id)?
-                .map(format_time)
-                .unwrap_or_default();
+            outflow.origin.time = match reader.find_timestamp_ms(id) {
+                Err(ViewError::Pruned(_)) => String::new(),
+                result => result?.map(format_time).unwrap_or_default(),
+            };
         }
         Ok(())
     }

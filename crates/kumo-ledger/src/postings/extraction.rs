@@ -250,6 +250,11 @@ impl Replay<'_> {
                     .find_count(time, &history.count_times, |&time| time)
                     .copied()
             })?;
+            posting.check_count_is_known(
+                time,
+                count_time,
+                self.rows.find_omitted_count_time(key)?,
+            )?;
             posting.variance_time_offset = count_time.unwrap_or(time) - timestamp;
         }
         Ok(())

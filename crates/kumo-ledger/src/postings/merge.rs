@@ -88,7 +88,8 @@ impl PostingIndex<'_> {
         Ok(positions)
     }
 
-    /// Writes all rows but those that the view has collected, and the replay's own that are idle since `start`.
+    /// Writes all rows but those that the view has collected, and the replay's own that are idle since `start` and have no
+    /// count.
     fn write_live_rows(&self, writer: &mut RunWriter<'_>, start: u64) -> Result<(), ViewError> {
         let (end, mut rules) = (self.indexed_length(), (0, 0));
         self.history.visit_entries(end - 1..end, &mut |entry| {
@@ -113,7 +114,9 @@ impl PostingIndex<'_> {
                         codec::decode::<u64>("source position", row)? >= start
                     }
                     (ROW_HISTORY_TABLE, Some(row)) => {
-                        RowHistory::decode(row)?.position + self.lengths.sealed >= start
+                        let history = RowHistory::decode(row)?;
+                        !history.count_times.is_empty()
+                            || history.position + self.lengths.sealed >= start
                     }
                     (table, Some(row)) => {
                         !(expiring_prefixes.contains(&table)

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use kumo_clock::ClockEvidence;
 use kumo_log::codec::{self, decode_zigzag, encode_zigzag, read_bytes, read_varint, write_varint};
 use kumo_log::{DecodeError, EntryId, LogId, PublicKey};
-use kumo_view::OutcomeCode;
+use kumo_view::{OutcomeCode, ViewError};
 use serde::{Deserialize, Serialize};
 
 use super::CARRIED_COUNT_TAG;
@@ -156,6 +156,25 @@ impl<'a> Posting<'a> {
         later_counts
             .min_by_key(|count| get_time(count))
             .or_else(|| counts.iter().max_by_key(|count| get_time(count)))
+    }
+
+    /// Fails if the variance may belong to a count that a site index omits. `count_time` is that of the result of
+    /// [`Self::find_count`] for `time`, and `omitted_count_time` that of the last omitted count.
+    pub(crate) fn check_count_is_known(
+        &self,
+        time: i64,
+        count_time: Option<i64>,
+        omitted_count_time: Option<i64>,
+    ) -> Result<(), ViewError> {
+        match omitted_count_time.is_some()
+            && count_time.map(|count_time| count_time.min(time)) <= omitted_count_time
+        {
+            true => Err(ViewError::Pruned(format!(
+                "a count of lot {:?}",
+                String::from_utf8_lossy(self.lot)
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// Whether its movement takes goods from the row. A decision may undo that.

@@ -248,6 +248,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns the timestamp of the earlier entry `id` in Unix seconds, from history or from a posting of `stock_key`.
+    /// Returns `None` if the order lacks that entry.
     pub fn find_timestamp(
         &self,
         id: EntryId,
@@ -263,15 +264,14 @@ impl<'a> Replay<'a> {
                 .collect()
         });
         let timestamp_ms = match timestamps_ms.get(&id) {
-            Some(&timestamp_ms) => Some(timestamp_ms),
-            None => self.index.history.find_timestamp_ms(id)?,
+            Some(&timestamp_ms) => Ok(Some(timestamp_ms)),
+            None => self.index.history.find_timestamp_ms(id),
         };
         match timestamp_ms {
-            Some(timestamp_ms) => Ok(Some(timestamp_ms.div_euclid(1000))),
-            None => {
-                self.index
-                    .find_target_timestamp(id, get_item_key(stock_key), decision, count_times)
-            }
+            Err(ViewError::Pruned(_)) => (self.index)
+                .find_target_timestamp(id, get_item_key(stock_key), decision, count_times)
+                .map(Some),
+            result => Ok(result?.map(|timestamp_ms| timestamp_ms.div_euclid(1000))),
         }
     }
 

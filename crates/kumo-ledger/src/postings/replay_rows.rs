@@ -38,6 +38,12 @@ pub(super) struct RowHistory {
     pub conflicts: Vec<(EntryId, i64)>,
 }
 
+/// Returns the key under which a site index stores the time of the last count of an item's omitted lots, as if it were
+/// that of a stock row. No lot has the byte 0.
+pub(super) fn encode_omitted_lots_key(stock_key: &[u8]) -> Vec<u8> {
+    [super::get_item_key(stock_key), &[0]].concat()
+}
+
 impl RowHistory {
     pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
         codec::decode("row history", value)
@@ -239,6 +245,17 @@ impl<'a> ReplayRows<'a> {
             writer.push_record(&key, &value)?;
         }
         Ok(())
+    }
+
+    /// Returns the time of the last count that a site index omits for the item of `stock_key`.
+    pub fn find_omitted_count_time(&mut self, stock_key: &[u8]) -> Result<Option<i64>, ViewError> {
+        if self.selects_all_rows() {
+            return Ok(None);
+        }
+        let slot = self
+            .resolve_key(&[vec![ROW_HISTORY_TABLE], encode_omitted_lots_key(stock_key)].concat());
+        let history = self.get(slot).map(RowHistory::decode).transpose()?;
+        Ok(history.and_then(|history| history.count_times.into_iter().max()))
     }
 
     /// Calls `update` with the history of the row `stock_key`, for the entry at `position`.

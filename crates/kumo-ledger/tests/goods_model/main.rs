@@ -83,6 +83,16 @@ fn no_row_is_wrong_and_unflagged() {
 }
 
 #[test]
+fn no_row_is_wrong_and_unflagged_after_amendments() {
+    check_seeds(world::FIRST_AMENDMENT_SEED..world::FIRST_AMENDMENT_SEED + 200);
+}
+
+#[test]
+fn a_sealed_run_keeps_the_count_times_of_an_idle_row() {
+    check_seeds([1150].into_iter());
+}
+
+#[test]
 fn the_postings_of_a_removed_writers_repeated_dispatch_add_up_to_the_balances() {
     check_seeds([7_009_391, 7_012_399, 7_015_042, 7_039_548].into_iter());
 }

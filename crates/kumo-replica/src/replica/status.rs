@@ -108,7 +108,9 @@ pub struct PeerStatus {
     pub kind: LinkKind,
     /// The number of checkpoints that it is known to hold.
     pub checkpoint_count: u64,
-    /// Whether it has reported that count, and has a usable view.
+    /// The first checkpoint that it offers, once it has reported that.
+    pub first_checkpoint_index: Option<u64>,
+    /// Whether it has reported `checkpoint_count`, and has a usable view.
     pub is_ready: bool,
 }
 
@@ -255,6 +257,7 @@ impl StatusSources<'_> {
             key: peer.key,
             kind: peer.kind,
             checkpoint_count: peer.checkpoint_count(),
+            first_checkpoint_index: peer.status.map(|status| status.first_checkpoint_index),
             is_ready: peer.status.is_some_and(|status| !status.is_catching_up),
         });
         Status {

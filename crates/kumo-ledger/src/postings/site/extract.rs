@@ -4,19 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::Range;
 
-use kumo_log::codec;
+use kumo_log::{EntryId, codec};
 use kumo_view::ViewError;
 use serde::{Deserialize, Serialize};
 
 use crate::postings::merge::PostingWriter;
 use crate::postings::posting::iter_chunk;
 use crate::postings::reader::visit_newest_rows;
-use crate::postings::replay_rows::{ROW_HISTORY_TABLE, RowHistory};
+use crate::postings::replay_rows::{ROW_HISTORY_TABLE, RowHistory, encode_omitted_lots_key};
 use crate::postings::run::{Run, RunWriter, convert_io_error, visit_merged_records};
-use crate::postings::{
-    Header, MAX_RECENT_COUNTS, Posting, PostingFlags, RunLengths, Section, Totals,
-};
-use crate::tag;
+use crate::postings::{Header, MAX_RECENT_COUNTS, Posting, PostingFlags, Section, Totals};
 
 /// The `type_tag` of a carried balance. No operation has it.
 pub(crate) const CARRIED_BALANCE_TAG: u8 = u8::MAX;
@@ -26,6 +23,8 @@ pub(crate) const CARRIED_COUNT_TAG: u8 = u8::MAX - 1;
 pub(crate) const OMITTED_COUNTS_TAG: u8 = u8::MAX - 2;
 /// The most lots of an item that remain with a carried balance of 0, for their carried counts.
 const MAX_EMPTY_LOT_COUNT: usize = 32;
+/// The times of a row's conflicts are dropped once its history is unchanged for this many positions.
+const MAX_IDLE_LENGTH: u64 = 1 << 26;
 /// The key of the [`Coverage`]. It is a row, so that merges keep it.
 const COVERAGE_KEY: [u8; 2] = [Section::Rows as u8, 0];
 
@@ -86,8 +85,10 @@ pub(super) struct Extract<'a> {
     writer: RunWriter<'a>,
     postings: PostingWriter,
     source_positions: BTreeSet<u64>,
-    /// By stock key, what the postings after `positions` have added to the row's history, and removed from it.
-    later_changes: BTreeMap<Vec<u8>, RowHistory>,
+    /// By stock key, the conflicts that the postings after `positions` have removed from the row's history.
+    closed_conflicts: BTreeMap<Vec<u8>, Vec<(EntryId, i64)>>,
+    /// By stock key, the times of the last counts among the written postings.
+    count_times: BTreeMap<Vec<u8>, Vec<i64>>,
     item: ItemState,
 }
 
@@ -132,7 +133,8 @@ impl<'a> Extract<'a> {
             coverage,
             postings: PostingWriter::default(),
             source_positions: BTreeSet::new(),
-            later_changes: BTreeMap::new(),
+            closed_conflicts: BTreeMap::new(),
+            count_times: BTreeMap::new(),
             item: ItemState::default(),
         })
     }
@@ -164,7 +166,7 @@ impl<'a> Extract<'a> {
                     continue;
                 }
                 if header.position >= self.positions.end {
-                    self.record_later_change(&header, &Posting::decode(body)?);
+                    self.record_closed_conflict(&header, &Posting::decode(body)?);
                 } else if self.coverage.cursor.is_none()
                     && self.select_posting(&header, &Posting::decode(body)?, is_continued)
                 {
@@ -260,31 +262,40 @@ impl<'a> Extract<'a> {
     fn write_posting(&mut self, header: Header, body: &[u8]) -> Result<(), ViewError> {
         self.item.last_position = Some(header.position);
         self.source_positions.insert(header.source);
+        let posting = Posting::decode(body)?;
+        let key = match posting.type_tag {
+            OMITTED_COUNTS_TAG => Some(encode_omitted_lots_key(&self.item.key[1..])),
+            _ => (posting.is_amendable_count()).then(|| self.encode_stock_key(&posting)),
+        };
+        if let Some(times) = key.map(|key| self.count_times.entry(key).or_default()) {
+            times.drain(..times.len().saturating_sub(MAX_RECENT_COUNTS - 1));
+            times.push(header.timestamp.saturating_add(posting.time_offset));
+        }
         self.postings
             .push_posting(&mut self.writer, &self.item.key, header, body)
     }
 
     /// A hub's row histories are those at the end of its index, but the device replays from `positions.end` on.
-    fn record_later_change(&mut self, header: &Header, posting: &Posting<'_>) {
-        let time = header.timestamp.saturating_add(posting.time_offset);
-        if posting.flags.contains(PostingFlags::NO_EFFECT)
-            || (posting.decision.is_none() && posting.type_tag != tag::STOCK_COUNT)
-        {
-            return;
+    fn record_closed_conflict(&mut self, header: &Header, posting: &Posting<'_>) {
+        let has_target_time =
+            !(posting.flags).intersects(PostingFlags::NO_EFFECT | PostingFlags::HAS_DATE);
+        if let Some(decision) = posting.decision.filter(|_| has_target_time) {
+            let time = header.timestamp.saturating_add(posting.time_offset);
+            let key = self.encode_stock_key(posting);
+            (self.closed_conflicts.entry(key).or_default()).push((decision.target_id, time));
         }
-        let mut stock_key = self.item.key[1..].to_vec();
-        kumo_ledger_frozen::formats::write_name(&mut stock_key, posting.lot);
-        let changes = self.later_changes.entry(stock_key).or_default();
-        match posting.decision {
-            Some(decision) => changes.conflicts.push((decision.target_id, time)),
-            None => changes.count_times.push(time),
-        }
+    }
+
+    fn encode_stock_key(&self, posting: &Posting<'_>) -> Vec<u8> {
+        let mut key = self.item.key[1..].to_vec();
+        kumo_ledger_frozen::formats::write_name(&mut key, posting.lot);
+        key
     }
 
     /// Writes the rows, with those of `view_run`, and the sources of the copied postings.
     pub fn finish_run(mut self, view_run: Option<&Run>) -> Result<(), ViewError> {
         self.coverage.write_to(&mut self.writer)?;
-        self.copy_row_histories()?;
+        self.write_row_histories(view_run.is_some())?;
         let view_keys =
             Section::Rows.encode_key(&[ROW_HISTORY_TABLE + 1])..Section::Rows.full_range().end;
         visit_merged_records(view_run.into_iter(), &view_keys, &mut |key, value| {
@@ -304,15 +315,15 @@ impl<'a> Extract<'a> {
         self.writer.write_footer().map_err(convert_io_error)
     }
 
-    /// Omits the histories that a hub has certainly dropped as idle.
-    fn copy_row_histories(&mut self) -> Result<(), ViewError> {
+    /// Copies the conflicts of the rows that are not idle. A compaction, which `has_all_postings` of the site, takes the
+    /// count times from those, so they depend neither on when a hub answered nor on how long a row was idle.
+    fn write_row_histories(&mut self, has_all_postings: bool) -> Result<(), ViewError> {
         let [start, end] =
             [&self.keys.start, &self.keys.end].map(|key| [&[ROW_HISTORY_TABLE], &key[..]].concat());
-        let min_position = self
-            .positions
-            .end
-            .saturating_sub(4 * RunLengths::default().sealed)
+        let min_position = (self.positions.end)
+            .saturating_sub(MAX_IDLE_LENGTH)
             .max(self.positions.start);
+        let mut histories = BTreeMap::<_, RowHistory>::new();
         visit_newest_rows(
             self.runs.iter().rev(),
             &Section::Rows.encode_range(&(start..end)),
@@ -320,20 +331,110 @@ impl<'a> Extract<'a> {
                 if let Some(mut history) = value.get(1..).map(RowHistory::decode).transpose()?
                     && history.position >= min_position
                 {
-                    if let Some(changes) = self.later_changes.remove(&key[2..]) {
-                        history.count_times.truncate(
-                            history
-                                .count_times
-                                .len()
-                                .saturating_sub(changes.count_times.len()),
-                        );
-                        history.conflicts.extend(changes.conflicts);
-                    }
-                    self.writer
-                        .push_record(key, &[&[1], &codec::encode(&history)[..]].concat())?;
+                    history.count_times.clear();
+                    (history.conflicts)
+                        .extend(self.closed_conflicts.remove(&key[2..]).unwrap_or_default());
+                    histories.insert(key[2..].to_vec(), history);
                 }
                 Ok(true)
             },
-        )
+        )?;
+        if has_all_postings {
+            for (key, count_times) in std::mem::take(&mut self.count_times) {
+                histories.entry(key).or_default().count_times = count_times;
+            }
+        }
+        histories.into_iter().try_for_each(|(key, history)| {
+            let key = Section::Rows.encode_key(&[&[ROW_HISTORY_TABLE], &key[..]].concat());
+            (self.writer).push_record(&key, &[&[1], &codec::encode(&history)[..]].concat())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::postings::encode_key_range;
+    use crate::rows::Table;
+    use crate::tag;
+
+    /// Returns a hub's run with a count at each of `positions`, whose time is its position.
+    fn build_run(positions: &[u64], end: u64) -> Run {
+        let (mut bytes, mut postings) = (Vec::new(), PostingWriter::default());
+        let mut writer = RunWriter::new(&mut bytes, 0..end).unwrap();
+        let stock_key = Table::Stock.encode_key(&[b"a", b"rice", b""]);
+        let count = Posting {
+            type_tag: tag::STOCK_COUNT,
+            ..Posting::default()
+        };
+        for &position in positions {
+            let header = Header {
+                position,
+                timestamp: position as i64,
+                ..Header::default()
+            };
+            let key = Section::Postings.encode_key(&stock_key);
+            (postings.push_posting(&mut writer, &key, header, &codec::encode(&count))).unwrap();
+        }
+        postings.finish_item(&mut writer).unwrap();
+        if let Some(&position) = positions.last() {
+            let last_positions = &positions[positions.len().saturating_sub(MAX_RECENT_COUNTS)..];
+            let count_times =
+                Vec::from_iter(last_positions.iter().map(|&position| position as i64));
+            let history = RowHistory {
+                position,
+                count_times,
+                conflicts: Vec::new(),
+            };
+            let key = Section::Rows.encode_key(&[&[ROW_HISTORY_TABLE], &stock_key[..]].concat());
+            (writer.push_record(&key, &[&[1], &codec::encode(&history)[..]].concat())).unwrap();
+        }
+        writer.write_footer().unwrap();
+        Run::from_bytes(bytes).unwrap()
+    }
+
+    fn read_count_times(run: &Run) -> Vec<i64> {
+        let mut cursor = run.create_cursor();
+        cursor
+            .seek_key(&Section::Rows.encode_key(&[ROW_HISTORY_TABLE]))
+            .unwrap();
+        cursor.key().map_or(Vec::new(), |_| {
+            RowHistory::decode(&cursor.value()[1..])
+                .unwrap()
+                .count_times
+        })
+    }
+
+    #[test]
+    fn a_download_has_the_count_times_that_a_hub_had_at_its_end() {
+        let (mut random, keys) = (
+            rand_chacha::ChaCha8Rng::seed_from_u64(1),
+            encode_key_range(&["a"]),
+        );
+        for _ in 0..200 {
+            let hub_end = 1 << random.random_range(10..30);
+            let positions = BTreeSet::from_iter(
+                (0..random.random_range(1..50)).map(|_| random.random_range(0..hub_end)),
+            );
+            let (positions, end) = (Vec::from_iter(positions), random.random_range(1..=hub_end));
+            let coverage = Coverage::new(1000 * random.random_range(0..end) as i64);
+            let (hub_runs, mut page, mut bytes) =
+                ([build_run(&positions, hub_end)], Vec::new(), Vec::new());
+            let mut extract =
+                Extract::new(&hub_runs, keys.clone(), 0..end, coverage.clone(), &mut page).unwrap();
+            extract.copy_postings(usize::MAX).unwrap();
+            extract.finish_run(None).unwrap();
+            let runs = [build_run(&[], end), Run::from_bytes(page).unwrap()];
+            write_compacted_run(&runs, &runs[0], &keys, coverage, &mut bytes).unwrap();
+            let earlier_positions =
+                &positions[..positions.partition_point(|&position| position < end)];
+            assert_eq!(
+                read_count_times(&Run::from_bytes(bytes).unwrap()),
+                read_count_times(&build_run(earlier_positions, end)),
+                "end is {end}, and the positions are {positions:?}"
+            );
+        }
     }
 }

@@ -98,8 +98,8 @@ impl<'a> SiteIndex<'a> {
             read(index, read_carried_time(index)?)
         });
         match result {
-            Err(ViewError::Pruned(_)) if !has_all_positions => Err(ViewError::Pruned(format!(
-                "the download of the cards of site {:?} is incomplete, and their history",
+            Err(ViewError::Pruned(cause)) if !has_all_positions => Err(ViewError::Pruned(format!(
+                "the download of the cards of site {:?} is incomplete, and {cause}",
                 self.site
             ))),
             result => result,

@@ -18,7 +18,7 @@ impl PostingIndex<'_> {
         item_key: &[u8],
         decision: &Posting<'_>,
         count_times: &[i64],
-    ) -> Result<Option<i64>, ViewError> {
+    ) -> Result<i64, ViewError> {
         let (mut sources, mut timestamp) = (self.create_source_reader(), None);
         let mut min_count_time = count_times.iter().copied().fold(i64::MAX, i64::min);
         self.create_item_reader()
@@ -38,16 +38,17 @@ impl PostingIndex<'_> {
                 }
                 Ok(timestamp.is_none())
             })?;
-        let (None, Some(coverage)) = (timestamp, Coverage::read_from(self.runs.first())?) else {
+        if let Some(timestamp) = timestamp {
             return Ok(timestamp);
-        };
+        }
+        let coverage = Coverage::read_from(self.runs.first())?.unwrap_or_default();
         // A correction's line shows the target's time, and a variance belongs to the first count from that time on.
         let carried_time = coverage.start_ms.div_euclid(1000) - 1;
         let is_equivalent = coverage.has_carried_balances
             && decision.decision.is_some_and(|details| details.is_void())
             && (decision.variance() == 0 || min_count_time >= carried_time);
         match is_equivalent {
-            true => Ok(Some(carried_time)),
+            true => Ok(carried_time),
             false => Err(ViewError::Pruned(format!("the timestamp of entry {id}"))),
         }
     }

@@ -25,6 +25,8 @@ use crate::fleet::{Disk, Fleet, HOUR_MS, HUB_COUNT, Key, MINUTE_MS, Precheck, RU
 const SITES: [&str; 3] = ["depot", "north", "south"];
 const ITEMS: [&str; 2] = ["insulin", "rice"];
 const DEVICES_PER_SITE: usize = 2;
+/// The histories from this seed on have mistyped quantities. Those of the lower, pinned seeds stay as they are.
+pub const FIRST_AMENDMENT_SEED: u64 = 1_000_000_000;
 
 /// A site and an item.
 type RowKey = (&'static str, &'static str);
@@ -166,8 +168,7 @@ impl World {
                 random.random_bool(probability).then_some(feature)
             })
             .collect();
-        // It takes no random number, so it changes only the histories that have it.
-        features.extend((seed % 4 == 3).then_some(Feature::MistypedQuantities));
+        features.extend((seed >= FIRST_AMENDMENT_SEED).then_some(Feature::MistypedQuantities));
         features.extend(fault.iter().flat_map(|fault| fault.list_needed_features()));
         let rules_version = match features.contains(&Feature::EarlierRules) {
             true => choose_value(&mut random, &[1, 2, 3, 4, 4, 4]),

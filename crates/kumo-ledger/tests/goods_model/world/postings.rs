@@ -58,15 +58,7 @@ impl World {
             let directory = tempfile::tempdir().unwrap();
             while extend_index(&order, directory.path(), SHORT_RUNS, &|| false).unwrap() {}
             let actual = self.read_report(directory.path(), SHORT_RUNS, &[]);
-            // A sealed run forgets old counts, which only moves a variance in time.
-            let sum_periods = |report: &Report| {
-                Vec::from_iter(report.values().map(|&[mut sum, second, third]| {
-                    sum.add_totals(&second);
-                    sum.add_totals(&third);
-                    (sum, second.received, second.issued)
-                }))
-            };
-            if sum_periods(&actual) != sum_periods(&expected) {
+            if actual != expected {
                 return Err(format!(
                     "the stored index has {:?}; expected {:?}",
                     actual.values(),
