@@ -90,3 +90,8 @@ fn is_closed_output(error: &anyhow::Error) -> bool {
         .filter(|_| error.chain().len() == 1);
     cause.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
 }
+
+#[test]
+fn every_command_has_a_valid_definition() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
+}

@@ -11,6 +11,7 @@ use crate::output::print_step;
 
 /// The options of `kumo cluster power-loss`.
 #[derive(Debug, clap::Args, Serialize, Deserialize)]
+#[group(skip)]
 pub struct PowerLoss {
     /// The role of the node. Nothing happens if no node of this host has it.
     #[arg(value_enum)]
