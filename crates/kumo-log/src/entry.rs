@@ -279,6 +279,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn payload_of_each_kind_is_written_as_it_was_read() {
+        for kind in 0..=u8::MAX {
+            if let Ok(payload) = Payload::from_parts(kind, &[7; 9]) {
+                let mut bytes = Vec::new();
+                payload.write_content(&mut bytes);
+                assert_eq!((payload.to_parts().0, bytes), (kind, vec![7; 9]));
+            }
+        }
+    }
+
+    #[test]
     fn entry_round_trips_and_its_truncated_header_is_invalid() {
         let heads = [Head {
             log: LogId([7; 16]),

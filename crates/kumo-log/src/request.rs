@@ -103,7 +103,7 @@ impl RequestFields {
     /// The number of `counters` that the form uses.
     #[inline(always)]
     pub fn counter_count(&self) -> usize {
-        1 + usize::from(self.form & 1)
+        [1, 2, 1, 2, 0, 2, 0][usize::from(self.form % Self::FORM_COUNT)]
     }
 
     /// The number of low bytes of `id` that the form uses.
@@ -124,9 +124,8 @@ impl RequestFields {
     /// Reads the canonical bytes of a request of this form.
     #[inline(always)]
     pub(crate) fn read(mut self, input: &mut &[u8]) -> Result<Self, DecodeError> {
-        self.counters[0] = read_varint(input)?;
-        if self.counter_count() > 1 {
-            self.counters[1] = read_varint(input)?;
+        for index in 0..self.counter_count() {
+            self.counters[index] = read_varint(input)?;
         }
         self.id = self.read_id(input)?;
         Ok(self)
