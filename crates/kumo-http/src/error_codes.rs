@@ -137,7 +137,9 @@ impl From<RequestError> for ApiError {
             RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),
             RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),
             RequestError::ImportUnfinished => (StatusCode::CONFLICT, "import_unfinished"),
-            RequestError::TrustIneffective(_) => (StatusCode::CONFLICT, "trust_ineffective"),
+            RequestError::TrustIneffective(_) | RequestError::ComparisonPending(_) => {
+                (StatusCode::CONFLICT, "trust_ineffective")
+            }
             RequestError::RecoveryPending => (StatusCode::SERVICE_UNAVAILABLE, "recovery_pending"),
             RequestError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         };

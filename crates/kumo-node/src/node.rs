@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kumo_chain::Change;
 use kumo_log::{DatabaseId, EntryId, Keypair, PublicKey};
@@ -16,6 +16,10 @@ use tokio::sync::{mpsc, oneshot};
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
 use crate::searches::SearchPermits;
 use crate::{DataDirectory, NodeError, Settings, SetupError};
+
+/// The longest wait of [`Node::trust_disk`] for a peer's comparison of the chains.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
+const COMPARISON_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How to start a [`Node`].
 #[derive(Clone, Debug, Default)]
@@ -313,18 +317,25 @@ impl Node {
     ///
     /// It fails with [`RequestError::HubLostData`] if the node knows that its disk is empty, damaged or old.
     pub async fn trust_disk(&self) -> Result<(), NodeError> {
-        let accepts_data_loss = false;
-        self.send_request(Request::TrustDisk { accepts_data_loss })
-            .await
-            .map(drop)
+        self.request_disk_trust(false).await
     }
 
     /// Like [`trust_disk`](Self::trust_disk), but also after a detected loss. It gives up the confirmed entries that the disk lacks.
     pub async fn accept_data_loss(&self) -> Result<(), NodeError> {
-        let accepts_data_loss = true;
-        self.send_request(Request::TrustDisk { accepts_data_loss })
-            .await
-            .map(drop)
+        self.request_disk_trust(true).await
+    }
+
+    /// A peer that has just connected may have an abandoned chain, which is no obstacle once that is known.
+    async fn request_disk_trust(&self, accepts_data_loss: bool) -> Result<(), NodeError> {
+        let deadline = Instant::now() + COMPARISON_TIMEOUT;
+        loop {
+            match (self.send_request(Request::TrustDisk { accepts_data_loss })).await {
+                Err(NodeError::Request(RequestError::ComparisonPending(_)))
+                    if Instant::now() < deadline => {}
+                result => return result.map(drop),
+            }
+            tokio::time::sleep(COMPARISON_POLL_INTERVAL).await;
+        }
     }
 
     /// Removes the reports of lost data from the status, durably. It restores nothing.

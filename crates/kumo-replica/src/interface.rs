@@ -509,6 +509,11 @@ pub enum RequestError {
     /// Trusting the disk would not remove this cause of a confirmer's fault.
     #[error("trusting the disk does not help: {0}")]
     TrustIneffective(String),
+    /// This peer has more checkpoints, and has yet to say whether they extend this hub's chain.
+    #[error(
+        "{0:?} reports more checkpoints than this hub has, and has not compared the chains; repeat the command, or disconnect that node to give up their confirmed entries"
+    )]
+    ComparisonPending(String),
     /// A recovery checkpoint was not confirmed in time, and may still be.
     #[error(
         "the hubs have not confirmed the recovery yet; check `kumo status`, and repeat the command on each hub where you ran it"

@@ -615,6 +615,10 @@ impl ConfirmationDriver {
             return Ok(());
         };
         let name = (storage.find_name(&peer.key)).unwrap_or_else(|| peer.key.to_string());
+        // Every chain extends an empty one.
+        if own_count > 0 && !peer.is_compatible() {
+            return Err(RequestError::ComparisonPending(name));
+        }
         Err(RequestError::TrustIneffective(format!(
             "{name:?} reports {} checkpoints, and this hub has {own_count}; repeat the command once it has fetched them, or disconnect that node to give up their confirmed entries",
             peer.checkpoint_count()
