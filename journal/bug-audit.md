@@ -19,7 +19,11 @@ executions that no node can distinguish. A model checked that each test below ex
 | [consensus-5](bugs/consensus-5.md) | `an_inviter_that_lacks_a_revocation_enrols_nobody` |
 | [consensus-6](bugs/consensus-6.md) | `a_delayed_change_does_not_demote_a_confirmer` |
 | [k14](bugs/k14.md) | `a_retry_after_a_wipe_counts_once_with_either_kind_of_key` |
-| [raise-5](bugs/raise-5.md) | `a_retry_across_the_raise_to_rules_5_counts_once` |
+| [k14](retries.md#a-write-that-the-view-remembers-in-part), a completed write | `a_write_that_a_retry_has_completed_counts_once_after_a_second_wipe` |
+| [k14](retries.md#reloaded-keys-and-the-mirror), a full disk | `a_retry_counts_once_after_a_wipe_a_nearly_full_disk_and_damage_to_the_wal` |
+| [raise-5](bugs/raise-5.md) | `a_retry_across_the_raise_to_rules_5_counts_once`, `a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_repeat_one` |
+| A damaged admin answers `not_admin` | `an_offline_admin_that_has_lost_its_appointment_answers_catching_up` |
+| [A removed hub's key answers a device](retired-logs.md#a-lookup-that-a-new-confirmer-answers) | `a_response_is_refused_once_a_later_epoch_without_its_signer_is_proven` |
 | [Seed 1922011424](bugs/seed-1922011424.md) | `a_commit_that_fails_after_extending_the_history_reports_the_new_chain` |
 | [Seed 1000922007749](bugs/seed-1000922007749.md) | `a_readmitted_writer_whose_view_lags_answers_catching_up` |
 | [convoys-4](bugs/convoys-4.md) | `a_file_with_two_readings_is_refused` |
@@ -46,7 +50,7 @@ executions that no node can distinguish. A model checked that each test below ex
 | [removed-losing-copy](bugs/removed-losing-copy.md) | `a_copy_that_was_removed_while_offline_marks_its_losing_writes` |
 | [k25-removed-device](bugs/k25-removed-device.md) | `a_removed_device_shows_its_rejected_write_even_if_it_knows_no_present_hub` |
 | [links-4](bugs/links-4.md) | `a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal` |
-| [k26](view-hash.md) | `values_with_an_equal_row_sum_have_different_view_hashes` |
+| [k26](view-hash.md) | `values_with_an_equal_row_sum_have_different_view_hashes`, `orders_with_an_equal_checksum_have_different_order_hashes` |
 | [quorum-echo](bugs/quorum-echo.md) | `the_loss_of_a_quorum_reaches_every_node_on_slow_links_without_an_echo` |
 
 ## No fix is possible
@@ -64,8 +68,13 @@ The deciding node has the same bytes and messages in both executions, and a prom
 | [k13](bugs/k13.md), [fleets-3](legacy-rows.md) | The entries or rows of which no copy is left had one content. | They had another. |
 | [k37-offline-peers](bugs/k37-offline-peers.md) | An offline device's neighbour is a member. | It was removed since the device's last checkpoint. |
 | [convoys-4](ambiguous-csv.md), without a catalogue | A file has the cells that its header names. | Each row omits one cell, and has one unquoted comma. |
+| [Seed 2000031100026](bugs/sweep-retired-logs.md) | Damage took the record of a returned write, which precedes the node's others. | A restore took it, and the write follows them through missing entries. |
+| [A removed hub's key](retired-logs.md#a-lookup-that-a-new-confirmer-answers) | The signer is a hub of the newest epoch that the device can verify. | It was removed since, and its key was stolen. |
 | [A pending promotion](bugs/contradictions.md) | The admin's node is offline, and will complete it. | That node is destroyed, and nobody has removed it. |
 
 ## Open
 
-[limits-2](bugs/limits-2.md) is a stall, and only in history that an earlier release confirmed.
+- [limits-2](bugs/limits-2.md) is a stall, and only in history that an earlier release confirmed. It is neither fixed nor shown to be impossible.
+- After a wipe, [another body under a client's old key](retries.md#another-body-under-a-lost-key) is a new write, and no 422. A fix more than doubles
+  the bytes of such keys, or refuses some new ones.
+- An only hub that is restored from before a generation of logs [can wait forever](bugs/sweep-retired-logs.md), if no node has the history since then.

@@ -71,3 +71,9 @@ time, partly beside a merge benchmark. One run before, and three after. Seconds,
 | 300 ms more and 5% loss | 0.83 | 0.48, 0.51, 0.54 | 1.27 | 0.22 to 0.31 | 0; 1 |
 | 30% loss | 0.89 | 0.44, 0.46, 0.47 | 0.57 | 0.28 to 0.34 | 1; 1 |
 | 10% loss | 0.57 | 0.34, 0.37, 0.40 | 0.36 | 0.36 to 0.45 | 0; 0 |
+
+## A leader that lacks outcomes
+
+A wiped hub votes once it has the history, but reconciles counts only once it also has the old outcomes. At 64 million entries that took about 6 minutes,
+and no other hub reconciles while it leads. Such a hub now stands for election 750 ms later, so it wins only if no complete hub can. Letting a follower reconcile instead would need
+the hubs to agree on which one. The test is `confirmer_that_stands_last_leads_only_if_no_other_can`. It covers the election, and not the detection of missing outcomes.

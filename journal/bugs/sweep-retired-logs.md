@@ -30,8 +30,24 @@ other state to be one that its log once had.
 ## Open
 
 In seed 2000031200125, of an earlier build, a cloned device lost both copies of several writes, and had placeholders where the hubs had staged the originals. The
-run did not converge. The hubs' status asked for a further waiver, which the simulated operator gives only after convergence. Whether that resolves it was not tested.
+run did not converge. The hubs' status asked for a further waiver, which the simulated operator gives only after convergence. Whether that resolves it was not tested:
+the seed passes on each of seven committed builds of that time.
 
-In seed 31290379, a hub that had lost its promotion with its data waited for a lookup, and reached no other hub. Its devices blamed their uplink.
+## Seed 31290379: an only hub that waits for itself
 
-Seed 2000031100026 broke `CausalOrder` at cd184cf7. It passed on the next build, and was not analysed.
+It was first taken for a wrong status text. With that check skipped, the run never converged. A lagging node had just become the only hub, and a
+former hub recommended a snapshot to it. Installing that needed a confirmer's statement about a retired log, and the only confirmer was the node itself.
+
+A supplier already replayed its history if it had no confirmer to supply outcomes, but it counted the lagging receiver as one. It now counts only a confirmer
+that is past the snapshot. The test is `an_only_hub_with_an_entry_of_a_retired_log_replays_the_history_of_a_device`.
+
+If every device has also pruned that history, such a hub still waits. No node can then say whether its unconfirmed entries were confirmed.
+
+## Seed 2000031100026: two staged writes out of order
+
+It broke `CausalOrder` at cd184cf7. A hub lost both copies of its writes three times, its clock stepped back, and it was restored from a backup. A peer
+then returned a write that it had made after that backup. Its own view showed that write before an earlier one, on which it depended only through entries that
+the node lacked. Both were staged, so no other view had them in that order, and no checkpoint can.
+
+The disk had no record of the returned write's log. In one execution it lacks that record because the backup is older than the write, and in the other because damage took it.
+The write is the later one in the first and the earlier one in the second. The entries that show which are missing in both, so the node cannot order them.

@@ -24,9 +24,7 @@ use super::get_count;
 
 use crate::{
     context::{Context, environment::Environment, storage::ChainStorage},
-    snapshots::{
-        SnapshotJobOutput, catalog::Catalog, member_updates::MemberUpdates, outcomes::has_hub_route,
-    },
+    snapshots::{SnapshotJobOutput, catalog::Catalog, member_updates::MemberUpdates},
 };
 
 /// The snapshots that a node may offer. See [`Inventory`].
@@ -137,9 +135,15 @@ impl Uploader {
             (indexes.start >= history.get_first_index())
                 .then(|| history.estimate_byte_count(indexes))
         };
-        // Only a confirmer can supply the outcomes that a snapshot skips, and with them the peer's receipts.
+        // Only a confirmer that is past a snapshot can supply the outcomes and the retired logs that it skips.
+        let count = offers.available.as_ref().map_or(0, get_count);
         let has_outcome_source = context.storage.is_confirmer(&context.env.key())
-            || has_hub_route(&context.storage, &context.peers);
+            || context.peers.local_status().quorum_distance.is_some()
+            || context.peers.iter().any(|(_, peer)| {
+                !peer.is_silent
+                    && context.storage.is_confirmer(&peer.key)
+                    && peer.checkpoint_count() >= count
+            });
         let limits = match has_outcome_source {
             true => self.limits,
             false => ReplayLimits {

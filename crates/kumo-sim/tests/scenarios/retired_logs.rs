@@ -316,3 +316,27 @@ fn a_device_behind_a_relay_looks_up_its_log_at_a_hub_that_is_newer_than_the_snap
 fn a_hub_looks_up_its_log_at_a_hub_that_is_newer_than_the_snapshot() -> TestResult {
     check_lookup_at_new_hub(2, None)
 }
+
+#[test]
+fn an_only_hub_with_an_entry_of_a_retired_log_replays_the_history_of_a_device() -> TestResult {
+    let mut config = create_config(5);
+    (config.hub_count, config.confirmer_count) = (1, 1);
+    config.snapshots.retained_entry_count = u64::MAX;
+    config.snapshots.device_delay = std::time::Duration::ZERO;
+    let cluster = &mut start_with_config(config)?;
+    let lost_head = Head {
+        length: 1,
+        ..open_log(cluster, 1).head()
+    };
+    let staged = sign_operation(&mut open_log(cluster, 2), &[lost_head], b"staged");
+    assert_eq!(cluster.import_batch(HUB, &staged)?, Ok(()));
+    run_seconds(cluster, 2)?;
+    let backup = cluster.back_up_disk(HUB);
+    retire_logs(cluster)?;
+    run_seconds(cluster, 30)?;
+    cluster.restore_disk(HUB, &backup);
+    cluster.start_node(HUB)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, HUB).checkpoint_count == cluster.chain().checkpoint_count()
+    })
+}
