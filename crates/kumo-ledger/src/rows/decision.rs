@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// A [record](super::decode_record) of the postings of an entry that are in effect.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DecisionRow {
-    /// The period of the last decision.
+    /// The period of the last decision. It is `i64::MAX` for an amended open conflict, whose correction needs the row.
     pub period: i64,
     /// The number of decisions. A rejection that is no conflict counts as one.
     pub decision_count: u64,

@@ -9,7 +9,7 @@ use crate::operation::{
     Operation, Posting, TargetLine,
 };
 use crate::reason::NOT_FOUND;
-use crate::rows::{AmendedLine, DecisionRow, RecountCauses, TransitLine};
+use crate::rows::{AmendedLine, DecisionRow, RecountCauses, TransitLine, WriterPeriod};
 
 impl Executor<'_> {
     /// If the target `is_open_conflict`, the amendment changes only what a correction will post.
@@ -78,7 +78,8 @@ impl Executor<'_> {
             };
             let loss = new.compute_loss(&new_line) - old.compute_loss(&old_line);
             if repost.sign != 0 && new_posting.nominal_delta < old_posting.nominal_delta.min(0) {
-                self.withdraw_difference(&difference, &new, &target.operations[operation_index]);
+                let operation = &target.operations[operation_index];
+                self.withdraw_difference(difference, &new, operation, writer_period);
             }
             let delta = self.repost_stock(difference, repost);
             if is_valid && (difference.nominal_delta != 0 || loss != 0) {
@@ -95,7 +96,11 @@ impl Executor<'_> {
                 quantity: new_line.quantity,
                 expected: new_line.expected,
             });
-            (row.period, row.decision_count) = (self.period, row.decision_count + 1);
+            row.period = match is_open_conflict {
+                true => i64::MAX,
+                false => self.period,
+            };
+            row.decision_count += 1;
             self.transaction.put(slot, &codec::encode(&row));
         }
     }
@@ -131,12 +136,14 @@ impl Executor<'_> {
         self.post_losses(new, 1);
     }
 
-    /// Treats the increase of an outflow as a completed movement: it draws on a share, and the precheck checks the rest.
+    /// Treats the increase of an outflow as a completed movement: it draws on a share, and the precheck checks the rest,
+    /// unless a count includes it.
     fn withdraw_difference(
         &mut self,
-        difference: &Posting<'_>,
+        mut difference: Posting<'_>,
         movement: &Movement<'_>,
         operation: &Operation<'_>,
+        writer_period: WriterPeriod,
     ) {
         let movement = Movement {
             reservation: None,
@@ -147,7 +154,10 @@ impl Executor<'_> {
             ..movement.clone()
         };
         self.update_stock(difference.key, &mut |this, row| {
-            this.withdraw_stock(difference, &movement, operation, row)
+            if row.has_missed_count(difference.observed_counts, writer_period) {
+                difference.delta = 0;
+            }
+            this.withdraw_stock(&difference, &movement, operation, row)
         });
     }
 }

@@ -97,3 +97,27 @@ fn precheck_refuses_an_amendment_without_stock_or_without_a_single_line() {
         view.assert_refused("ana", operation, "not_found");
     }
 }
+
+#[test]
+fn amendment_of_a_conflict_lasts_while_the_conflict_is_open() {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write_offline("bo", build_issue(90));
+    view.write("ana", build_issue(50));
+    assert_eq!(view.merge(&issue), "insufficient_stock");
+    view.write("bo", build_amendment(&issue, 9));
+    view.write("ana", build_stock("receive", json!({"quantity": 100})));
+    view.start_periods(2);
+    view.write("bo", build_decision("conflict.correct", &issue));
+    assert_eq!(view.get_state("north"), (141, RecountCauses::empty()));
+    view.start_periods(2);
+    assert!(!view.list_tables().contains('X'));
+}
+
+#[test]
+fn precheck_allows_a_greater_outflow_that_a_later_count_includes() {
+    let mut view = View::new().with_stock(40);
+    let issue = view.write("ana", build_issue(4));
+    view.write("ana", build_count(0));
+    view.write("ana", build_amendment(&issue, 40));
+    assert_eq!(view.get_state("north").0, 0);
+}
