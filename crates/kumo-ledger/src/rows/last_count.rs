@@ -171,6 +171,15 @@ impl LastCount {
         may_be_included
     }
 
+    /// Whether an outflow of `old_delta` may have been exempted, and the count may include one of `new_delta`.
+    pub fn may_end_exemption(&self, [old_delta, new_delta]: [i64; 2]) -> bool {
+        let may_be_included =
+            |delta| (1..=self.outflow_bits).contains(&compute_outflow_bits(delta));
+        self.state.contains(CountState::HAS_EXEMPTED_MOVEMENT)
+            && !may_be_included(old_delta)
+            && may_be_included(new_delta)
+    }
+
     /// Records that the count includes a movement, which may have cancelled another in its variance. Returns whether
     /// that other movement may have been posted.
     #[cold]

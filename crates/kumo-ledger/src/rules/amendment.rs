@@ -81,6 +81,13 @@ impl Executor<'_> {
                 let operation = &target.operations[operation_index];
                 self.withdraw_difference(difference, &new, operation, writer_period);
             }
+            if is_valid && !old.options.follows_counts() {
+                self.update_stock(difference.key, &mut |this, row| {
+                    if (row.last_count).may_end_exemption([old_posting.delta, new_posting.delta]) {
+                        row.add_causes(RecountCauses::DECISION, this.context.id);
+                    }
+                });
+            }
             let delta = self.repost_stock(difference, repost);
             if is_valid && (difference.nominal_delta != 0 || loss != 0) {
                 let deltas = [difference.nominal_delta, delta];

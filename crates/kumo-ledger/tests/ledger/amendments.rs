@@ -121,3 +121,26 @@ fn precheck_allows_a_greater_outflow_that_a_later_count_includes() {
     view.write("ana", build_amendment(&issue, 40));
     assert_eq!(view.get_state("north").0, 0);
 }
+
+#[test]
+fn amendment_flags_its_row_if_the_new_quantity_fits_the_variance_of_a_recent_count() {
+    for (fields, delay_minutes, quantity, is_flagged) in [
+        (json!({}), 1, 5, true),
+        (json!({}), 1, 10, false),
+        (json!({}), 1, 0, false),
+        (json!({}), 14, 5, false),
+        (json!({"before_count": []}), 1, 5, false),
+    ] {
+        let mut view = View::new().with_stock(100);
+        view.write("ana", build_count(95));
+        view.timestamp_ms += delay_minutes * 60_000;
+        let issue = view.write("ana", merge_objects(build_issue(50), fields));
+        view.timestamp_ms += 3_600_000;
+        view.write("ana", build_amendment(&issue, quantity));
+        let (balance, causes) = view.get_state("north");
+        assert_eq!(
+            (balance, !causes.is_empty()),
+            (95 - quantity as i64, is_flagged)
+        );
+    }
+}
