@@ -12,7 +12,7 @@ use super::{Cluster, NodeId};
 use crate::Violation;
 
 pub(super) const COMMAND_ID: RequestId = RequestId(0);
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 /// A slow import pauses after this many of its first records.
 const MAX_PAUSE_COUNT: usize = 3;
 

@@ -16,8 +16,9 @@ const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the operator waits for every status to list what is missing.
 const WAIVER_DELAY: Duration = Duration::from_secs(5);
-/// The reply waits for the view, which may execute hundreds of staged writes again at 20 per second.
-const RANGE_WAIVER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The reply to a waiver of ranges waits for the view to execute the staged writes again. It may take this many times
+/// `max_view_delay` longer than another command.
+const RANGE_WAIVER_VIEW_DELAYS: u32 = 500;
 /// A waiver may reveal further missing logs.
 const MAX_WAIVER_ROUNDS: u32 = 8;
 /// Phrases that attribute a stall to the node's own connection.
@@ -169,7 +170,9 @@ impl Cluster {
                 self.statistics.count_event("waiver of ranges");
                 let request = Request::ChangeMembership(changes, Default::default());
                 let hub = self.list_confirmers()[0];
-                let reply = self.run_command_within(hub, request, RANGE_WAIVER_TIMEOUT)?;
+                let timeout = super::operator::COMMAND_TIMEOUT
+                    + self.config.max_view_delay * RANGE_WAIVER_VIEW_DELAYS;
+                let reply = self.run_command_within(hub, request, timeout)?;
                 reply.map_err(|error| violation!(Liveness, "cannot waive ranges: {error}"))?;
                 self.run_for(WAIVER_DELAY)?;
                 self.converge()?;
