@@ -48,8 +48,20 @@ A larger outflow is included only together with an inflow, and that sets the fla
 the writer's hash. The price is a flag on a single device that moves goods just after a recount, or whose clock is unconfirmed.
 The goods model no longer makes a device record its work in order. Stocktakes of shelves in use now flag 27% of the rows instead of 24%.
 
-`bench merge` leaves 11,273 rows flagged instead of 2,984. Its fleet devices write in turn, and up to an hour of work shares one timestamp, which the
-exemption had hidden. In `compression rows`, where each entry has its own time, the bytes of the flagged rows did not change.
+## Flags in the merge benchmark
+
+Without the exemption, the daily check ended with 11,000 to 19,000 flagged rows instead of 3,000. That has two causes.
+
+- **The workload's counts are random numbers,** so each has a variance, and the busiest rows get a movement within 13 minutes. Those flags are right.
+  A calculation from the key distribution gives 4,000 to 5,600 such rows. We kept the counts, which makes the benchmark harder than the field.
+- **The clocks advanced only every 0.5 s, and a request had 10,000 operations.** One to two hours of work then shared a timestamp, and the same calculation
+  gives 7,000 to 13,000 rows. Each fleet device's clock now advances before each request of 2,000 operations. The truck's entries are unchanged.
+
+One run at a load average near 120 then had 8,409 flagged rows before the merge, and 10,039 after 36,810 were reconciled. Another, at a load near 230, reported
+31,169 with 5,973 reconciled. Its reconciler, which has the lowest priority, had probably not finished: the benchmark judges idleness by CPU use.
+
+A client that uploads a count and the later movements of its row in one request meets the same flags. No node can tell that from a late record, so
+such a client gives `occurred_at` or `before_count: []`.
 
 ## What remains undecidable
 

@@ -39,3 +39,9 @@ After a waiver, a fork or a merged chain, equal counters may stand for different
 causal future of the missing ones, which a snapshot cannot tell without the heads of pruned entries. So every entry whose writer had not seen
 that checkpoint is outdated. One waiver therefore makes every absent device's backlog ask for more recounts. A row per tainted log would be exact,
 but needs heads during execution, and was not built.
+
+## A fresh device after four times the history
+
+One hub took 66,560 and then 266,240 keyed requests without a net effect, 6% of them handoffs with UUIDs. Under rules 4, a new device needed 3.6 times
+the bytes after the second number. With periods of 65,536 entries, it downloads 18.6 and 21.1 kB, and stores 70 and 79 kB. With the default
+length, no period ends in such a short history, so it downloads 20.7 and 48.8 kB. A quiet database therefore keeps its receipts for up to 2^25 entries, however long those take.

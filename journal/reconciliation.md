@@ -73,7 +73,8 @@ the rules [already assume](late-records.md) for connected tablets. A count that 
 | Shelves in use | 4.3%; 27%; 81% | 2.1%; 17.7%; 71% |
 | Stocktake at closing time | 0.1%; 0.9%; 3.4% | 0.1%; 0.7%; 2.8% |
 
-No row is wrong without a flag. What remains is mostly an issue just before the count, which equals a loss and an issue just after it.
+No row is wrong without a flag. On real processes, 66 of 300 shelves in use are flagged instead of 88, in one run each. 296 are right
+instead of 299, at a load average near 300; those four are flagged, so the inference did not decide them. What remains is mostly an issue just before the count, which equals a loss and an issue just after it.
 At 6 movements on other tablets in 10 hours, 2% would need a margin of one minute, for the clerk and both clocks together.
 
 - **Deciding by an inequality,** for each movement that exceeds the count's distance from that greatest balance, was not built. Yesterday's
