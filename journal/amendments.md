@@ -31,7 +31,11 @@ The reconciler and the recall had treated every decision other than a correction
 ## Limits
 
 A decision row expires after two periods, about two weeks at full load. A later decision on that entry uses its original figures, and flags the
-rows, as a second reversal does. Keeping the rows would make the view grow with history.
+rows, as a second reversal does. Keeping the rows would make the view grow with history. The draft therefore compares an outdated entry with
+its card, and refuses a second amendment.
+
+The row of an open conflict expired too at first, and the correction then posted the mistyped quantity without a flag. A model's review found that,
+and so did the goods model, in 28 of 18,000 histories but in none of the first 200. That row now lasts as long as its conflict.
 
 The goods model has mistyped quantities from the seed 1,000,000,000 on. The first version used every fourth seed, which silently changed the
 histories of two pinned regression seeds.

@@ -74,3 +74,17 @@ The first four had one cause, and [amendments](amendments.md) were redesigned fo
 - **Opening stock and disposals** were both `adjusted`, and now have their own columns. Adding an import to `opening` was the alternative, but
   one period's `closing` would then differ from the next one's `opening`. Adding disposals to `lost` would have made that differ from the list of losses.
 - **An unknown site** is refused by the precheck of `member.set_sites`, so the invitation and the plain operation agree.
+
+## The third trial
+
+A model that had written none of the fixes repeated the jobs on b25d9962, with three hubs, six separated devices and Chromium at 820 by 1,100 pixels. No job
+was wrong or impossible. A waybill took three actions, and one for each differing line. Ten cases of concurrent amendments, reversals and counts were right or flagged.
+
+| Find | Result |
+| --- | --- |
+| A search on one page made the next look empty. | Each page starts without one. |
+| The refusal of an expired lot named `stock.adjust`. | It names the Lots page. |
+| A barcode wrapped after 12 digits, and a reversal was listed without its goods. | Fixed |
+| An excess shows as a negative loss. | The manual says so. |
+| A dispatch that is amended before its receipt merges needs a second amendment. | Still so. The list of such receipts now explains it. |
+| Cards and early receipts show a shipment's code, and not its paper number. | Open |

@@ -6,7 +6,7 @@ use kumo_ledger::operation::{Line, MovementKind, Target};
 use kumo_ledger::query::{self, ShipmentItem};
 use kumo_ledger::rows::{DecisionRow, decode_record};
 use kumo_log::EntryId;
-use kumo_view::{Conflict, Rows, ViewReader};
+use kumo_view::{Conflict, OrderedHistory, Rows, ViewReader};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
@@ -52,6 +52,8 @@ pub struct Amendment {
     quantity: i64,
     expected: i64,
     is_open_conflict: bool,
+    /// A site of the line, if the entry is outdated, so that the view may have forgotten its amendments.
+    outdated_site: Option<String>,
     transit: Option<Transit>,
 }
 
@@ -97,6 +99,8 @@ impl Amendment {
             ),
         };
         let line = movement.lines[0];
+        let writer = reader.describe_writer(entry.writer, reader.chain().checkpoint_count());
+        let is_outdated = writer.periods.is_period_outdated(target.writer_period);
         let mut amendment = Self {
             id,
             site: request.site.clone(),
@@ -105,6 +109,9 @@ impl Amendment {
             quantity: line.quantity as i64,
             expected: line.expected as i64,
             is_open_conflict: reader.get(&Conflict::encode_key(id))?.is_some(),
+            outdated_site: (movement.source.or(movement.destination))
+                .filter(|_| is_outdated)
+                .map(convert_name),
             transit: None,
         };
         if let (MovementKind::Dispatch(shipment), false) =
@@ -135,6 +142,27 @@ impl Amendment {
             let is_received = transit.quantity != self.quantity;
             is_received && (transit.quantity <= 0 || transit.quantity.saturating_add(change) < 0)
         })
+    }
+
+    /// Returns the site and item of the card for [`Self::check_own_card`], if the entry is outdated.
+    pub fn find_own_card(&self) -> Option<[String; 2]> {
+        Some([self.outdated_site.clone()?, self.item.clone()])
+    }
+
+    /// Fails if `card` has an amendment of the line that the view has forgotten.
+    pub fn check_own_card(&self, card: &[CardLine]) -> Result<()> {
+        let id = self.id.to_string();
+        let lines = card.iter().filter(|line| {
+            let is_original = line.origin.id == id && line.operation_type != "stock.shortfall";
+            line.lot == self.lot && (is_original || line.amends.as_ref() == Some(&id))
+        });
+        let quantity = (lines.map(|line| line.change).reduce(i64::saturating_add))
+            .map_or(self.quantity, i64::saturating_abs);
+        ensure!(
+            quantity == self.quantity,
+            "entry {id} was amended to {quantity} too long ago to be amended again; adjust the stock instead"
+        );
+        Ok(())
     }
 
     /// Returns the site and item of the card that has the receipt, if the amendment to `quantity` includes one.

@@ -229,6 +229,10 @@ pub async fn draft_amendment(
     let amendment = Cost::Heavy
         .run(move || Amendment::load(&rows, &request).map_err(convert_document_error))
         .await?;
+    if let Some(names) = amendment.find_own_card() {
+        let card = read_card(&state.node, &reader, names).await?;
+        (amendment.check_own_card(&card)).map_err(convert_document_error)?;
+    }
     let card = match amendment.find_receipt_card(quantity) {
         Some(names) => read_card(&state.node, &reader, names).await?,
         None => Vec::new(),

@@ -352,6 +352,32 @@ fn an_amendment_at_a_limited_site_changes_only_its_line() {
 }
 
 #[test]
+fn an_entry_whose_amendment_the_view_has_forgotten_is_not_amended_again() {
+    let hub = start_depot();
+    let request = hub.build_request(reqwest::Method::PUT, "/v1/periods");
+    crate::support::send_request(request.json(&json!({"period_entries": 50}))).expect_ok();
+    let receipts =
+        hub.write_confirmed(&["rice", "salt"].map(|item| build_issue("depot", item, 400)));
+    amend_entry(&hub, &receipts[0], &["40"]);
+    for _ in 0..4 {
+        hub.write_confirmed(&vec![build_receive("port", "soap", 1); 50]);
+    }
+    let arguments = [
+        "amend",
+        receipts[0]["id"].as_str().unwrap(),
+        "--quantity",
+        "45",
+    ];
+    hub.assert_command_fails(&arguments, b"", "amended to 40 too long ago");
+    amend_entry(&hub, &receipts[1], &["45"]);
+    let quantities = hub.get_quantities("?site=depot");
+    assert_eq!(
+        [&quantities["depot/rice/"], &quantities["depot/salt/"]],
+        [460, 455]
+    );
+}
+
+#[test]
 fn a_reconcile_uses_the_amended_quantity_of_a_movement_after_the_count() {
     let hub = start_depot();
     let [mut camp] = start_offline_devices(&hub);

@@ -243,10 +243,10 @@ getElement("login").onsubmit = (event) => {
 };
 getElement("filter").onsubmit = (event) => event.preventDefault();
 getElement("filter").oninput = () => selectRows([]);
-window.addEventListener("hashchange", ({ oldURL, newURL }) => {
+window.addEventListener("hashchange", () => {
   consumeLinkToken();
-  // These pages list no stock, so a search does not carry over between them and the others.
-  if ([oldURL, newURL].some((url) => /#(tasks|catalogue|history|fleet)$/.test(url))) getFilterInput("item").value = "";
+  // A search from another page would make this one look empty.
+  getFilterInput("item").value = "";
   cursors = [];
   refreshAll();
 });

@@ -5,7 +5,7 @@ import { getJson, postDraft } from "./api.js";
 import { createActions } from "./dom.js";
 import { NOTE_FIELD, QUANTITY_FIELD } from "./fields.js";
 import { describeItem, describeOperation, describeTime } from "./text.js";
-import { createOperationButton, createWriteButton } from "./writes.js";
+import { createWriteButton } from "./writes.js";
 
 const MOVEMENT_PATTERN = /^(stock\.(receive|issue|move|adjust)|handoff\..*|shipment\.(dispatch|receive))$/;
 const REASON_FIELD = { ...NOTE_FIELD, label: "Reason" };
@@ -35,15 +35,13 @@ export function createMistakeActions({ id, type, lot, change, time }, { site, it
     }),
     onSaved,
   });
-  const reverseButton = createOperationButton(
-    "Reverse",
-    { type: "entry.reverse", id },
-    {
-      title: `Reverse the entry for ${subject}`,
-      fields: [REASON_FIELD],
-      findWarning: () => checkOtherLines(id),
-      onSaved,
-    },
-  );
+  const description = `Reverse the entry for ${subject}`;
+  const reverseButton = createWriteButton("Reverse", {
+    title: description,
+    fields: [REASON_FIELD],
+    buildRequest: (values) => ({ path: "/v1/operations", body: { type: "entry.reverse", id, ...values }, description }),
+    findWarning: () => checkOtherLines(id),
+    onSaved,
+  });
   return createActions(amendButton, reverseButton);
 }

@@ -198,7 +198,12 @@ export async function renderShipments(query, status) {
   ];
   if (receiptRows.length > 0) {
     elements.push(
-      createElement("h2", {}, "Received before the sender's entry has arrived"),
+      createElement("h2", {}, "Received, but not recorded as sent"),
+      createElement(
+        "p",
+        {},
+        "The sender's entry may not have arrived yet. If the sender has amended it, amend that line on the sender's stock card once more, to the same quantity.",
+      ),
       createTable(["Waybill", "Route", "Expected"], receiptRows, ""),
     );
   }

@@ -30,6 +30,8 @@ const REASONS = {
 /** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */
 export function describeReason(reason, operation = {}, fallback = reason) {
   const { type } = operation;
+  if (reason === "lot_expired")
+    return fallback.replace("nothing was saved: ", "").replace(/`stock\.adjust`.*/, "dispose of it on the Lots page");
   // Only the node's message names the line.
   if (
     (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&

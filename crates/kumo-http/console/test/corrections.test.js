@@ -119,6 +119,35 @@ test("a reservation whose goods have left is not shown as guaranteed", async () 
   assert.equal(await findRow("guaranteed").count(), 0);
 });
 
+test("a second delivery of equal goods is recorded once the clerk confirms it", {
+  skip: RULES_VERSION < 5,
+}, async () => {
+  await openConsole([buildReceive("camp", "rice", 1), buildReceive("depot", "nets", 50)]);
+  await openTab("Handoffs");
+  const values = { handoff: "WB-8", from: "depot", to: "camp", item: "nets", quantity: "20" };
+  await submitDialog(page, "Accept an unlisted waybill", values);
+  await findRow("WB-8", "20").waitFor();
+  await submitDialog(page, "Accept an unlisted waybill", values);
+  await findButton(page, "These are further goods: record them").tap();
+  await findRow("WB-8", "40").waitFor();
+  assert.deepEqual(device.listStock(), ["camp/nets: 40", "camp/rice: 1", "depot/nets: 50"]);
+});
+
+test("an expired lot is explained, and is listed whatever was searched before", {
+  skip: RULES_VERSION < 5,
+}, async () => {
+  await openConsole([
+    { ...buildReceive("camp", "saline", 5), lot: "OLD" },
+    { type: "lot.set", item: "saline", lot: "OLD", expires_on: "2001-01-01" },
+  ]);
+  await submitDialog(findRow("camp", "saline"), "Issue", { quantity: "1" });
+  await page.getByText(/^Not saved: `saline`.*dispose of it on the Lots page/).waitFor();
+  await findButton(page, "Cancel").tap();
+  await typeValues("#filter", { item: "rice" });
+  await openTab("Lots");
+  await findRow("saline", "expired").waitFor();
+});
+
 test("goods that arrive before their waybill are usable, and count once", async () => {
   await openConsole([buildReceive("depot", "nets", 200), buildReceive("camp", "rice", 1)]);
   await device.stop();
