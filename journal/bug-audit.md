@@ -22,6 +22,7 @@ executions that no node can distinguish. A model checked that each test below ex
 | [k14](retries.md#a-write-that-the-view-remembers-in-part), a completed write | `a_write_that_a_retry_has_completed_counts_once_after_a_second_wipe` |
 | [k14](retries.md#reloaded-keys-and-the-mirror), a full disk | `a_retry_counts_once_after_a_wipe_a_nearly_full_disk_and_damage_to_the_wal` |
 | [raise-5](bugs/raise-5.md) | `a_retry_across_the_raise_to_rules_5_counts_once`, `a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_repeat_one` |
+| [A write is acknowledged before its fsync](bugs/overlapping-syncs.md) | `a_record_that_is_synced_during_a_job_survives_a_power_loss`, and the simulator's fixed seeds |
 | A damaged admin answers `not_admin` | `an_offline_admin_that_has_lost_its_appointment_answers_catching_up` |
 | [A removed hub's key answers a device](retired-logs.md#a-lookup-that-a-new-confirmer-answers) | `a_response_is_refused_once_a_later_epoch_without_its_signer_is_proven` |
 | [Seed 1922011424](bugs/seed-1922011424.md) | `a_commit_that_fails_after_extending_the_history_reports_the_new_chain` |

@@ -85,6 +85,7 @@ pub struct Storage {
     sequence: u64,
     /// The last sequence number that a sync job covers.
     syncing_sequence: u64,
+    is_syncing: bool,
     durable: SyncPoint,
     stop_cause: Option<String>,
     is_stopped_by_damage: bool,
@@ -160,6 +161,7 @@ impl Storage {
             has_unsaved_losses: false,
             sequence: 0,
             syncing_sequence: 0,
+            is_syncing: false,
             durable,
             stop_cause: None,
             is_stopped_by_damage: false,
@@ -173,6 +175,7 @@ impl Storage {
         // Recovered writes may be shown from now on, so the synced end must cover them. After a loss, the caller syncs.
         if !storage.report.has_lost_state() && storage.tail.is_some() {
             storage.begin_sync().run().result?;
+            storage.is_syncing = false;
         }
         if had_genesis_record || durable.checkpoint_count == 0 {
             storage.restore_genesis_record()?;
@@ -507,7 +510,7 @@ impl Storage {
         point.wal_position = point.wal_position.max(self.wal.get_durable_position());
         // Until a loss is in the WAL, the old value is its only evidence. After a failed fsync, another proves nothing.
         let keeps_synced_end = self.has_unsaved_losses || self.stop_cause.is_some();
-        self.syncing_sequence = self.sequence;
+        (self.syncing_sequence, self.is_syncing) = (self.sequence, true);
         SyncJob {
             file_system: Arc::clone(&self.file_system),
             targets,
@@ -520,6 +523,7 @@ impl Storage {
     /// Records a finished job and returns the new [`durable_sequence`](Self::durable_sequence).
     /// A failed job stops the storage.
     pub fn finish_sync(&mut self, sync: SyncResult) -> Result<u64, StoreError> {
+        self.is_syncing = false;
         self.run_write(|_| sync.result.map_err(StoreError::into_stopped))?;
         self.durable = sync.point;
         if let Some(outcome) = sync.mirror {
@@ -545,16 +549,38 @@ impl Storage {
         RemovedFiles(std::mem::take(&mut self.wal.removed_files))
     }
 
-    /// Makes every change durable on this thread. No other job may be outstanding.
+    /// Makes every change survive a power loss, on this thread. Unlike [`sync_now`](Self::sync_now), it may overlap a
+    /// job, since it advances neither the durable sequence nor the mirror.
+    pub fn sync_files(&mut self) -> Result<(), StoreError> {
+        self.run_write(|storage| {
+            (storage.history.sync_files())
+                .and_then(|()| storage.wal.sync_files())
+                .map_err(StoreError::into_stopped)
+        })
+    }
+
+    /// Makes every change durable on this thread.
+    ///
+    /// # Panics
+    ///
+    /// If a job is outstanding, whose changes would count as durable without their fsync.
     pub fn sync_now(&mut self) -> Result<(), StoreError> {
+        assert!(
+            !self.is_syncing || self.stop_cause.is_some(),
+            "the sync of sequence {} is outstanding",
+            self.syncing_sequence
+        );
         let result = self.begin_sync().run();
         self.finish_sync(result).map(drop)
     }
 
-    /// Makes every change durable, and closes the files.
+    /// Makes every change durable, and closes the files. An outstanding job must have ended or been dropped.
     pub fn close(mut self) -> Result<(), StoreError> {
         if let Err(error) = self.restore_active_history_file() {
             tracing::warn!("cannot check the newest history file: {error}");
+        }
+        if std::mem::take(&mut self.is_syncing) {
+            self.sync_files()?;
         }
         self.sync_now()
     }

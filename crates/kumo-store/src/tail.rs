@@ -358,7 +358,13 @@ impl Tail {
     }
 
     fn read_detached_runs(&self, stored: &StoredBatch) -> Result<Vec<Run>, StoreError> {
-        let (_, mut runs) = Batch::decode(stored.read_content()?.1)?.into_parts();
+        // Only the next recovery can replace a damaged batch, or give it up.
+        let (_, bytes) = stored.read_content().inspect_err(|error| {
+            if matches!(error, StoreError::Damaged { .. }) {
+                self.load_failure.get_or_init(|| error.to_string());
+            }
+        })?;
+        let (_, mut runs) = Batch::decode(bytes)?.into_parts();
         runs.retain(|run| self.is_detached(&run.slice.log, run.slice.start..run.slice.end()));
         Ok(runs)
     }

@@ -327,7 +327,7 @@ impl ConfirmationDriver {
                         context
                             .storage
                             .put_record(&RecordKind::AdminApproval.build_key(&[]), value)?;
-                        context.storage.sync_now()?;
+                        context.storage.sync_files()?;
                     }
                     (self.pending_requests).insert_approval(context.env.now(), hub, member, 0);
                 }

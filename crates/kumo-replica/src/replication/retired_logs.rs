@@ -393,7 +393,7 @@ fn store_snapshot_logs(
         codec::encode(&(position, states)),
     )?;
     // After a power loss, the installed view must not wait for a confirmer again.
-    storage.sync_now()?;
+    storage.sync_files()?;
     Ok(true)
 }
 

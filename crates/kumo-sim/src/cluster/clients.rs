@@ -337,8 +337,11 @@ impl Cluster {
                 let key = self.nodes[node].key;
                 let has_other_disk =
                     (self.nodes.iter()).any(|other| other.key == key && other.is_copy);
-                (has_other_disk || !storage.list_losses().is_empty())
-                    && storage.history().find_missing_range(0).is_some()
+                // A clone's entries can arrive right after any reload.
+                let has_clone = self.nodes.iter().filter(|other| other.key == key).count() > 1;
+                has_clone
+                    || ((has_other_disk || !storage.list_losses().is_empty())
+                        && storage.history().find_missing_range(0).is_some())
             })
     }
 

@@ -293,6 +293,12 @@ impl History {
         }
     }
 
+    /// Syncs the active file on this thread, also if a job has taken its changes.
+    pub fn sync_files(&self) -> Result<(), StoreError> {
+        (self.get_active().iter()).try_for_each(|(_, active)| active.file.sync())?;
+        SyncTarget::Directory(DIRECTORY).sync(&*self.reader.file_system)
+    }
+
     pub fn finish_sync(&mut self, point: &SyncPoint) {
         self.durable_state_index = point.state_index;
         self.reader.catalog.lock().durable_checkpoint_count = point.checkpoint_count;

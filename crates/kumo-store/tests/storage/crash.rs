@@ -208,3 +208,20 @@ fn a_long_tail_is_spilled_and_stays_within_the_memory_limit_after_a_restart() {
         assert_eq!(storage.graph().unwrap().get_held_length(&FIXTURE.log), 120);
     }
 }
+
+#[test]
+fn a_record_that_is_synced_during_a_job_survives_a_power_loss() {
+    for seed in 0..32 {
+        let (disk, mut storage) = create_storage();
+        storage.append_batch(encode_batch(0), Vec::new()).unwrap();
+        storage.commit_checkpoints(get_records(0..2)).unwrap();
+        let (durable_sequence, _job) = (storage.durable_sequence(), storage.begin_sync());
+        storage.put_record(b"k", vec![1]).unwrap();
+        storage.sync_files().unwrap();
+        assert_eq!(storage.durable_sequence(), durable_sequence);
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        let storage = open_storage(&disk);
+        assert!(!storage.recovery_report().has_lost_state());
+        assert!(storage.get_record(b"k").is_some());
+    }
+}

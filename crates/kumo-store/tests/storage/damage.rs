@@ -377,3 +377,20 @@ fn an_acknowledged_gap_of_several_wal_segments_is_not_reported_again() {
         assert_eq!(storage.iter_records(b"k").count(), record_count);
     }
 }
+
+#[test]
+fn damage_to_a_detached_run_stops_the_storage_for_recovery() {
+    let (disk, mut storage) = create_storage();
+    save_entries(&mut storage, 0..1);
+    let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
+    save_entries(&mut storage, 1..3);
+    assert!(disk.flip_bit(&path, (length + 60) * 8));
+    let mut storage = open_storage(&disk);
+    let writer = FIXTURE.runs[0].header.writer;
+    assert!(!storage.load_detached_runs(writer).unwrap().is_empty());
+    for (path, length) in list_paths(&disk, "wal/") {
+        (0..length).for_each(|offset| assert!(disk.flip_bit(&path, offset * 8)));
+    }
+    assert!(storage.load_detached_runs(writer).is_err());
+    assert!(storage.maintain().is_err() && storage.is_stopped_by_damage());
+}

@@ -300,7 +300,7 @@ impl Migration {
         let rows_key = RecordKind::LegacyRows.build_key(&[]);
         storage.put_record(&rows_key, codec::encode(&self.record))?;
         self.imports.store_records(storage)?;
-        storage.sync_now()?;
+        storage.sync_files()?;
         Ok(())
     }
 

@@ -1,0 +1,27 @@
+# The simulator's sweep before release 0.3.0
+
+A model analysed every failure. A seed reproduces only on the build that it failed on.
+
+## Bugs
+
+| Seed | Cause | Test |
+| --- | --- | --- |
+| 410042019, periods | [Two syncs overlapped.](overlapping-syncs.md) | See there. |
+| 2000410041035 | A running node found damage in a detached run, and only logged it. It never recovered, so a waiver had no effect. It now stops for recovery, as after any other damaged batch. | `damage_to_a_detached_run_stops_the_storage_for_recovery` |
+
+Seed 1000410045002, with periods, has the undecidable order of [seed 2000031100026](sweep-retired-logs.md#seed-2000031100026-two-staged-writes-out-of-order).
+The checker still reports that case.
+
+## Errors of the simulator
+
+| Seed | Change |
+| --- | --- |
+| 410011232, custom application | The operator waived nothing for a removed writer, although every hub asked for it. It now does. |
+| 410015097, periods | After a simulated crash every read fails, and the dead process panicked at one. That now ends only the process. |
+| 2000410023162 | The reply to a waiver took 10.5 s, since the view executed 336 staged writes at about 20 per second. The operator now waits 60 s instead of 10. |
+| 2000410041171 | In an upgraded database, a node refused a write as `retry_undecidable` when its clone's entries had just arrived. The checker allows that on a node with a clone. |
+
+The checker had excused `retry_undecidable` on any failing disk. It now does so only for a write's first attempt.
+
+`a_cloned_process_relays_the_winning_branch_beyond_its_own_length` timed out on about one seed in ten. The hub confirmed the relay's fork proof before it got the relayed entry,
+which rightly closed the log. A device now receives that entry instead of the hub, and the test runs 30 seeds. It still fails without its fix.
