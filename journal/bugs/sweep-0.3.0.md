@@ -21,7 +21,7 @@ The checker still reports that case.
 | 2000410023162 | The reply to a waiver took 10.5 s, since the view executed 336 staged writes at about 20 per second. The operator now waits 60 s instead of 10. |
 | 2000410041171 | In an upgraded database, a node refused a write as `retry_undecidable` when its clone's entries had just arrived. The checker allows that on a node with a clone. |
 
-The checker had excused `retry_undecidable` on any failing disk. It now does so only for a write's first attempt.
+The checker had excused `retry_undecidable` on any failing disk. It now does so only for a write's first attempt, on a member whose disk was lost, damaged or cloned.
 
 `a_cloned_process_relays_the_winning_branch_beyond_its_own_length` timed out on about one seed in ten. The hub confirmed the relay's fork proof before it got the relayed entry,
 which rightly closed the log. A device now receives that entry instead of the hub, and the test runs 30 seeds. It still fails without its fix.

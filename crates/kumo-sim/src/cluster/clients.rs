@@ -256,12 +256,15 @@ impl Cluster {
                     .stop_cause()
                     .is_some();
                 let state = &self.nodes[node];
+                let may_lack_keys = (self.nodes.iter())
+                    .any(|other| other.key == state.key && (other.is_copy || other.is_damaged));
                 let is_excused = match error {
                     // The node has a record of each write that it has saved.
                     RequestError::RetryUndecidable { .. } => {
                         *previous == WriteState::Unknown
                             || (*previous == WriteState::Pending
-                                && (state.is_disk_failing || self.may_lack_untagged_entries(node)))
+                                && ((state.is_disk_failing && may_lack_keys)
+                                    || self.may_lack_untagged_entries(node)))
                     }
                     RequestError::Storage(_) => {
                         is_stopped

@@ -319,9 +319,24 @@ fn a_hub_looks_up_its_log_at_a_hub_that_is_newer_than_the_snapshot() -> TestResu
 
 #[test]
 fn an_only_hub_with_an_entry_of_a_retired_log_replays_the_history_of_a_device() -> TestResult {
+    assert!(restore_only_hub(u64::MAX)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the only hub stays behind")]
+fn known_issue_an_only_hub_with_an_entry_of_a_retired_log_stays_behind_pruned_devices() {
+    assert!(
+        restore_only_hub(INTERVAL).unwrap(),
+        "the only hub stays behind"
+    );
+}
+
+/// Returns whether the hub regains the chain from devices that keep `retained_entry_count` entries.
+fn restore_only_hub(retained_entry_count: u64) -> Result<bool, Violation> {
     let mut config = create_config(5);
     (config.hub_count, config.confirmer_count) = (1, 1);
-    config.snapshots.retained_entry_count = u64::MAX;
+    config.snapshots.retained_entry_count = retained_entry_count;
     config.snapshots.device_delay = std::time::Duration::ZERO;
     let cluster = &mut start_with_config(config)?;
     let lost_head = Head {
@@ -336,7 +351,6 @@ fn an_only_hub_with_an_entry_of_a_retired_log_replays_the_history_of_a_device() 
     run_seconds(cluster, 30)?;
     cluster.restore_disk(HUB, &backup);
     cluster.start_node(HUB)?;
-    cluster.run_until(TIMEOUT, |cluster| {
-        get_status(cluster, HUB).checkpoint_count == cluster.chain().checkpoint_count()
-    })
+    cluster.run_for(TIMEOUT)?;
+    Ok(get_status(cluster, HUB).checkpoint_count == cluster.chain().checkpoint_count())
 }

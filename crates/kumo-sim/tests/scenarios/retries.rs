@@ -360,3 +360,26 @@ fn a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_rep
     (cluster.run_command(DEVICE, build_put(Some(build_client_key(0))))?).unwrap();
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the wiped device accepts another body")]
+fn known_issue_a_wiped_device_accepts_another_body_under_an_old_key() {
+    let cluster = &mut start_cluster(3, 1).unwrap();
+    receive_units(cluster, build_client_key(0), 1).unwrap();
+    let send_other_body = |cluster: &mut Cluster| {
+        let key = Idempotency {
+            body: Hash::default(),
+            ..build_client_key(0)
+        };
+        (cluster.run_command(DEVICE, build_write(key, 2)).unwrap()).err()
+    };
+    let expected = Some(RequestError::IdempotencyMismatch);
+    assert_eq!(send_other_body(cluster), expected);
+    wipe_device(cluster).unwrap();
+    run_seconds(cluster, 30).unwrap();
+    assert_eq!(
+        send_other_body(cluster),
+        expected,
+        "the wiped device accepts another body"
+    );
+}
