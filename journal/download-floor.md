@@ -97,3 +97,5 @@ On `starlink`, a verified merge took 8.8 s instead of 19.0, at a load average of
 arrived after 1.8 s instead of 11.6. The first device stored the snapshot 3 s later; we did not find out whether it waited for its decoder or its disk.
 
 The rest of the download is in [a later entry](early-checkpoints.md).
+
+[The last bytes](download-limit.md) has the later gains, and the remaining limit.
