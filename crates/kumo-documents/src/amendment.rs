@@ -76,8 +76,12 @@ impl Amendment {
         let entry = (reader.read_operation(id)?)
             .with_context(|| format!("entry {id} is no operation in this node's view"))?;
         let mut target = Target::from_entry(&entry.bytes);
-        if let Some(value) = reader.get(&DecisionRow::encode_key(id))? {
-            target.apply_amendments(&decode_record::<DecisionRow>(&value)?.amended_lines);
+        let writer = reader.describe_writer(entry.writer, reader.chain().checkpoint_count());
+        if let Some(value) = reader.get(&DecisionRow::encode_key(id))?
+            && let row = decode_record::<DecisionRow>(&value)?
+            && !row.is_expired(writer.periods.current())
+        {
+            target.apply_amendments(&row.amended_lines);
         }
         let matches_name = |requested: &Option<String>, name: &[u8]| {
             requested.as_ref().is_none_or(|requested| {
@@ -99,7 +103,6 @@ impl Amendment {
             ),
         };
         let line = movement.lines[0];
-        let writer = reader.describe_writer(entry.writer, reader.chain().checkpoint_count());
         let is_outdated = writer.periods.is_period_outdated(target.writer_period);
         let mut amendment = Self {
             id,

@@ -252,7 +252,7 @@ impl Application for Ledger {
                 ReceiptRow::decode(value).is_ok_and(|row| row.period < period - 1)
             }
             table if table == Table::Decision as u8 => {
-                decode_record(value).is_ok_and(|row: DecisionRow| row.period < period - 1)
+                decode_record(value).is_ok_and(|row: DecisionRow| row.is_expired(period))
             }
             table if table == Table::OutdatedWriter as u8 => {
                 decode_record(value).is_ok_and(|row_period: i64| row_period < period - 1)

@@ -30,6 +30,11 @@ pub struct AmendedLine {
 }
 
 impl DecisionRow {
+    /// Whether the rules ignore the row in `period`. The view may collect it later.
+    pub fn is_expired(&self, period: i64) -> bool {
+        self.period < period - 1
+    }
+
     /// Whether an outdated entry may have had a decision that its `row` lacks, and that has not flagged all its rows.
     pub(crate) fn may_lack_decisions(row: Option<&Self>) -> bool {
         row.is_none_or(|row| !row.amended_lines.is_empty())

@@ -215,7 +215,7 @@ impl Executor<'_> {
     /// An expired row reads as missing, so that no posting depends on when the view collects it.
     pub(crate) fn read_decision_row(&mut self, slot: kumo_view::Slot) -> Option<DecisionRow> {
         self.read_record::<DecisionRow>(slot)
-            .filter(|row| row.period >= self.period - 1)
+            .filter(|row| !row.is_expired(self.period))
     }
 
     /// Decides an entry that is no open conflict, and whose goods the decision does not embed.
