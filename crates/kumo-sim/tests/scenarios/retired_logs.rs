@@ -92,6 +92,26 @@ fn the_logs_of_a_device_and_of_a_snapshot_do_not_grow_with_restarts() -> TestRes
 }
 
 #[test]
+#[should_panic(expected = "the device keeps a log for each of its starts")]
+fn known_issue_the_logs_of_a_device_grow_with_its_own_restarts() {
+    const RESTART_COUNT: usize = 20;
+    let cluster = &mut start_with_short_generations().unwrap();
+    for _ in 0..RESTART_COUNT {
+        restart_node(cluster, LATE, false).unwrap();
+        confirm_write(cluster, LATE).unwrap();
+    }
+    retire_logs(cluster).unwrap();
+    write_history(cluster, 80).unwrap();
+    finish_scenario(cluster).unwrap();
+    let count_logs = |node| get_chain(cluster, node).logs().iter().count();
+    assert!(count_logs(RELAY) < RESTART_COUNT, "no log was forgotten");
+    assert!(
+        count_logs(LATE) < RESTART_COUNT,
+        "the device keeps a log for each of its starts"
+    );
+}
+
+#[test]
 fn the_confirmed_and_the_late_entries_of_a_restored_device_each_appear_once() -> TestResult {
     let cluster = &mut start_with_short_generations()?;
     // The hubs confirm the first write, and the device does not learn that.
