@@ -19,6 +19,7 @@ mod fleet;
 mod forks;
 mod formats;
 mod formats_2;
+mod formats_3;
 mod interruptions;
 mod invitations;
 mod ledger_operations;

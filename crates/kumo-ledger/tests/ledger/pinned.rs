@@ -1,4 +1,4 @@
-//! Pins the bytes of entries and rows. Once these rules are released, a difference needs a new version.
+//! Pins the bytes of entries and rows. Release 0.3.0 has these rules, so a difference needs a new version.
 
 use serde_json::json;
 

@@ -6,6 +6,7 @@ mod forks;
 mod group_commit;
 mod local_writer;
 mod membership;
+mod released_messages;
 mod replication;
 mod retired_logs;
 mod rpc;
