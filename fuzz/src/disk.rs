@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use kumo_log::codec;
 use kumo_store::view_store::{
     DiskViewStore, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError,
 };
@@ -15,6 +16,10 @@ use crate::{replace_varints, split_steps, take_byte};
 
 const FRAME_HEADER_BYTES: usize = 20;
 const MAX_EDIT_COUNT: usize = 8;
+/// The kind of a frame with a block of compacted history.
+const BLOCK_FRAME: u8 = 8;
+/// A selector from this value on selects [`AGED_DISKS`].
+pub(crate) const FIRST_AGED_SELECTOR: u8 = 128;
 
 type Files = Vec<(String, Vec<u8>)>;
 
@@ -22,6 +27,17 @@ static SAMPLE_DISKS: LazyLock<[Files; NODE_COUNT]> =
     LazyLock::new(|| create_sample_disks(DEFAULT_CONFIRMER_COUNT));
 static CONFIRMER_DISKS: LazyLock<[Files; NODE_COUNT]> =
     LazyLock::new(|| create_sample_disks(NODE_COUNT));
+pub(crate) static AGED_DISKS: LazyLock<[Files; NODE_COUNT]> =
+    LazyLock::new(|| Network::start_aged().disks.each_ref().map(read_disk));
+
+/// Returns the disks of two confirmers and a device, and the index of one of them.
+fn select_disks(selector: u8) -> (&'static [Files; NODE_COUNT], usize) {
+    let disks = match selector {
+        ..FIRST_AGED_SELECTOR => &SAMPLE_DISKS,
+        _ => &AGED_DISKS,
+    };
+    (disks, usize::from(selector) % NODE_COUNT)
+}
 
 fn create_sample_disks(confirmer_count: usize) -> [Files; NODE_COUNT] {
     let network = run_sample_network(confirmer_count);
@@ -66,7 +82,12 @@ fn edit_frame(mut file: &[u8], frame_index: usize, edits: &[u8]) -> Vec<u8> {
         );
     }
     if let Some(index) = frame_index.checked_rem(frames.len()) {
-        replace_varints(&mut frames[index].1, edits);
+        match &mut frames[index] {
+            (header, payload) if header[3] == BLOCK_FRAME && edits.len() % 3 == 1 => {
+                edit_outline(payload, edits);
+            }
+            (_, payload) => replace_varints(payload, edits),
+        }
     }
     let mut output = Vec::new();
     for (header, payload) in frames {
@@ -78,6 +99,17 @@ fn edit_frame(mut file: &[u8], frame_index: usize, edits: &[u8]) -> Vec<u8> {
         output.extend(payload);
     }
     output
+}
+
+/// Applies `edits` to the compressed outline of a block of compacted history, unless an earlier edit has broken it.
+fn edit_outline(block: &mut Vec<u8>, edits: &[u8]) -> Option<()> {
+    let mut pack = &block[..];
+    let length = codec::read_varint(&mut pack).ok()?;
+    let mut outline = zstd::decode_all(codec::read_bytes(&mut pack, length).ok()?).ok()?;
+    replace_varints(&mut outline, edits);
+    let outline = zstd::bulk::compress(&outline, 1).unwrap();
+    *block = [&codec::encode(&outline), pack].concat();
+    Some(())
 }
 
 fn read_disk(disk: &MemoryFileSystem) -> Files {
@@ -92,7 +124,7 @@ fn read_disk(disk: &MemoryFileSystem) -> Files {
     disk.list_files().into_iter().map(read_file).collect()
 }
 
-fn create_disk(files: &Files) -> MemoryFileSystem {
+pub(crate) fn create_disk(files: &Files) -> MemoryFileSystem {
     let disk = MemoryFileSystem::new();
     for (path, bytes) in files {
         disk.create_directory(path.rsplit_once('/').unwrap_or_default().0)
@@ -115,9 +147,9 @@ fn has_lost_synced_state(files: &Files, damaged_files: &Files) -> bool {
 /// The first byte selects a node. Its files are damaged, and it must start and converge, both with two
 /// confirmers and with three.
 pub fn check_storage(mut input: &[u8]) {
-    let node = usize::from(take_byte(&mut input)) % NODE_COUNT;
+    let (disks, node) = select_disks(take_byte(&mut input));
     for (confirmer_count, files) in [
-        (DEFAULT_CONFIRMER_COUNT, &*SAMPLE_DISKS),
+        (DEFAULT_CONFIRMER_COUNT, disks),
         (NODE_COUNT, &*CONFIRMER_DISKS),
     ] {
         let mut disks = files.each_ref().map(create_disk);
@@ -140,7 +172,8 @@ pub fn check_storage(mut input: &[u8]) {
 /// and edits. The checksums stay valid, so that the decoders behind them get the wrong bytes. That is
 /// beyond the fault model: opening and reading may fail, but must not panic.
 pub fn check_storage_frames(mut input: &[u8]) {
-    let mut files = SAMPLE_DISKS[usize::from(take_byte(&mut input)) % NODE_COUNT].clone();
+    let (disks, node) = select_disks(take_byte(&mut input));
+    let mut files = disks[node].clone();
     for (opcode, mut payload) in split_steps(input).take(MAX_EDIT_COUNT) {
         let index = usize::from(opcode) % files.len();
         files[index].1 = edit_frame(&files[index].1, take_byte(&mut payload).into(), payload);
@@ -166,6 +199,22 @@ pub fn check_storage_frames(mut input: &[u8]) {
         );
     }
     let _ = (storage.maintain(), storage.sync_now());
+}
+
+#[test]
+fn aged_disks_have_compacted_history_and_log_archives() {
+    let paths = Vec::from_iter(AGED_DISKS[0].iter().map(|(path, _)| path));
+    for fragment in [".compacted", "retired-logs/"] {
+        assert!(
+            paths.iter().any(|path| path.contains(fragment)),
+            "{paths:?}"
+        );
+    }
+    let network = Network::resume_aged();
+    let chain = network.nodes[&DEVICE].replica.storage().chain().unwrap();
+    let periods = chain.membership().get_periods_at(chain.checkpoint_count());
+    assert!(periods.index() >= 2, "no entry can be outdated");
+    assert!(chain.logs_known_from() > 0, "the device knows every log");
 }
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;

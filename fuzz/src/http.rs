@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tower::ServiceExt;
 
-use crate::seeds::OPERATIONS;
+use crate::seeds::{LATER_OPERATIONS, OPERATIONS};
 
 /// Starts an input that is a device's query to its hub, or the hub's answer.
 pub(crate) const HUB_QUERY_PREFIX: &str = "HUB ";
@@ -40,7 +40,7 @@ const READ_PATHS: [&str; 8] = [
 struct Server {
     node: Node,
     router: Router,
-    /// The node's log, which replaces `$LOG` in a path.
+    /// The node's log, which replaces `$LOG` in a path or a body.
     log: LogId,
     input_count: usize,
     runtime: Runtime,
@@ -80,9 +80,11 @@ fn parse_request(input: &[u8], log: LogId) -> Option<Request<Body>> {
         let (name, value) = line.split_at(line.iter().position(|byte| *byte == b':')?);
         request = request.header(name, value[1..].trim_ascii());
     }
-    request
-        .body(body.get(2..).unwrap_or_default().to_vec().into())
-        .ok()
+    let body = body.get(2..).unwrap_or_default();
+    let body = str::from_utf8(body).map_or(body.to_vec(), |text| {
+        text.replace("$LOG", &log.to_string()).into()
+    });
+    request.body(body.into()).ok()
 }
 
 impl Server {
@@ -103,13 +105,15 @@ impl Server {
             let node = Node::start(&directory, Ledger, NodeOptions::default()).unwrap();
             let view = node.wait_for_view(ViewKind::Latest, READ_TIMEOUT, |_| true);
             view.await.unwrap();
-            let operations = OPERATIONS.map(|json| parse_operation(json.as_bytes()).unwrap());
+            // The later operations end with policies, which would refuse most writes.
+            let operations = (OPERATIONS.iter().chain(&LATER_OPERATIONS[..9]))
+                .map(|json| parse_operation(json.as_bytes()).unwrap());
             let options = WriteOptions {
                 precheck: false,
                 ..WriteOptions::default()
             };
             let saved = node
-                .write_operations(operations.into(), options)
+                .write_operations(operations.collect(), options)
                 .await
                 .unwrap();
             (node, saved.first.log)

@@ -1,5 +1,6 @@
 //! The ledger's JSON and operation bytes.
 
+use kumo_chain::Periods;
 use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, format_operation, parse_operation, parse_recorded_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
@@ -51,12 +52,14 @@ pub(crate) mod step {
     pub const VERSION_MASK: u8 = PREPARED | OFFLINE;
 }
 
-/// Applies any bytes, as a stolen key could sign them, among concurrent and legacy entries.
+/// Applies any bytes, as a stolen key could sign them, among concurrent and legacy entries. After the raise, a step
+/// without bytes starts a period.
 pub fn check_ledger_operations(input: &[u8]) {
     let mut replay = Replay::new(&Ledger);
     let mut offline_replay = replay.clone();
     // After the raise, the rows of a writer that has not received it.
     let mut unmigrated_replay = None;
+    let (mut period, mut offline_period) = (0, 0);
     let first_opcode = input.first().copied().unwrap_or_default();
     let legacy_version = 1 + u32::from((first_opcode & step::VERSION_MASK) / step::PREPARED);
     for (index, (opcode, bytes)) in (0..).zip(split_steps(input)) {
@@ -74,9 +77,22 @@ pub fn check_ledger_operations(input: &[u8]) {
             replay.migrate_rows(raise);
             offline_replay.migrate_rows(raise);
         }
-        if !has_bit(step::OFFLINE) {
-            offline_replay = replay.clone();
+        if bytes.is_empty() && !has_bit(step::LEGACY) {
+            period += 1;
+            writer.periods = Periods::from_starts(0..=period);
+            replay.collect_garbage(&writer);
+            continue;
         }
+        if !has_bit(step::OFFLINE) {
+            (offline_replay, offline_period) = (replay.clone(), period);
+        }
+        // Each period has one checkpoint.
+        let checkpoint_count = if has_bit(step::LEGACY) {
+            0
+        } else {
+            offline_period
+        };
+        writer.periods = Periods::from_starts(0..=checkpoint_count);
         let request = RequestPart {
             request_hash: [1; 16],
             index: 0,
@@ -89,7 +105,8 @@ pub fn check_ledger_operations(input: &[u8]) {
             Some(rows) if has_bit(step::LEGACY) => rows,
             _ => &offline_replay,
         };
-        let prepared = writer_replay.prepare_operation(&Context::new(id, &writer), bytes);
+        let prepared =
+            writer_replay.prepare_operation(&create_context(id, &writer, checkpoint_count), bytes);
         let bytes = if has_bit(step::PREPARED) {
             &prepared
         } else {
@@ -99,7 +116,8 @@ pub fn check_ledger_operations(input: &[u8]) {
         if unmigrated_replay.is_some() {
             writer.rules_version = Ledger.default_rules_version();
         }
-        let context = Context::new(id, &writer);
+        writer.periods = Periods::from_starts(0..=period);
+        let context = create_context(id, &writer, checkpoint_count);
         Ledger.may_use_escrow(bytes);
         Ledger.is_guaranteed(bytes, &context, &replay).unwrap();
         let outcome = replay.apply_operation(&context, bytes, !has_bit(step::UNCHECKED));
@@ -161,9 +179,51 @@ pub(crate) fn generate_ledger_steps(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
     inputs
 }
 
+/// Returns inputs in which an admin or a confirmer writes `operations` twice, with up to three period starts in between.
+pub(crate) fn generate_period_steps(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let encode_steps = |opcode| {
+        Vec::from_iter(
+            operations
+                .iter()
+                .flat_map(|bytes| encode_step(opcode, bytes)),
+        )
+    };
+    let mut inputs = Vec::new();
+    for period_count in 0..4 {
+        for bits in [
+            2,
+            3,
+            2 | step::OFFLINE,
+            1 | step::OFFLINE | step::KEYED,
+            1 | step::LEGACY,
+        ] {
+            let starts = encode_step(0, &[]).repeat(period_count);
+            inputs.push(
+                [
+                    encode_steps(2 | step::PREPARED),
+                    starts,
+                    encode_steps(bits | step::PREPARED),
+                ]
+                .concat(),
+            );
+        }
+    }
+    inputs
+}
+
+/// Entries are one minute apart.
+fn create_context(id: EntryId, writer: &Writer, checkpoint_count: u64) -> Context<'_> {
+    Context {
+        timestamp_ms: 60_000 * id.index as i64,
+        checkpoint_count,
+        ..Context::new(id, writer)
+    }
+}
+
 fn create_writer(selector: u8, index: u64) -> (Writer, EntryId) {
     let writer = Writer {
         is_admin: selector % 3 == 2,
+        is_confirmer: selector == 3,
         ..Writer::new(
             PublicKey::default(),
             (selector % 3).to_string(),
@@ -193,6 +253,11 @@ fn check_rows(replay: &Replay<'_>) {
         list_conflict_groups(replay, version, &offers, None, None, ALL).unwrap();
     }
     query::list_early_receipts(replay, ALL).unwrap();
+    query::list_shipments(replay, None, ALL).unwrap();
+    query::list_items(replay, None, ALL).unwrap();
+    query::list_lots(replay, None, None, ALL).unwrap();
+    query::list_holds(replay, None, ALL).unwrap();
+    query::list_site_rights(replay, ALL).unwrap();
     let mut reservations = query::list_reservations(replay, ALL).unwrap().items;
     for row in query::list_stock(replay, None, None, ALL).unwrap().items {
         let key = (&row.site, &row.item, &row.lot);

@@ -1,5 +1,6 @@
 //! The checks behind the fuzz targets. Each panics if the input exposes a bug.
 
+mod checkpoints;
 mod compression;
 mod disk;
 mod formats;
@@ -11,6 +12,7 @@ mod recovery;
 pub mod seeds;
 mod transport;
 
+pub use checkpoints::check_merged_checkpoints;
 pub use compression::{check_entry_stream, check_row_stream};
 pub use disk::{check_storage, check_storage_frames, check_view_store};
 pub use formats::{check_batch, check_entry, check_pack, check_records, check_snapshot_chunk};
@@ -21,7 +23,7 @@ pub use kumo_store::view_store::check_page;
 pub use kumo_sync::snapshot::rows::fuzzing::check_row_assembly;
 pub use kumo_view::check_segment;
 pub use ledger::{check_ledger_json, check_ledger_operations};
-pub use peers::{check_bundle, check_replica};
+pub use peers::{check_aged_replica, check_bundle, check_replica, check_requests};
 pub use recovery::{check_choice_record, check_recovery_bundle};
 pub use transport::check_transport;
 
@@ -31,7 +33,10 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 24] = [
+pub const TARGETS: [(&str, Check); 27] = [
+    ("aged_replica", check_aged_replica),
+    ("merged_checkpoints", check_merged_checkpoints),
+    ("requests", check_requests),
     ("choice_record", check_choice_record),
     ("recovery_bundle", check_recovery_bundle),
     ("csv", check_csv),

@@ -7,18 +7,21 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kumo_chain::{Genesis, Member, Role};
+use kumo_chain::{Change, Genesis, Member, Role};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{DatabaseId, EntryId, Keypair};
 use kumo_replica::{
-    Input, OpenError, Output, Replica, ReplicaConfig, Reply, Request, RequestError, RequestId,
-    SnapshotConfig, Time,
+    ChangeOptions, Input, OpenError, Output, ReplayLimits, Replica, ReplicaConfig, Reply, Request,
+    RequestError, RequestId, SnapshotConfig, Time,
 };
 use kumo_store::{BootMarker, MemoryBootMarker, MemoryFileSystem, Storage, StorageConfig};
 use kumo_sync::topology::{Lane, LinkId, LinkKind};
 use kumo_view::{
     Application, Step, ViewConfig, ViewHandle, ViewKind, ViewStores, ViewWorker, open_view,
 };
+
+use crate::disk::{AGED_DISKS, create_disk};
+use crate::seeds::{LATER_OPERATIONS, OPERATIONS, write_operations};
 
 pub const NODE_COUNT: usize = 3;
 /// The number of confirmers with which the last node is a device.
@@ -81,6 +84,7 @@ pub struct Network {
     /// Every message that a node has sent.
     pub sent_messages: Vec<Bytes>,
     confirmer_count: usize,
+    replay_limits: ReplayLimits,
     saved_writes: Vec<EntryId>,
     markers: [MemoryBootMarker; NODE_COUNT],
     is_partitioned: bool,
@@ -102,6 +106,43 @@ impl Network {
         network
     }
 
+    /// Returns nodes that have passed several periods and generations of logs. The confirmers have compacted history
+    /// and log archives, and the device has started from a snapshot, which lacks the retired logs.
+    pub fn start_aged() -> Self {
+        let mut network = Self::start(DEFAULT_CONFIRMER_COUNT);
+        let changes = vec![
+            Change::SetPeriodLength(32),
+            Change::SetGenerationLogCount(2),
+        ];
+        let request = Request::ChangeMembership(changes, ChangeOptions::UNRESTRICTED);
+        network.send_request(0, request);
+        network.assert_converges();
+        for operations in OPERATIONS.chunks(3).chain(LATER_OPERATIONS.chunks(3)) {
+            network.start_node(DEVICE).unwrap();
+            network.assert_converges();
+            write_operations(&mut network, &operations.repeat(2));
+        }
+        network.assert_converges();
+        network.saved_writes.clear();
+        network.replay_limits = ReplayLimits {
+            margin_bytes: 0,
+            streaming_margin_bytes: 0,
+        };
+        network.disks[DEVICE] = MemoryFileSystem::new();
+        (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
+        network.assert_converges();
+        network
+    }
+
+    /// Starts the nodes on copies of the disks of [`Self::start_aged`], which is faster.
+    pub fn resume_aged() -> Self {
+        let disks = AGED_DISKS.each_ref().map(create_disk);
+        let mut network = Self::new(DEFAULT_CONFIRMER_COUNT, disks, 100);
+        (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
+        network.assert_converges();
+        network
+    }
+
     /// Starts no node, and has no boot markers. `start_count` must exceed that of any earlier network
     /// on `disks`, so that no log nonce is used twice.
     pub fn new(
@@ -115,6 +156,7 @@ impl Network {
             nodes: BTreeMap::new(),
             sent_messages: Vec::new(),
             confirmer_count,
+            replay_limits: SnapshotConfig::default().replay_limits,
             saved_writes: Vec::new(),
             markers: [(); NODE_COUNT].map(|()| MemoryBootMarker::new()),
             is_partitioned: false,
@@ -151,6 +193,7 @@ impl Network {
             interval: 8,
             device_delay: Duration::from_secs(1),
             retained_entry_count: 4,
+            replay_limits: self.replay_limits,
             ..SnapshotConfig::default()
         });
         self.nodes.insert(

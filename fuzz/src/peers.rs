@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kumo_log::batch::Batch;
 use kumo_log::{EntriesBuilder, EntryFields, Head, LogId, LogWriter, Payload};
-use kumo_replica::Request;
+use kumo_replica::{Destination, Method, OutgoingCall, Request, SignedRequest};
 use kumo_store::MemoryFileSystem;
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
@@ -34,7 +34,42 @@ pub mod action {
 pub const ACTION_COUNT: u8 = 8;
 
 pub fn check_replica(input: &[u8]) {
-    let mut network = Network::start(DEFAULT_CONFIRMER_COUNT);
+    run_steps(Network::start(DEFAULT_CONFIRMER_COUNT), input);
+}
+
+/// Like [`check_replica`], while periods start and logs are retired.
+pub fn check_aged_replica(input: &[u8]) {
+    run_steps(Network::resume_aged(), input);
+}
+
+/// The number of methods that [`check_requests`] calls.
+pub const METHOD_COUNT: u8 = 32;
+
+/// Signs each step's payload as the body of a request. Its opcode is the method, plus [`METHOD_COUNT`] times the
+/// sum of the receiving node and, if the request names that node, [`NODE_COUNT`].
+pub fn check_requests(input: &[u8]) {
+    let mut network = Network::resume_aged();
+    for (nonce, (opcode, body)) in (0..).zip(split_steps(input).take(MAX_STEP_COUNT)) {
+        let selector = usize::from(opcode / METHOD_COUNT);
+        let node = selector % NODE_COUNT;
+        let call = OutgoingCall {
+            destination: match selector {
+                ..NODE_COUNT => Destination::NearestConfirmer,
+                _ => Destination::Member(get_keypair(node).public_key()),
+            },
+            method: Method((opcode % METHOD_COUNT).into()),
+            body: Bytes::copy_from_slice(body),
+            verified_epoch: 0,
+        };
+        let keypair = get_keypair(STOLEN_WRITER);
+        let request = SignedRequest::sign(keypair, &network.database, [nonce; 16], &call);
+        network.deliver_message(STOLEN_WRITER, node, request.into_message().encode());
+        network.run_for(Duration::from_millis(20));
+    }
+    network.assert_converges();
+}
+
+fn run_steps(mut network: Network, input: &[u8]) {
     // Writers 0 and 1 share a log, so using both forks it.
     let mut writers = [0, 0, 1, 2].map(|nonce| {
         LogWriter::new(

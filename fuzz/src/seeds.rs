@@ -3,25 +3,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kumo_ledger::parse_operation;
+use kumo_ledger::{parse_operation, parse_recorded_operation};
 use kumo_log::batch::Batch;
 use kumo_log::{
     DatabaseId, EntriesBuilder, EntryFields, ForkProof, Head, LogId, LogWriter, Payload, Run,
     codec, pack,
 };
-use kumo_replica::{BranchRequest, Destination, RpcRequest, SignedRequest};
+use kumo_replica::{BranchRequest, Destination, RpcMessage, RpcRequest, SignedRequest};
 use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
 use kumo_sync::replication::{Envelope, Message};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
+use crate::disk::FIRST_AGED_SELECTOR;
 use crate::encode_step;
 use crate::http::HUB_QUERY_PREFIX;
-use crate::ledger::generate_ledger_steps;
+use crate::ledger::{generate_ledger_steps, generate_period_steps};
 use crate::network::{
     DEFAULT_CONFIRMER_COUNT, NODE_COUNT, Network, STOLEN_WRITER, create_genesis, get_keypair,
 };
-use crate::peers::{ACTION_COUNT, action};
+use crate::peers::{ACTION_COUNT, METHOD_COUNT, action};
 use crate::recovery::{generate_choice_records, generate_lost_chain_bundles};
 
 /// Operations of every type, which apply in this order.
@@ -47,6 +48,31 @@ pub(crate) const OPERATIONS: [&str; 19] = [
     r#"{"type":"conflict.resolve","id":"00000000000000000000000000000000:11"}"#,
 ];
 
+/// Operations of the types and fields that rules version 5 added, which an admin applies after [`OPERATIONS`].
+pub(crate) const LATER_OPERATIONS: [&str; 19] = [
+    r#"{"type":"stock.receive","site":"north","item":"rice","lot":"A","quantity":90,"occurred_at":"1970-01-01T00:01:00Z","reason":"gift"}"#,
+    r#"{"type":"lot.set","item":"rice","lot":"A","expires_on":"9999-12-30"}"#,
+    r#"{"type":"stock.issue","site":"north","item":"rice","quantity":1,"first_expiring":true,"before_count":[]}"#,
+    r#"{"type":"stock.issue","site":"south","item":"rice","quantity":50,"completed":true,"requests_recount":true}"#,
+    r#"{"type":"shipment.dispatch","shipment":"s","from":"north","to":"south","lines":[{"item":"rice","quantity":5},{"item":"rice","lot":"A","quantity":2}],"waybill":"7"}"#,
+    r#"{"type":"shipment.receive","shipment":"s","from":"north","to":"south","site":"south","lines":[{"item":"rice","expected":2,"quantity":1}],"before_count":["south"]}"#,
+    r#"{"type":"handoff.accept","handoff":"e","from":"north","to":"south","item":"rice","quantity":1}"#,
+    r#"{"type":"shipment.join","shipment":"s","receipt":"e"}"#,
+    r#"{"type":"loss.acknowledge","site":"south","item":"rice","quantity":1}"#,
+    r#"{"type":"lot.hold","hold":"h","item":"rice"}"#,
+    r#"{"type":"lot.release","hold":"h"}"#,
+    r#"{"type":"item.set","item":"rice","name":"Rice","unit":"kg","barcode":"1","protected":true}"#,
+    r#"{"type":"site.set","site":"north","name":"North","escrow_owner":"1"}"#,
+    r#"{"type":"member.set_sites","member":"1","sites":["north","south"]}"#,
+    r#"{"type":"stock.issue","site":"north","item":"rice","quantity":1,"override_escrow":true}"#,
+    r#"{"type":"stock.reconcile","period":0,"lines":[{"site":"north","item":"rice","delta":1,"counts":1,"flags":0,"needs_recount":false}]}"#,
+    r#"{"type":"entry.amend","id":"00000000000000000000000000000000:3","item":"rice","quantity":3}"#,
+    r#"{"type":"entry.reverse","id":"00000000000000000000000000000000:3"}"#,
+    r#"{"type":"clock.verify"}"#,
+];
+/// Only a node writes this type.
+const ESCROW_TRANSFER: &str = r#"{"type":"escrow.transfer","site":"north","previous_owner":"2","owner":"1","previous_grant":0}"#;
+
 /// A report of chosen legacy rows: one with a value, and one without.
 const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
 
@@ -54,6 +80,9 @@ const LEGACY_REPORT: &[u8] = b"\x02\x02\x01a\x01\x01v\x01b\x00";
 pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let mut network = run_sample_network(DEFAULT_CONFIRMER_COUNT);
     let operations = OPERATIONS.map(|json| parse_operation(json.as_bytes()).unwrap());
+    let all_json = [&OPERATIONS[..], &LATER_OPERATIONS, &[ESCROW_TRANSFER]].concat();
+    let parse = |json: &&str| parse_recorded_operation(json.as_bytes()).unwrap();
+    let all_operations = Vec::from_iter(all_json.iter().map(parse));
     let runs = [1, 20, 120].map(|entry_count| sign_runs(&operations, entry_count));
     let packs = runs
         .each_ref()
@@ -64,6 +93,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     let mut messages: Vec<_> = messages.collect::<BTreeMap<_, _>>().into_values().collect();
     messages.extend(read_fixture_messages());
     let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
+    let list_selectors = || (0..48).chain(FIRST_AGED_SELECTOR..FIRST_AGED_SELECTOR + 48);
     let frames = [
         &[5, 0, 3, 4, 2, 0, 1, 2][..],
         &[2, 2, 9],
@@ -110,13 +140,24 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ),
         (
             "ledger_json",
-            OPERATIONS
-                .map(Vec::from)
-                .into_iter()
-                .chain([OPERATIONS.join("\n").into()])
+            (all_json.iter().map(|json| Vec::from(*json)))
+                .chain([all_json.join("\n").into()])
                 .collect(),
         ),
-        ("ledger_operations", generate_ledger_steps(&operations)),
+        (
+            "ledger_operations",
+            [
+                generate_ledger_steps(&operations),
+                generate_period_steps(&all_operations),
+            ]
+            .concat(),
+        ),
+        ("aged_replica", generate_scripts(&all_operations, &messages)),
+        (
+            "merged_checkpoints",
+            vec![vec![], vec![0, 0, 1], vec![9, 0, 0x80]],
+        ),
+        ("requests", generate_request_steps(&messages)),
         ("records", generate_records(&network, &messages)),
         ("replica", generate_scripts(&operations, &messages)),
         (
@@ -130,15 +171,16 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("recovery_bundle", generate_lost_chain_bundles()),
         (
             "storage",
-            (0..)
-                .zip(edits())
+            (list_selectors().zip(edits().cycle()))
                 .map(|(selector, edit)| [vec![selector], edit].concat())
                 .collect(),
         ),
         (
             "storage_frames",
-            (0..48)
-                .map(|index| [vec![index], encode_step(index / 3, &[index, 1, 0, 0x80])].concat())
+            list_selectors()
+                .map(|index| {
+                    [vec![index], encode_step(index / 3, &[index, 1, 0, 0x80, 0])].concat()
+                })
                 .collect(),
         ),
         ("view_store", edits().collect()),
@@ -149,11 +191,13 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
 
 /// Returns a message of each kind that has a fixture. The sample network sends only some of them.
 fn read_fixture_messages() -> Vec<Vec<u8>> {
-    let directory = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/../crates/kumo-cli/tests/fixtures/messages"
-    );
-    let entries = std::fs::read_dir(directory).unwrap();
+    let crates = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates");
+    let entries = [
+        "kumo-cli/tests/fixtures/messages",
+        "kumo-replica/tests/fixtures/protocol-3",
+    ]
+    .into_iter()
+    .flat_map(|directory| std::fs::read_dir(crates.join(directory)).unwrap());
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     paths.sort();
     Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()))
@@ -164,12 +208,31 @@ pub(crate) fn run_sample_network(confirmer_count: usize) -> Network {
     let mut network = Network::start(confirmer_count);
     for is_partitioned in [false, true] {
         network.set_partitioned(is_partitioned);
-        for (index, json) in OPERATIONS.iter().enumerate() {
-            network.write_operation(index % NODE_COUNT, json).unwrap();
-            network.run_for(Duration::from_millis(400));
-        }
+        write_operations(&mut network, &OPERATIONS);
     }
     network
+}
+
+/// Lets the nodes take turns to save `operations`, each in a checkpoint of its own if there is a quorum.
+pub(crate) fn write_operations(network: &mut Network, operations: &[&str]) {
+    for (index, json) in operations.iter().enumerate() {
+        network.write_operation(index % NODE_COUNT, json).unwrap();
+        network.run_for(Duration::from_millis(400));
+    }
+}
+
+/// For each request among `messages`, and for an empty body of each method, sends it in each way.
+fn generate_request_steps(messages: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut requests = Vec::from_iter((0..METHOD_COUNT).map(|method| (method, Default::default())));
+    for message in messages.iter().flat_map(|bytes| Message::decode(bytes)) {
+        if let Some(RpcMessage::Request { request, .. }) = RpcMessage::from_message(&message) {
+            requests.push((request.content.method.0 as u8, request.content.body));
+        }
+    }
+    Vec::from_iter(requests.iter().map(|(method, body)| {
+        let opcodes = (0..2 * NODE_COUNT as u8).map(|selector| method + METHOD_COUNT * selector);
+        Vec::from_iter(opcodes.flat_map(|opcode| encode_step(opcode, body)))
+    }))
 }
 
 fn sign_runs(operations: &[Vec<u8>], entry_count: usize) -> Vec<Run> {
@@ -413,11 +476,19 @@ fn generate_requests() -> Vec<Vec<u8>> {
             .into(),
         "PUT /v1/clock\n\n{\"offset_seconds\":-1.5e3}".into(),
         "POST /v1/confirmer/trust-disk".into(),
+        "PUT /v1/periods\n\n{\"period_entries\":1024}".into(),
+        format!("POST /v1/idempotency-keys\n\n{}", OPERATIONS[0]),
+        "POST /v1/shipment-codes".into(),
+        "POST /v1/drafts/amendment\n\n{\"id\":\"$LOG:1\",\"quantity\":2}".into(),
+        "POST /v1/drafts/dispatch?site=north\n\nitem,lot,quantity\nrice,,1".into(),
+        "POST /v1/drafts/import/items\n\nitem,name,unit\nrice,Rice,kg".into(),
+        "POST /v1/drafts/receipt\n\ns".into(),
         "POST /v1/bundle\n\nbundle".into(),
         "GET /v1/events\nlast-event-id: 1-2-3-4\norigin: http://a\nhost: a".into(),
     ];
     let write = |json| format!("POST /v1/operations?wait=confirmed&timeout_ms=9\n\n{json}");
     requests.extend(OPERATIONS.map(write));
+    requests.extend(LATER_OPERATIONS.map(write));
     let paths = [
         "operations/$LOG:1?wait=confirmed&timeout_ms=1",
         "conflicts/$LOG:1/competitors?limit=2",
@@ -433,8 +504,13 @@ fn generate_requests() -> Vec<Vec<u8>> {
         "checkpoints?from=0&after=0",
         "events?after=1",
         "bundle?from_checkpoint=1",
+        "reports/period?site=north&from=1970-01-01T00:00:00Z&to=2100-01-01T00:00:00Z",
+        "reports/site?site=north&from=1970-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&csv=true",
+        "reports/recall?item=rice&lot=A",
+        "stocktake-sheet?site=north",
+        "waybill?shipment=s",
     ];
-    let lists = "sites reservations handoffs losses digest members status".split(' ');
+    let lists = "sites reservations handoffs losses digest members status items lots holds shipments movements periods".split(' ');
     requests.extend(
         paths
             .into_iter()
