@@ -144,3 +144,16 @@ fn amendment_flags_its_row_if_the_new_quantity_fits_the_variance_of_a_recent_cou
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the reversal used the original quantity")]
+fn known_issue_a_reversal_two_periods_after_an_amendment_undoes_the_original_figures() {
+    let mut view = View::new().with_stock(100);
+    let issue = view.write("ana", build_issue(40));
+    view.write("ana", build_amendment(&issue, 4));
+    view.start_periods(2);
+    view.write("ana", build_decision("entry.reverse", &issue));
+    let (balance, causes) = view.get_state("north");
+    assert!(balance == 100 || !causes.is_empty(), "the row has no flag");
+    assert_eq!(balance, 100, "the reversal used the original quantity");
+}
