@@ -50,7 +50,8 @@ impl Sandbox {
 
     pub fn run_json(&self, command_line: &str) -> Value {
         let (output, stderr) = self.run_command(&format!("{command_line} --json"));
-        assert!(output.status.success(), "{command_line}: {stderr}");
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success(), "{command_line}: {stderr}{stdout}");
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
