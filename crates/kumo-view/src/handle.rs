@@ -116,6 +116,8 @@ pub(crate) struct Shared {
     pub detached_slices: RwLock<Vec<kumo_log::Slice>>,
     pub displaced_ranges: RwLock<Vec<DisplacedRange>>,
     pub reported_outcomes: RwLock<crate::ReportedOutcomes>,
+    /// Whether the last [`ViewHandle::set_revocation`] had a revocation, which the worker may not have applied yet.
+    pub has_revocation: AtomicBool,
 }
 
 impl Shared {
@@ -127,6 +129,7 @@ impl Shared {
             detached_slices: RwLock::default(),
             displaced_ranges: RwLock::default(),
             reported_outcomes: RwLock::default(),
+            has_revocation: AtomicBool::new(false),
             are_guarantees_suspended: AtomicBool::new(false),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
@@ -431,6 +434,7 @@ impl ViewHandle {
 
     /// Executes the unconfirmed entries again, now and later with `revocation`.
     pub fn set_revocation(&self, revocation: Option<Arc<Revocation>>) {
+        (self.shared.has_revocation).store(revocation.is_some(), Ordering::SeqCst);
         self.shared.push_command(Command::SetRevocation(revocation));
     }
 

@@ -193,7 +193,7 @@ impl ViewReader {
     /// or an earlier loss of the role. Otherwise it changes no outcome.
     pub fn find_effective_revocation(&self) -> Option<&crate::Revocation> {
         let active = self.published.base.revocation.as_ref()?;
-        if (active.has_overridden_rejection).load(std::sync::atomic::Ordering::SeqCst) {
+        if (active.has_overridden_rejection).load(Ordering::SeqCst) {
             return self.revocation();
         }
         self.revocation().filter(|revocation| {
@@ -264,6 +264,10 @@ impl ViewReader {
     /// The final position and outcome of an entry of this view that only a checkpoint after this node's removal has.
     pub fn find_reported_outcome(&self, id: EntryId) -> Option<ConfirmedOutcome> {
         let item = self.shared.reported_outcomes.read().get_outcome(id)?;
+        // Until it applies the revocation, this view shows the writer's later entries as applied.
+        if self.revocation().is_none() && self.shared.has_revocation.load(Ordering::SeqCst) {
+            return None;
+        }
         (self.chain().get_log_length(&id.log)..self.get_log_length(&id.log))
             .contains(&id.index)
             .then_some(item)

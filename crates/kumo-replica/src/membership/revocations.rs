@@ -184,7 +184,9 @@ impl Revocations {
         if self.pending_sequence.take_if(is_durable).is_some() {
             view.set_revocation(self.own.as_ref().map(|signed| signed.revocation.clone()));
         }
-        self.receipts.publish_outcomes(&context.storage, view);
+        if self.pending_sequence.is_none() && !self.is_record_stale {
+            self.receipts.publish_outcomes(&context.storage, view);
+        }
         let reporters = (context.peers.iter()).filter(|(_, peer)| reports_removal(peer));
         for (link, key) in Vec::from_iter(reporters.map(|(link, peer)| (link, peer.key))) {
             let (query_at, is_answered) = self.query_times.entry(link).or_default();

@@ -1,14 +1,17 @@
 //! Conflicts, revoked writers, guarantees and events, as a client sees them.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 use kumo_chain::Change;
 use kumo_log::EntryId;
-use kumo_view::{Conflict, Event, Outcome, Reason, ViewConfig, ViewKind};
+use kumo_view::{
+    ConfirmedOutcome, Conflict, Event, Outcome, OutcomeCode, Reason, ReportedOutcomes, Revocation,
+    ViewConfig, ViewKind,
+};
 
 use crate::{
     application::{ADD, Accounts, DRAW, INSUFFICIENT, TAKE, encode_resolve},
-    world::{NEAR, World},
+    world::{NEAR, World, create_keypair},
 };
 
 fn list_conflicts(world: &World) -> Vec<(EntryId, String, Outcome)> {
@@ -152,4 +155,34 @@ fn a_subscriber_that_fell_behind_learns_that_it_missed_events() {
         (page.first_sequence, page.events),
         (8, vec![Event::Appended { start: 8, end: 9 }])
     );
+}
+
+#[test]
+fn a_reported_outcome_appears_only_in_a_view_that_applies_the_revocation() {
+    let mut world = World::new(ViewConfig::default());
+    let id = world.append_operations(2, 0, &[[ADD, 1, 1], [ADD, 1, 1]]);
+    world.run_until_published();
+    let item = ConfirmedOutcome {
+        position: 7,
+        outcome: OutcomeCode::from_reason(Reason::WRITER_REVOKED),
+    };
+    world.handle.set_revocation(Some(Arc::new(Revocation {
+        writer: create_keypair(2).public_key(),
+        checkpoint_count: 1,
+        confirmed_lengths: Default::default(),
+        rejections: Default::default(),
+        first_known_indexes: Default::default(),
+    })));
+    world.handle.set_reported_outcomes(ReportedOutcomes {
+        pages: [(id, Arc::new(vec![item]))].into(),
+    });
+    let read_state = |world: &World| {
+        let reported = world.read(ViewKind::Latest).find_reported_outcome(id);
+        (reported, world.get_outcome(EntryId { index: 1, ..id }))
+    };
+    assert_eq!(read_state(&world), (None, Outcome::Applied));
+
+    world.run_until_published();
+    let revoked = Outcome::Rejected(Reason::WRITER_REVOKED);
+    assert_eq!(read_state(&world), (Some(item), revoked));
 }
