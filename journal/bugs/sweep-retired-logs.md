@@ -27,11 +27,11 @@ others but one. [A lookup at a new hub](../retired-logs.md) and [the reload of k
 The checker also took from the product which logs a node must know. It now derives the generations from the checkpoints, and requires every
 other state to be one that its log once had.
 
-## Open
+## Seed 2000031200125: a second waiver
 
 In seed 2000031200125, of an earlier build, a cloned device lost both copies of several writes, and had placeholders where the hubs had staged the originals. The
-run did not converge. The hubs' status asked for a further waiver, which the simulated operator gives only after convergence. Whether that resolves it was not tested:
-the seed passes on each of seven committed builds of that time.
+run did not converge. The hubs' status asked for a further waiver, which the simulated operator gives only after convergence. The seed passes on six committed builds of that time.
+[A later one](sweep-0.3.0.md) with that state converged after the waivers.
 
 ## Seed 31290379: an only hub that waits for itself
 

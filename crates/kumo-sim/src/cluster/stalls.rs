@@ -9,7 +9,7 @@ use kumo_view::ViewKind;
 
 use super::{Cluster, NodeId};
 use crate::violation::violation;
-use crate::{Defect, Violation, WriteId};
+use crate::{Defect, Property, Violation, WriteId};
 
 /// How long a saved write may stay unconfirmed on a node that names no true cause.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -91,6 +91,8 @@ impl Cluster {
     /// After convergence, waives each log that a status reports as missing, and requires that every
     /// saved write which its member still stores is then confirmed.
     pub(crate) fn confirm_blocked_writes(&mut self) -> Result<(), Violation> {
+        // A writer's placeholders stay unconfirmed while the hubs have staged the originals, until a further waiver.
+        let mut obstacle = None;
         for round in 0.. {
             let has_staged_writes = |node| {
                 let view = self
@@ -164,7 +166,7 @@ impl Cluster {
                     && !logs.is_empty()
                     && self.waive_logs(self.list_confirmers()[0], &logs)?.is_ok()
                 {
-                    self.converge()?;
+                    obstacle = self.find_convergence_obstacle()?;
                     continue;
                 }
                 self.statistics.count_event("waiver of ranges");
@@ -175,7 +177,7 @@ impl Cluster {
                 let reply = self.run_command_within(hub, request, timeout)?;
                 reply.map_err(|error| violation!(Liveness, "cannot waive ranges: {error}"))?;
                 self.run_for(WAIVER_DELAY)?;
-                self.converge()?;
+                obstacle = self.find_convergence_obstacle()?;
                 continue;
             }
             let writers = statuses
@@ -190,8 +192,10 @@ impl Cluster {
                     .map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
             }
             self.converge()?;
+            obstacle = None;
             self.check_histories()?;
         }
+        obstacle.map_or(Ok(()), Err)?;
         for index in 0..self.checker.ledger.writes.len() {
             let node = self.checker.ledger.writes[index].node;
             self.checker.ledger.writes[index].has_torn_dependency = false;
@@ -206,6 +210,14 @@ impl Cluster {
             self.converge()?;
         }
         self.check_writes_are_confirmed()
+    }
+
+    /// Like [`Self::converge`], but returns a violation of liveness instead of failing.
+    fn find_convergence_obstacle(&mut self) -> Result<Option<Violation>, Violation> {
+        match self.converge() {
+            Err(violation) if violation.property == Property::Liveness => Ok(Some(violation)),
+            result => result.map(|()| None),
+        }
     }
 
     /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.
