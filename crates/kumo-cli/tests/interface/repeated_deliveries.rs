@@ -47,13 +47,17 @@ fn the_precheck_refuses_an_acceptance_that_repeats_any_earlier_delivery() {
     let batch = json!({"type": "batch", "operations": unsaved});
     let repetitions = [200, 190, 50, 7, 8].map(build_acceptance);
     for operation in repetitions.iter().chain([&batch]) {
-        (hub.post("/v1/operations", operation)).assert_error(409, "not_found", "precheck=false");
+        (hub.post("/v1/operations", operation)).assert_error(409, "not_found", "`additional`");
     }
-    (hub.post_lines("", format_lines(&unsaved))).assert_error(409, "not_found", "precheck=false");
+    (hub.post_lines("", format_lines(&unsaved))).assert_error(409, "not_found", "`additional`");
     assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 355);
 
     (hub.post("/v1/operations?precheck=false", &build_acceptance(200))).expect_ok();
     assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 555);
+    let mut further_delivery = build_acceptance(200);
+    further_delivery["additional"] = true.into();
+    hub.write(further_delivery);
+    assert_eq!(hub.get_items("/v1/stock?site=camp")[0]["quantity"], 755);
 }
 
 #[test]

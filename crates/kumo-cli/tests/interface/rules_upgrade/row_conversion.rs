@@ -105,7 +105,7 @@ fn repeated_acceptance_is_refused_after_the_raise_to_the_default_rules() {
     let mut hub = TestNode::initialize(&["--name", "hub", "--rules-version", "4"]);
     hub.start(&["--site", "hub"]);
     hub.wait_until_ready();
-    assert_repetition_is_refused(hub);
+    assert_repetition_is_refused(hub, "`additional`");
 }
 
 #[test]
@@ -113,10 +113,10 @@ fn repeated_acceptance_of_version_1_is_refused_after_the_raise_to_the_default_ru
     let mut hub = start_with_first_rules("hub", &[]);
     hub.identity = hub.run_json(&["status"]);
     hub.run_json(&["confirmer", "trust-disk"]);
-    assert_repetition_is_refused(hub);
+    assert_repetition_is_refused(hub, "precheck=false");
 }
 
-fn assert_repetition_is_refused(mut hub: TestNode) {
+fn assert_repetition_is_refused(mut hub: TestNode, expected_remedy: &str) {
     let [offer, acceptance] = ["handoff.offer", "handoff.accept"].map(|operation_type| {
         json!({"type": operation_type, "handoff": "WB-17", "from": "depot", "to": "camp", "item": "lentils", "quantity": 200})
     });
@@ -126,7 +126,7 @@ fn assert_repetition_is_refused(mut hub: TestNode) {
         json!({"type": "handoff.accept", "handoff": "WB-17"}),
     ]);
     raise_rules(&mut hub);
-    (hub.post("/v1/operations", &acceptance)).assert_error(409, "not_found", "precheck=false");
+    (hub.post("/v1/operations", &acceptance)).assert_error(409, "not_found", expected_remedy);
     assert_eq!(
         hub.get_quantities("?item=lentils"),
         json!({"camp/lentils/": 200, "depot/lentils/": 800})
