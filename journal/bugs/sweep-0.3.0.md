@@ -20,6 +20,7 @@ The checker still reports that case.
 | 410015097, periods | After a simulated crash every read fails, and the dead process panicked at one. That now ends only the process. |
 | 2000410023162 | The reply to a waiver took 10.5 s, since the view executed 336 staged writes at about 20 per second. The timeout of 10 s now grows with the injected delay of the view. |
 | 2000410095062 | A writer had signed placeholders for entries that the hub had staged, and the hub asked for a further waiver. The operator gave that only after a convergence, which needed it. Only the last waiver must now converge. |
+| 410100157 | A node rightly refused a write as `not_writer`, and regained the role while that reply waited for a sync. The checker now looks at every checkpoint during the request. |
 | 2000410041171 | In an upgraded database, a node refused a write as `retry_undecidable` when its clone's entries had just arrived. The checker allows that on a node with a clone. |
 
 The checker had excused `retry_undecidable` on any failing disk. It now does so only for a write's first attempt, on a member whose disk was lost, damaged or cloned.

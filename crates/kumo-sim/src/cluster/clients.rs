@@ -275,14 +275,13 @@ impl Cluster {
                     RequestError::MirrorIncomplete => state.is_disk_failing,
                     RequestError::Rejected { .. } => true,
                     RequestError::NotWriter => {
-                        // A write that waits for the reload of keys may outlast the role.
+                        // The role may end while a write waits for the reload of keys, and return while its reply waits for a sync.
+                        let first_count = request.checkpoint_count + u64::from(request.must_accept);
                         state.get_chain().is_some_and(|chain| {
-                            (!request.must_accept
-                                || chain.checkpoint_count() > request.checkpoint_count)
-                                && !chain
-                                    .membership()
-                                    .get_roles(&state.key)
-                                    .contains(Role::Writer)
+                            (first_count..=chain.checkpoint_count()).any(|count| {
+                                let roles = chain.membership().get_roles_at(&state.key, count);
+                                !roles.contains(Role::Writer)
+                            })
                         })
                     }
                     _ => is_change || !request.must_accept,
