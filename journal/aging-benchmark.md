@@ -31,7 +31,7 @@ of a range. That is 2 KiB for each buffer, until the addresses wrap at about 230
 | **Remapped, with `MI_NO_ALIGNED_HINT`** | 0.3 MB | 0.67 s |
 
 The kernel then reuses addresses. The define is in `.cargo/config.toml`, which a program that embeds a node does not read, so such a build does not remap.
-The long run was not repeated. At 2, 4 and 6 million operations, with 20,000 more logs each time, a device had 37, 57 and 64 MiB before, and 33, 35 and 40 after.
+A second long run had 60 to 77 MiB from 27 to 72 million, with no trend. At 2, 4 and 6 million operations, with 20,000 more logs each time, a device had 37, 57 and 64 MiB before, and 33, 35 and 40 after.
 Those were two simultaneous runs, and the later build had other changes too. With one hub, it had 42 MiB at 27 million, against the long run's 100.
 
 ## Restart

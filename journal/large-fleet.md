@@ -38,7 +38,7 @@ Three hubs with 300 camps and 280 writes a second have the same load per hub. Wi
 2.8 s at p99, against 1.6 s before the merge. A third of the camps were still on TCP, which has no parity.
 
 On an idle machine, with only the first three changes, the full size met both goals at the median, and missed the p99 with a leader's power
-loss. [The figures](../docs/performance/network.md#1500-camps-on-satellite-links) are from a build in which 1,084 camps ran on TCP.
+loss. The merges took 30.1 and 30.6 s, with a p99 of 2.3 and 6.3 s, but 1,084 camps ran on TCP. [With all on QUIC](performance-0.3.0.md#misses-without-a-profile), both were worse.
 
 - Confirmation paused for only 1.3 to 1.5 s after that failure. But the failed hub has 7% of the camps, which took 10 to 11 s for their next write,
   and 12 to 17 s to catch up. By reading, such a camp misses the start of its new hub's coded stream, and gets packs that take over half of its downlink.

@@ -192,7 +192,7 @@ device that stayed, 0.52, 0.57 and 0.47 s against 0.88, 0.62 and 0.56, which ove
 
 ## Adaptive codecs and QUIC at full size
 
-163 machines, as in docs/performance.md. `merge_seconds` of every run:
+163 machines, as in [the figures of 0.2.0](performance-0.2.0.md#method). `merge_seconds` of every run:
 
 | Build | Rich | Standard |
 | --- | --- | --- |

@@ -1,0 +1,56 @@
+# The measurements of 0.3.0
+
+[The manual](../docs/performance.md) has the medians. This file says which build gave each figure, and what got worse. Every run was verified.
+
+## Builds
+
+| Figures | Commit | Machine |
+| --- | --- | --- |
+| The truck merge and its variants | 41ce0e10 | Idle |
+| Interfaces, throughput, late writes, a failing leader, a slow hub, joins at 11.5 million, 1,500 camps, 1,215 processes | 0bed1a24 | Idle |
+| 72 million operations, and stock cards | 0bed1a24 | A load of 90 to 490 |
+| Following the fleet | b25d9962 | A load of 100 to 450 |
+| `history_size`, `many_logs` and the codecs | bb609e99 | The same, in the `fast` profile |
+
+The idle machine's host had other tenants. In most runs its cores waited for the host for under 5% of their CPU time, and at worst for 13%.
+
+## Against the last release
+
+The builds alternated, each with its own benchmark. That of 76cf9550 has no keys, counts or periods, so its job is smaller.
+
+| The daily check | 76cf9550 | 41ce0e10 |
+| --- | --- | --- |
+| Every node has merged, s | 193.4, 193.6, 193.2 | 26.80, 26.82, 27.14 |
+| Upload, bytes per operation | 9.54, 9.49, 9.47 | 6.42, 6.42, 6.41 |
+| Download, MB | 46.5, 46.5, 46.4 | 4.27, 4.32, 4.30 |
+| Disk writes per truck device, MB | 204, 198, 198 | 31.7, 31.5, 31.7 |
+| CPU time per truck device, s | 7.1, 6.7, 6.7 | 4.3, 4.3, 5.0 |
+| CPU time per hub, s | 41, 42, 43 | 15, 17, 16 |
+| A camp's write to confirmed, p99, s | 1.1, 1.1, 1.2 | 1.6, 1.7, 1.8 |
+| Local write, p99, ms | 12, 62, 12 | 15, 17, 54 |
+
+The first run of 41ce0e10 shared the machine with three idle clusters. Its third had the longest waits for the host.
+
+## Overlapping the setups
+
+A run takes 180 s, of which the merge and the wait for idle nodes are 50. With `--interactive`, four clusters were set up together, merged one at a time, and were verified
+together, in 474 s. The plain merge took 26.80 s that way, and 26.82 s alone.
+
+## Misses without a profile
+
+These are worse than [the figures of 0.2.0](performance-0.2.0.md), whose workload had no keys or counts. None was bisected or profiled, and the machines differ.
+
+| Measure | 0.2.0 | 0bed1a24 | Goal |
+| --- | --- | --- | --- |
+| 1,215 processes on `lan`, s | 20.4 | 56.7 | 12 |
+| CPU time per camp device there, s | 0.49 | 1.22 | 0.3 |
+| One late write, ms | 18 | 36, 33, 29 | 50 |
+| 8,000 late writes, ms | 79 | 177, 163, 164 | 50 |
+| 1,000 stock rows through the library, ms | 0.18 | 0.52 | |
+| A following device's wake-ups per second | 36 | 56 | |
+| A hub's disk writes per day, GB | 18 | 32 | |
+
+The 1,215 processes need 44 s of all 32 cores. [Another run](headline-0.3.0.md) on such a machine took 34 s.
+
+With 1,500 light camps, a write's p99 was 2.3 s while a limit of the emulator kept 72% of them on TCP. With all on QUIC it was 13.5 and 5.3 s, but the real camps on the same
+hubs had 2.3 and 2.4 s. That points to the light camps or to the one process that runs them, and was not tested.
