@@ -28,3 +28,8 @@ two period starts. Each hub compacted nine segments, and every device pruned its
 
 It did not cover retired logs, a migration, a snapshot download, or torn sectors. Nothing aimed a power loss at a compaction, and the check reads
 no stock card, so the posting index was only reopened.
+
+## The release candidate
+
+The mirror's records, retired logs and the group commit have changed since, and the simulator found an overlap of two syncs. So the same question is
+open for f7370e28, on the same six machines. This schedule adds long outages of a camp, each followed by a cut during its catch-up.
