@@ -41,6 +41,9 @@ conflict from earlier rules.
 With deferred records and a check of the [posting index](posting-index.md), about 100,000 further histories had one wrong row without a flag.
 A late movement was confirmed after its row had been collected with the count. The writer's node now records that flag in the entry.
 
+The rules of 0.3.0 passed 280,000 fresh histories, half of them with amendments: 100,000 from each of the seeds 70,000,000 and 1,070,000,000,
+and 40,000 from each of 80,000,000 and 1,080,000,000. The model had missed [three bugs](bugs/position-dependent-reports.md) that reading found.
+
 ## What failed
 
 - **Uniform random histories miss lost entries.** With rows and writers chosen evenly, 5,000 histories did not notice that
