@@ -431,7 +431,11 @@ fn receive_item(
     }
     stream.is_interrupted = false;
     if index < checkpoint_count {
-        return Ok(());
+        // The placeholder of a merged message that was not decoded also stands for later checkpoints.
+        return match checkpoint.confirmed_length {
+            0 => Err(IntakeError::Incomplete(index)),
+            _ => Ok(()),
+        };
     }
     if contradicts_lost_position(storage, env, &checkpoint) {
         return Err(IntakeError::Conflict(index));

@@ -277,6 +277,13 @@ fn a_subscription_restarts_once_the_chain_reaches_a_checkpoint_that_it_has_dropp
         .import_checkpoints(&mut node.context, vec![first])
         .unwrap();
     assert_eq!(poll_subscription(&mut node, &mut replicator), Some(1));
+
+    // So does the placeholder of a merged message that starts at a stored checkpoint.
+    (second.checkpoint.index, second.checkpoint.confirmed_length) = (0, 0);
+    let messages = vec![Message::Checkpoints(vec![second])];
+    exchange_messages(&mut node, &mut replicator, link, messages);
+    replicator.commit_early_checkpoints(&mut node.context, None, |_| None);
+    assert_eq!(poll_subscription(&mut node, &mut replicator), Some(1));
 }
 
 #[test]

@@ -130,7 +130,7 @@ pub fn decode_items(
     Ok(items.unwrap_or_else(|| vec![create_placeholder(message)]))
 }
 
-/// An item that no stored entries complete. Unless its checkpoint is stored, the receiver subscribes again.
+/// An item that no stored entries complete. The receiver subscribes again.
 pub fn create_placeholder(message: &MergedCheckpoints) -> CheckpointItem {
     CheckpointItem {
         checkpoint: Checkpoint {
