@@ -113,6 +113,14 @@ fn check_defect_is_caught(defect: Defect, property: Property) {
 }
 
 #[test]
+fn a_former_hub_with_open_calls_requests_a_quorum_report() {
+    assert_eq!(
+        kumo_sim::run_seed_with_custom_application(410_128_089).err(),
+        None
+    );
+}
+
+#[test]
 fn the_first_fixed_seeds_keep_every_promise() {
     check_seeds(0..SEEDS_PER_TEST);
 }

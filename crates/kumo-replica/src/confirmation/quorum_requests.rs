@@ -63,6 +63,8 @@ pub(crate) struct QuorumReports {
     request_link: Option<LinkId>,
     failed_link: Option<LinkId>,
     updated_at: Duration,
+    /// When `open_calls` were last checked. A former hub has some, and also sends its own request.
+    answered_at: Duration,
     /// Since when this node has had no quorum.
     waiting_since: Option<Duration>,
 }
@@ -134,10 +136,10 @@ impl QuorumReports {
 
     fn answer_open_calls(&mut self, context: &mut Context, confirmation: &ConfirmationDriver) {
         let env = &mut context.env;
-        if self.open_calls.is_empty() || !env.is_due(self.updated_at + REPORT_INTERVAL) {
+        if self.open_calls.is_empty() || !env.is_due(self.answered_at + REPORT_INTERVAL) {
             return;
         }
-        self.updated_at = env.now();
+        self.answered_at = env.now();
         let is_wait_long =
             (self.waiting_since).is_some_and(|time| env.now() >= time + ELECTION_REPORT_DELAY);
         let report = (self
