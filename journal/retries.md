@@ -93,3 +93,6 @@ The figures are computed, not measured. An issued key has a checksum of its body
 
 `kumo check` reported three such requests as P5 violations, because a wiped node refused them as `retry_undecidable`. That node takes the request
 for a new write, which may repeat a lost one, so the refusal is right. The checker now accepts it if the node has lost its disk since the key's first use.
+
+Two more runs of that command had no such violation. One of them reported two receipts that applied twice. Their device had been wiped 2 s before, had 1,900 keys to reload,
+and had neither a quorum nor a link to a hub, so it did not wait. Such an entry flags its row, as the guarantees say. The checker does not read flags, and still reports it.

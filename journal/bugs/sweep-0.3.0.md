@@ -8,9 +8,15 @@ A model analysed every failure. A seed reproduces only on the build that it fail
 | --- | --- | --- |
 | 410042019, periods | [Two syncs overlapped.](overlapping-syncs.md) | See there. |
 | 2000410041035 | A running node found damage in a detached run, and only logged it. It never recovered, so a waiver had no effect. It now stops for recovery, as after any other damaged batch. | `damage_to_a_detached_run_stops_the_storage_for_recovery` |
+| 1000410112152 | A merged message that could not be decoded was dropped if its first checkpoint was stored. The device then stayed behind until the next checkpoint. | `a_subscription_restarts_once_the_chain_reaches_a_checkpoint_that_it_has_dropped` |
+| 410128089, custom application | A former hub's open calls and its own request for a quorum report shared one timer, so it never sent that, and blamed its uplink. | `a_former_hub_with_open_calls_requests_a_quorum_report`, which is only that seed |
 
-Seed 1000410045002, with periods, has the undecidable order of [seed 2000031100026](sweep-retired-logs.md#seed-2000031100026-two-staged-writes-out-of-order).
-The checker still reports that case.
+## Documented cases that the checker still reports
+
+| Seed | Case |
+| --- | --- |
+| 1000410045002 with periods, 2000410131144 | [Two staged writes](sweep-retired-logs.md#seed-2000031100026-two-staged-writes-out-of-order) are out of order in the own view of a node that has lost both copies of them. |
+| 410110043, custom application | A crash between the two fsyncs and damage to the WAL made a node reload its keys. In an upgraded database, it refused a new write as `retry_undecidable` until then. |
 
 ## Errors of the simulator
 
