@@ -33,3 +33,16 @@ no stock card, so the posting index was only reopened.
 
 The mirror's records, retired logs and the group commit have changed since, and the simulator found an overlap of two syncs. So the same question is
 open for f7370e28, on the same six machines. This schedule adds long outages of a camp, each followed by a cut during its catch-up.
+
+One run had no violation in 538,707 requests and 501,072 entries, and no write was exempted as lost. It crossed two period starts.
+
+| Lost power | Times |
+| --- | ---: |
+| One hub | 4 |
+| One camp, once for 122 s and then twice in its first seconds | 11 |
+| Both camps | 6 |
+| All hubs | 5 |
+| Everything | 2 |
+
+A node's log is replaced at each start, so the record does not show whether a cut hit a snapshot download. Retired logs and migrations were not covered;
+only the simulator and `scripts/check_upgrade.py` interrupt those.

@@ -16,7 +16,14 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from check_mixed_cluster import HOST, HUB_COUNT, Node, form_cluster, wait_for_convergence, wait_until
+from check_mixed_cluster import (
+    HOST,
+    HUB_COUNT,
+    Node,
+    form_cluster,
+    wait_for_convergence,
+    wait_until,
+)
 from upgrade_workload import SUMMED_ITEMS, Workload, iterate_items, read_stock
 
 # More than the 65,536 entries between two snapshots.

@@ -14,3 +14,7 @@
 - **An intermittent failure.** Each of its periods has exactly the length at which a device builds a snapshot. That length was measured from the end of the stored
   snapshot, which can be any number of entries past a multiple of the interval. The device then waited for its timer. It is now measured from the multiple.
   The test is `a_device_prunes_after_eight_intervals_although_its_snapshot_ended_past_a_multiple`.
+- **A tolerance below the sawtooth.** The test then failed with disks of 10.6, 13.8 and 16.9 MB, against a limit of 15.5. That looked like a leak. But a device
+  keeps the entries that its view has not flushed, up to 300,000 (4.1 MB here), and the pruned part of a segment, up to 5.4 MB. In ten runs, its other directories
+  were constant, and its history rose and fell between 3 and 12 MB. Six equal runs ended with either 4.9 or 9.2 MB. The limit, a third of the hub's growth, was 4.9 MB
+  over three periods. The tests now have five periods with the same permitted rate, so the limit exceeds the variation.

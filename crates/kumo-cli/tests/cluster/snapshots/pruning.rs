@@ -63,6 +63,9 @@ fn import_backlog(test: &TestCluster, device: usize) {
 fn check_pruning(has_large_backlog: bool, prepare_return: fn(&TestCluster, usize)) -> u64 {
     const LAGGING: usize = 1;
     const FAST_FORWARDING: usize = 2;
+    /// A device's history varies by up to 8 MB with the phases of its segments and of its view's flushes.
+    /// The permitted growth exceeds that from five periods on.
+    const PERIOD_COUNT: usize = 5;
     const ROUNDS_PER_PERIOD: usize = 4;
     const KEY_COUNT: u64 = WIDE_KEY_COUNT / 100;
     const LARGE_PUT_COUNT: u64 = 8192;
@@ -77,7 +80,7 @@ fn check_pruning(has_large_backlog: bool, prepare_return: fn(&TestCluster, usize
     }
     let measure_disk = |node| measure_directory(&test.get_data_path(node, ""));
     let mut periods = Vec::new();
-    for _ in 0..3 {
+    for _ in 0..PERIOD_COUNT {
         let start = test.get_confirmed_digest(HUB).length;
         emulator.set_partition(&[vec![FAST_FORWARDING]]);
         emulator.disconnect_partitioned();
@@ -104,8 +107,11 @@ fn check_pruning(has_large_backlog: bool, prepare_return: fn(&TestCluster, usize
         }
         periods.push([HUB, LAGGING, FAST_FORWARDING].map(measure_disk));
     }
-    assert_eq!(test.count_fast_forwards(FAST_FORWARDING), 4);
-    let hub_growth = periods[2][HUB] - periods[0][HUB];
+    assert_eq!(
+        test.count_fast_forwards(FAST_FORWARDING),
+        1 + PERIOD_COUNT as u64
+    );
+    let hub_growth = periods[PERIOD_COUNT - 1][HUB] - periods[0][HUB];
     for device in [LAGGING, FAST_FORWARDING] {
         wait_until(&format!("the disk has not grown: {periods:?}"), || {
             measure_disk(device) < periods[0][device] + hub_growth / 3
