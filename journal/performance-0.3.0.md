@@ -6,13 +6,13 @@
 
 | Figures | Commit | Machine |
 | --- | --- | --- |
-| The truck merge and its variants | 41ce0e10 | Idle |
+| The truck merge and its variants | f7370e28 | Idle |
 | Interfaces, throughput, late writes, a failing leader, a slow hub, joins at 11.5 million, 1,500 camps, 1,215 processes | 0bed1a24 | Idle |
 | 72 million operations, and stock cards | 0bed1a24 | A load of 90 to 490 |
 | Following the fleet | b25d9962 | A load of 100 to 450 |
 | `history_size`, `many_logs` and the codecs | bb609e99 | The same, in the `fast` profile |
 
-The idle machine's host had other tenants. In most runs its cores waited for the host for under 5% of their CPU time, and at worst for 13%.
+The idle machine's host had other tenants. In most runs its cores waited for the host for under 5% of their CPU time, and at worst for 17%.
 
 ## Against the last release
 
@@ -30,6 +30,8 @@ The builds alternated, each with its own benchmark. That of 76cf9550 has no keys
 | Local write, p99, ms | 12, 62, 12 | 15, 17, 54 |
 
 The first run of 41ce0e10 shared the machine with three idle clusters. Its third had the longest waits for the host.
+
+f7370e28 then ran alone: 27.10, 26.49 and 26.73 s, while its cores waited for the host for 17%, 12% and 1% of their CPU time.
 
 ## Overlapping the setups
 
