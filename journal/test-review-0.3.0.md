@@ -49,6 +49,15 @@ upgrade script, the fuzz targets and the Android test. The goods model excuses a
 
 Not checked: whether the goods model's pinned seeds still reproduce their bugs. Its generator has changed since.
 
+## Later changes
+
+Another model read these two, and ran neither.
+
+| Change | Verdict |
+| --- | --- |
+| The pruning tests have five periods instead of three | As strict. The limit is still a third of the hub's growth, so a steady leak of the 3.1 MB per period that the failure suggested still fails. The margin is small: about 9.8 MB against a variation of up to 9.5. |
+| `a_reported_outcome_appears_only_in_a_view_that_applies_the_revocation` | It checks the states before and after the revocation, and its first assertion needs the view's fix. No test covers the replica's part, which delays the outcomes until the revocation is durable. |
+
 ## Faults that the review of the code found
 
 | Fault | Test |
