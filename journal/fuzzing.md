@@ -138,3 +138,25 @@ the writer only if a confirmer held the losing branch.
 - Confirmer messages are decoded but not acted on, since confirmers are trusted.
 - Not fuzzed: the metadata of the spilled overlay, and HTTP's framing, which hyper parses.
   TLS and zstd are libraries, and zstd's C code is not instrumented.
+
+## Protocol 3, rules 5, periods, retired logs and compaction
+
+A model compared the targets with the formats of 0.3.0. None started a period, retired a log or compacted history, and no seed had an operation that rules 5
+added. Three formats were out of a mutation's reach: a request's body is behind a signature, and the layout of merged checkpoints and the outline of a history
+block are behind zstd.
+
+| Gap | Now |
+| --- | --- |
+| Periods, generations, archives, compacted history | An aged network, for `aged_replica`, `requests`, `storage` and `storage_frames`. A test requires that it has each of them; its first two versions did not. |
+| Request bodies | `requests` signs any body for any method. |
+| Compressed layouts | `merged_checkpoints` and `storage_frames` edit varints, and compress again. |
+| Rules 5 | Seeds of each new type. `ledger_operations` starts periods, and has outdated writers and a confirmer. |
+| Messages | 87 that were recorded from the simulator's scenarios are seeds. |
+
+All 27 targets ran for 150 s each, eight at a time, at a load of 120 to 260. Eight ran for 120 s more after the fix below, and found nothing.
+`aged_replica`, `requests` and `storage` reached only 400 to 1,700 inputs, most of them seeds, so they are hardly fuzzed yet. `ledger_operations` reached 144,000.
+
+**An entry had two encodings** (`entry` and `entry_stream`, within their first run). The request of a placeholder or a duplicate stored a counter that decoding
+dropped. A stolen key could sign another value there, and a coded stream then delivered other bytes than the hash covers. Both targets had their check before the
+format changed, and only their seeds had run since. Rejecting a nonzero counter in the parser would have left the pack decoder, which builds entries without
+parsing them. So those forms now have no counter.

@@ -86,9 +86,12 @@ def check_outdated_devices(hubs: list[Node], devices: list[Node], quantity: int)
         f"each hub's fleet names {names}",
         lambda: all(list_outdated_members(hub) == names for hub in hubs),
     )
-    for hub in hubs:
+
+    def has_upgrade_problem(hub: Node) -> bool:
         problems = " ".join(hub.fetch_json("status")["problems"])
-        assert all(name in problems for name in names) and "upgrade" in problems, problems
+        return all(word in problems for word in [*names, "upgrade"])
+
+    wait_until(f"each hub's status names {names}", lambda: all(map(has_upgrade_problem, hubs)))
     expected_digests = [device.fetch_json("digest") for device in devices]
     quantity += hubs[0].receive_stock(1, "--wait")
     wait_for_convergence(hubs, quantity)
@@ -115,13 +118,14 @@ def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     wait_for_convergence(hubs, quantity)
     print("  the hubs are upgraded one at a time, without an operator or a lost write", flush=True)
 
-    backlogs = [device.receive_stock(BATCH_OPERATION_COUNT) for device in devices]
+    backlog = devices[0].receive_stock(BATCH_OPERATION_COUNT)
     quantity = check_outdated_devices(hubs, devices, quantity)
     print("  old devices keep writing, get no data, and are named", flush=True)
 
     upgrade_node(devices[0], program, signal.SIGKILL)
-    wait_for_convergence([*hubs, devices[0]], quantity + backlogs[0])
-    quantity += sum(backlogs)
+    wait_for_convergence([*hubs, devices[0]], quantity + backlog)
+    # Old devices link to each other, so the first would have carried an earlier backlog of the second.
+    quantity += backlog + devices[1].receive_stock(BATCH_OPERATION_COUNT)
     devices[1].run_command("bundle", "export", "device.bundle")
     for name in ["device.bundle", "hub.bundle"]:
         hubs[1].run_command("bundle", "import", name)
