@@ -1,6 +1,7 @@
 # The simulator's sweep before release 0.3.0
 
-A model analysed every failure. A seed reproduces only on the build that it failed on.
+It ran 44,900 fresh seeds in all modes on six builds, against a goal of 100,000, and 14 failed. The last build, 7f4bc564, ran 11,500 with one failure.
+A model analysed every failure. A seed may reproduce only on the build that it failed on.
 
 ## Bugs
 
@@ -11,12 +12,13 @@ A model analysed every failure. A seed reproduces only on the build that it fail
 | 1000410112152 | A merged message that could not be decoded was dropped if its first checkpoint was stored. The device then stayed behind until the next checkpoint. | `a_subscription_restarts_once_the_chain_reaches_a_checkpoint_that_it_has_dropped` |
 | 410128089, custom application | A former hub's open calls and its own request for a quorum report shared one timer, so it never sent that, and blamed its uplink. | `a_former_hub_with_open_calls_requests_a_quorum_report`, which is only that seed |
 
-## Documented cases that the checker still reports
+## Cases that the checker still reports
 
 | Seed | Case |
 | --- | --- |
 | 1000410045002 with periods, 2000410131144 | [Two staged writes](sweep-retired-logs.md#seed-2000031100026-two-staged-writes-out-of-order) are out of order in the own view of a node that has lost both copies of them. |
-| 410110043, custom application | A crash between the two fsyncs and damage to the WAL made a node reload its keys. In an upgraded database, it refused a new write as `retry_undecidable` until then. |
+| 410110043, custom application | By its log, a crash between the two fsyncs and damage to the WAL made a node reload its keys. In an upgraded database, it refused a new write as `retry_undecidable` until then. |
+| 1000410184028 | Damage to the history took a node back into the second period after an upgrade. It had kept no record of a log that it started in the third, and refused a new write likewise. The guarantees name only lost keys as a cause. |
 
 ## Errors of the simulator
 
