@@ -42,6 +42,7 @@ Models had written 164 cases against earlier releases, which are not in the repo
 | 1 | A removed writer's `guaranteed` issue is rejected | None. It is a [limit](../docs/guarantees.md#further-promises). |
 
 With those, 163 pass on f7370e28. Two needed a second run for the harness: another script had taken a port, and a marker directory was on the data's file system.
+On 27ebcf71, the 27 cases of consensus, recovery and the network, the three upgrades, and the installation from a package and from a Git URL passed again.
 
 In the first of the three slow cases, the wait for each checkpoint grows with the device's unconfirmed tail: 3 ms at 2,000 entries, and 21 ms at 12,000. Release 0.2.0
 was slower there. The likely cause is that each checkpoint displaces the whole tail; that was not profiled.
