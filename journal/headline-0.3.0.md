@@ -28,4 +28,25 @@ The plan is one run of 0bed1a24, early enough to fix what it shows, and then the
 - A camp device used 2.3 CPU seconds until idle, so eight of them needed most of their core. I had planned for 1 s.
 - The camps' write to confirmed had a p99 of 3.3 s.
 - The p99 of local writes and of reads were both 1.0 s. The 2 Mbit/s limit was on the whole machine, so the benchmark's own HTTP requests
-  probably queued behind the download. The next run limits only the traffic to the hubs.
+  probably queued behind the download.
+
+## The release candidate
+
+27ebcf71 merged in **46.96 s**, and verified all 10,504,028 entries. These were other machines, and the setup took 715 s. The limits were the same as before.
+
+| Stage | 0bed1a24 | 27ebcf71 |
+| --- | ---: | ---: |
+| First operation confirmed | 3.8 | 3.1 |
+| Last hub | 27.6 | 26.8 |
+| Last truck device | 28.6 | 29.1 |
+| Camp devices: median; p99 | 28.8; 29.8 | 28.5; 29.6 |
+| Last camp device | 30.3 | 47.0 |
+| Write to confirmed, p99 | 3.3 | 3.9 |
+
+1,162 camp devices had merged after 29.8 s, and the other eight between 40 and 47 s. The report does not name them, but one machine stands out. Since its start, it had used
+711 CPU seconds and waited 122 s for its host, against medians of 405 and 38. Its snapshots in the setup took 258 s, against 33. It alone logged during the merge
+that decoding was slower than the link.
+
+So the answer is: nearly, if a camp has the CPU. The hubs and the fan-out add about 3 s to the daily check in both runs. But a camp device needs 2 CPU seconds,
+so an eighth of a slow core is too little. "The smallest cluster" was too small for such a machine; a tablet has half a core. I did not repeat the run without
+that machine, so the product's share of the 17 s is not separated from the machine's.
