@@ -88,3 +88,23 @@ was wrong or impossible. A waybill took three actions, and one for each differin
 | An excess shows as a negative loss. | The manual says so. |
 | A dispatch that is amended before its receipt merges needs a second amendment. | Still so. The list of such receipts now explains it. |
 | Cards and early receipts show a shipment's code, and not its paper number. | Open |
+
+### Verdicts on the release candidate
+
+The same model ran the jobs again on f7370e28, and saw the fixes above work. It used the manual, and read none of the console's code. The depot's and one camp's
+devices were limited to their sites, and each device was cut off from all others. It did not try a camera, a workbook, a stray receipt, the demo, old cards or a million rows.
+
+| Job | Verdict | Evidence |
+| --- | --- | --- |
+| Catalogue and opening stock | Easy | It imported 814 items from three files. `morph` offered three morphines, and created nothing. |
+| Receive 25 lines offline | Easy | **8 actions with 5 differing lines.** A second scan was refused. |
+| Amend a received line, offline | Easy | 38 became 39. No other row changed, and none was flagged. |
+| Amend a sent line | Easy after the merge, painful before it | The limited depot changed 400 to 40, and the loss of 360 disappeared. Before the merge, it takes two amendments. |
+| Stocktake on screen and by CSV | Easy | Both balances equalled the shelf. Both rows that moved within minutes of their count were flagged. |
+| Expiry | Easy | A new lot's date travelled in the waybill's code, and that lot was issued first. The expired one was refused, and disposed of. |
+| Recall | Easy | The trace listed both offline issues, one as an open conflict. |
+| Protected insulin | Easy | Two offline devices were each refused 380 vials, and took their 126. The merge left 128. |
+| Reverse an entry | Easy | The card shows both lines, and the report neither. |
+| Conflicts | Easy | One was recorded and one closed, each with the previewed result. |
+| Clerks | Easy | A write needed the PIN offline, a wrong one was refused, and history named the clerk. |
+| Reports | Easy | All 102 lines of three sites added up to the stock, and were equal on a hub and a device. |
