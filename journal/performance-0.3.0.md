@@ -6,10 +6,10 @@
 
 | Figures | Commit | Machine |
 | --- | --- | --- |
-| The truck merge and its variants | f7370e28 | Idle |
-| Interfaces, throughput, late writes, a failing leader, a slow hub, joins at 11.5 million, 1,500 camps, 1,215 processes | 0bed1a24 | Idle |
+| The truck merge, its variants, and a slow hub | f7370e28 | Idle |
+| Interfaces, throughput, late writes, a failing leader, joins at 11.5 million, 1,500 camps, 1,215 processes | 0bed1a24 | Idle |
 | 72 million operations, and stock cards | 0bed1a24 | A load of 90 to 490 |
-| Following the fleet | b25d9962 | A load of 100 to 450 |
+| Following the fleet, and the merge at 8 and 30 days | b25d9962 | A load of 70 to 450 |
 | `history_size`, `many_logs` and the codecs | bb609e99 | The same, in the `fast` profile |
 
 The idle machine's host had other tenants. In most runs its cores waited for the host for under 5% of their CPU time, and at worst for 17%.
@@ -37,6 +37,18 @@ f7370e28 then ran alone: 27.10, 26.49 and 26.73 s, while its cores waited for th
 
 A run takes 180 s, of which the merge and the wait for idle nodes are 50. With `--interactive`, four clusters were set up together, merged one at a time, and were verified
 together, in 474 s. The plain merge took 26.80 s that way, and 26.82 s alone.
+
+## Repeated variants
+
+| Seconds | Earlier | f7370e28 |
+| --- | --- | --- |
+| Rich data | 45.9 on 41ce0e10 | 45.3 |
+| `starlink` | 4.67 on 41ce0e10 | 3.90, and 3.79 with no other cluster |
+| The relay's power loss | 32.1 on 41ce0e10 | 33.0 |
+| A slow hub | 3.9 and 4.0 on 0bed1a24 | 4.2 |
+
+In the relay's run of f7370e28 the camps were done at 30.0 s, and the truck, whose download grew from 4.3 to 6.6 MB, 3 s later. Those bytes were not traced.
+The idle uplink was not measured again. It carried 18 and 56 bytes per second in 0.2.0, against a goal of 100.
 
 ## Misses without a profile
 
