@@ -121,6 +121,11 @@ fn a_former_hub_with_open_calls_requests_a_quorum_report() {
 }
 
 #[test]
+fn a_placeholder_at_a_lost_checkpoint_is_no_divergence() {
+    assert_eq!(kumo_sim::run_seed(1_000_422_013_043).err(), None);
+}
+
+#[test]
 fn the_first_fixed_seeds_keep_every_promise() {
     check_seeds(0..SEEDS_PER_TEST);
 }

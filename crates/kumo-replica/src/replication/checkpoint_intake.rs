@@ -15,6 +15,7 @@ use kumo_sync::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
         decoder_load::DecoderLoad,
         early_checkpoints::EarlyCheckpoints,
+        merged_checkpoints::is_placeholder,
         uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
     },
     topology::LinkId,
@@ -391,7 +392,9 @@ fn contradicts_choice(
             .get(link)
             .and_then(|peer| peer.status?.quorum_distance)
             != Some(0)
-            && (items.iter()).any(|item| chosen.contradicts_checkpoint(&item.checkpoint))
+            && (items.iter()).any(|CheckpointItem { checkpoint, .. }| {
+                !is_placeholder(checkpoint) && chosen.contradicts_checkpoint(checkpoint)
+            })
     })
 }
 
@@ -403,6 +406,7 @@ fn contradicts_lost_position(
 ) -> bool {
     find_lost_position(storage, &env.key()).is_some_and(|position| {
         checkpoint.index == position.checkpoint_count - 1
+            && !is_placeholder(checkpoint)
             && checkpoint.compute_hash() != position.last_hash
     })
 }
@@ -432,9 +436,9 @@ fn receive_item(
     stream.is_interrupted = false;
     if index < checkpoint_count {
         // The placeholder of a merged message that was not decoded also stands for later checkpoints.
-        return match checkpoint.confirmed_length {
-            0 => Err(IntakeError::Incomplete(index)),
-            _ => Ok(()),
+        return match is_placeholder(&checkpoint) {
+            true => Err(IntakeError::Incomplete(index)),
+            false => Ok(()),
         };
     }
     if contradicts_lost_position(storage, env, &checkpoint) {

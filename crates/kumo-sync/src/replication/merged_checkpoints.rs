@@ -148,6 +148,11 @@ pub fn create_placeholder(message: &MergedCheckpoints) -> CheckpointItem {
     }
 }
 
+/// Whether `checkpoint` is that of [`create_placeholder`]. Its hash then says nothing about the sender's chain.
+pub fn is_placeholder(checkpoint: &Checkpoint) -> bool {
+    checkpoint.confirmed_length == 0
+}
+
 /// Fills each empty slice from `tail`. Fails if that lacks the entries, or if `slices` then exceed the bytes of a pack.
 fn load_omitted_entries(tail: &TailSnapshot, layout: &Layout, slices: &mut [Slice]) -> Option<()> {
     let mut byte_count = count_entry_bytes(slices);
