@@ -1,6 +1,6 @@
 # The simulator's sweep before release 0.3.0
 
-It ran 44,900 fresh seeds in all modes on six builds, against a goal of 100,000, and 14 failed. The last build, 7f4bc564, ran 11,500 with one failure.
+Its first part ran 44,900 fresh seeds in all modes on six builds, against a goal of 100,000, and 14 failed. The last build, 7f4bc564, ran 11,500 with one failure.
 A model analysed every failure. A seed may reproduce only on the build that it failed on.
 
 ## Bugs
@@ -35,3 +35,15 @@ The checker had excused `retry_undecidable` on any failing disk. It now does so 
 
 `a_cloned_process_relays_the_winning_branch_beyond_its_own_length` timed out on about one seed in ten. The hub confirmed the relay's fork proof before it got the relayed entry,
 which rightly closed the log. A device now receives that entry instead of the hub, and the test runs 30 seeds. It still fails without its fix.
+
+## A further 21,800 seeds
+
+They ran on 7f4bc564, and six failed.
+
+| Seed | Case |
+| --- | --- |
+| 1000422013043, 1000420022271 | **A bug, fixed in 1c7f4666.** A device had lost checkpoints to damage. The placeholder of an undecoded merged message had the index of the last one, and its hash was compared with that checkpoint's. The device and its hub then reported different chains, and the device stayed behind. The comparison with a chosen checkpoint had the same fault. My first guess, a term of the shorter chain in the position, was wrong. |
+| 1000421013002 | By its log, another `retry_undecidable` for a new write, after damage to the history of an upgraded database. |
+| 2000421032014 | By its log, another misordered write on a node that has lost both copies. |
+| 422015034, periods | Both copies of a block of retired logs were damaged. The hub's process ends then, as documented, and the checker reports that as a panic. |
+| 422016018, no plan | **Open.** Without a working majority, a device's status blames its uplink. The cause is not traced. |
