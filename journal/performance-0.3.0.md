@@ -32,6 +32,7 @@ The builds alternated, each with its own benchmark. That of 76cf9550 has no keys
 The first run of 41ce0e10 shared the machine with three idle clusters. Its third had the longest waits for the host.
 
 f7370e28 then ran alone: 27.10, 26.49 and 26.73 s, while its cores waited for the host for 17%, 12% and 1% of their CPU time.
+27ebcf71, which has two more fixes, took 26.64 s in one run, with 6.41 bytes per operation and a download of 4.32 MB.
 
 ## Overlapping the setups
 
