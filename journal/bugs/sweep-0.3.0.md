@@ -47,3 +47,13 @@ They ran on 7f4bc564, and six failed.
 | 2000421032014 | By its log, another misordered write on a node that has lost both copies. |
 | 422015034, periods | Both copies of a block of retired logs were damaged. The hub's process ends then, as documented, and the checker reports that as a panic. |
 | 422016018, no plan | **Open.** Without a working majority, a device's status blames its uplink. The cause is not traced. |
+
+## The released code
+
+16,400 further seeds ran on 1c7f4666, and five failed. None is fixed.
+
+| Seed | Case |
+| --- | --- |
+| 423043059 with no plan, 1423048142, 423064220 | The same status as in 422016018: a device blames its uplink while the hubs have no working majority. No such failure was seen before 7f4bc564, which changed the requests for quorum reports, so that is the suspect. |
+| 2000423059166 | By its log, another misordered write on a node that has lost both copies. |
+| 1000423067173 | **Not traced.** After a fork, a node answered a write with an entry that its view lacked, in the step in which it stored a checkpoint. Its next write, 160 ms later, did not follow that entry in its own view. If that checkpoint confirmed the entry, the final order is right. |

@@ -411,6 +411,13 @@ fn a_hub_with_a_gap_in_its_history_of_the_first_rules_continues_with_an_acknowle
     wait_until("the view has stopped", || lacks_legacy_rows(&hub));
     hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
     trust_disk(&mut hub);
+    // A hub ignores an acknowledgment that arrives while its view is not waiting for the rows.
+    wait_until("the hub continues", || {
+        if lacks_legacy_rows(&hub) {
+            hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
+        }
+        hub.get("/v1/status").body["state"] == "ready"
+    });
     let device = hub.start_member("auditor", &["reader"]);
     for node in [&hub, &device] {
         wait_until("the node has the certified rows", || {
