@@ -10,7 +10,7 @@ except perhaps the bound on a view's lag.** No run lost a confirmed write, appli
 
 - The checker passed f7370e28. **It failed 27ebcf71 on availability:** one device answered 71 requests with `catching_up`, in two waits of about 5 s.
   It had been wiped, and restarted three times before it had the checkpoints of a hub with a quorum. P5 says that a restart repeats that wait.
-  The checker took one status with a quorum, less than a second before a reboot, for the end of the catch-up. The tester read this from the record, and did not change the checker afterwards.
+  The checker took one status with a quorum, less than a second before a reboot, for the end of the catch-up. The tester read this from the record, and did not change the checker afterwards. The [audit](#audit) corrected it, and adds a run on 23ab9293.
 - **The bound of 1 s on a view's lag is not established.** In the two runs, 15 of 311,100 samples showed a lag of 1.3 to 2.7 s, with 900 to 50,000 entries
   to apply. The manual allows 4 times the cost of applying them, which a client cannot see. The checker fails a run only at 5 s.
 
@@ -98,7 +98,7 @@ These were faults of the product, and are fixed:
 - The manual promised shares to "up to 64" unlimited writers. With 108, nobody got one, which is why the first run has so few protected issues.
 - The manual did not say that a removed writer's decision is no conflict, and flags its rows instead.
 
-These were faults of the recorder or the checker. The tester corrected them itself, and nobody else has reviewed that.
+These were faults of the recorder or the checker. The tester corrected them itself, and [a second tester reviewed that](#audit).
 
 | Report | Cause |
 | --- | --- |
@@ -127,3 +127,26 @@ The checker labels these, and does not fail on them. For the last two runs, the 
 | `catching_up` after a loss of data | P5 | 607 | 562 |
 
 Damage to files destroyed no acknowledged write in either run.
+
+## Audit
+
+**The second tester is also a model.** It wrote none of the product, and none of the checker before this audit.
+
+**The eight corrections.** The manual justifies six in full, and two in part:
+
+- In full: `demote=true` and `view_expired` ([API](../docs/api.md)), shares ([ledger](../docs/ledger.md#escrow)) and closed conflicts
+  ([reconciliation](../docs/reconciliation.md#the-result)), pruning ([architecture](../docs/architecture.md)), and unencrypted bundles and a removed device's receipts ("Access").
+  The ledger's list of "three kinds" of automatic entry omits the shares and the closing of conflicts.
+- Reports: the end of the period is documented. That `days_of_cover` uses only the elapsed part of the period is not, and the checker now compares that field nowhere.
+- `catching_up`: P5 covers damage and restarts. No sentence covers a view that lacks its `writer` role (3 writes on 27ebcf71), where the manual suggests a 403.
+  The exception for damage was also too wide, since it lasted for the rest of the run.
+
+**The failure on 27ebcf71 was the checker's.** The last status before the reboot had 7,335 checkpoints stored, but 7,327 applied, so the catch-up had not ended.
+The device saw no quorum again until after its last restart. Both waits ended about 5 s after a start, as P5 says. P5 does not say when restarts stop repeating the wait.
+
+The checker now counts applied checkpoints, and holds a repeated wait to P5's 5 s, 60 s and 10 minutes. It excuses no `catching_up` for a loss
+once the process has accepted a write, except on a hub's history reads. The first wait after a loss still has no time limit in the checker.
+With that, the record of 27ebcf71 passes. No planted fault had used `catching_up`, so the self-test has a 51st that does. It caught all 51 in that record, including the refused write.
+Nobody else has reviewed these changes, which preceded the check of the run below.
+
+**The run on 23ab9293** (seed 243429, 15 hubs, 108 devices, 540 s, LAN) was recorded once. Its check had not finished when this was written.
