@@ -10,7 +10,7 @@ except perhaps the bound on a view's lag.** No run lost a confirmed write, appli
 
 - The checker passed f7370e28. **It failed 27ebcf71 on availability:** one device answered 71 requests with `catching_up`, in two waits of about 5 s.
   It had been wiped, and restarted three times before it had the checkpoints of a hub with a quorum. P5 says that a restart repeats that wait.
-  The checker took one status with a quorum, less than a second before a reboot, for the end of the catch-up. The tester read this from the record, and did not change the checker afterwards. The [audit](#audit) corrected it, and adds a run on 23ab9293.
+  The checker took one status with a quorum, less than a second before a reboot, for the end of the catch-up. The tester read this from the record, and did not change the checker afterwards. The [audit](#audit) corrected it, and adds a run on 23ab9293, which failed a check of pruning.
 - **The bound of 1 s on a view's lag is not established.** In the two runs, 15 of 311,100 samples showed a lag of 1.3 to 2.7 s, with 900 to 50,000 entries
   to apply. The manual allows 4 times the cost of applying them, which a client cannot see. The checker fails a run only at 5 s.
 
@@ -149,4 +149,12 @@ once the process has accepted a write, except on a hub's history reads. The firs
 With that, the record of 27ebcf71 passes. No planted fault had used `catching_up`, so the self-test has a 51st that does. It caught all 51 in that record, including the refused write.
 Nobody else has reviewed these changes, which preceded the check of the run below.
 
-**The run on 23ab9293** (seed 243429, 15 hubs, 108 devices, 540 s, LAN) was recorded once. Its check had not finished when this was written.
+**The run on 23ab9293 failed one check.** It ran once, with seed 243429, 15 hubs and 108 devices, for 540 s on LAN links. It had 454,747 requests, 432,544 entries,
+12 period starts, 308 process faults, 102 disk faults and 10.0 million checks.
+
+- One device answered 9 history reads within its last 100,000 entries with `pruned`. This appears to be a false report. Its log shows that it downloaded a snapshot at 135,090,
+  and restarted before it logged "fast-forwarded", the only sign of a fast-forward that this check accepts. The checker was not changed afterwards.
+- No confirmed write was lost, none applied twice, and no request took 5 s. No protected lot was overdrawn, against 43 of 69 in the control. Of 1,910 shelves, one was unequal and unmarked, after a late record.
+- The longest view lag was 3.0 s, and 14 of 157,346 samples exceeded the allowance, so the bound of 1 s is still not established.
+- Exceptions: a restore destroyed the writes of 10 responses, and 69 reads had a shorter confirmed length after a restore or a deleted history file. Other labelled exceptions were not traced.
+- The self-test on this record had not finished when this was written.
