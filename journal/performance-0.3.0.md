@@ -69,3 +69,9 @@ The 1,215 processes need 44 s of all 32 cores. [Another run](headline-0.3.0.md) 
 
 With 1,500 light camps, a write's p99 was 2.3 s while a limit of the emulator kept 72% of them on TCP. With all on QUIC it was 13.5 and 5.3 s, but the real camps on the same
 hubs had 2.3 and 2.4 s. That points to the light camps or to the one process that runs them, and was not tested.
+
+## The released code
+
+1c7f4666 took 26.95, 27.37 and 27.05 s on another idle machine, so its median misses the goal by 0.05 s. It differs from f7370e28 by three small fixes, and 27ebcf71,
+which has two of them, took 26.64 s once. The builds did not alternate, so a regression is not excluded. The upload had 6.43 to 6.44 bytes per operation, the download
+4.29 to 4.41 MB, and the largest truck device 184 to 201 MiB. The goals of the manual's variants are relative to f7370e28's 26.7 s.
