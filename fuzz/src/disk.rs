@@ -212,7 +212,7 @@ fn aged_disks_have_compacted_history_and_log_archives() {
     }
     let network = Network::resume_aged();
     let chain = network.nodes[&DEVICE].replica.storage().chain().unwrap();
-    let periods = chain.membership().get_periods_at(chain.checkpoint_count());
+    let periods = chain.get_periods_at(chain.checkpoint_count());
     assert!(periods.index() >= 2, "no entry can be outdated");
     assert!(chain.logs_known_from() > 0, "the device knows every log");
 }

@@ -36,6 +36,15 @@ impl Genesis {
         DatabaseId(Hash::compute("kumo genesis 1", &[&codec::encode(self)]).0)
     }
 
+    /// A raise from this rules version or a later one continues the numbering of periods. Other applications' stored
+    /// outcomes depend on a restart at each raise.
+    pub(crate) fn get_last_period_restart_version(&self) -> u32 {
+        match self.application.as_str() {
+            "kumo-ledger" => 5,
+            _ => u32::MAX,
+        }
+    }
+
     /// The changes that lead from no membership to the first.
     pub(crate) fn list_changes(&self) -> Vec<Change> {
         let (stated, first) = (self.parameters, Parameters::FIRST);

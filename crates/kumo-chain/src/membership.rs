@@ -380,15 +380,26 @@ impl Membership {
         find_value_at(&self.settings.parameters, checkpoint_count).unwrap_or(Parameters::FIRST)
     }
 
-    /// The periods of the entries that follow `checkpoint_count` checkpoints.
-    pub fn get_periods_at(&self, checkpoint_count: u64) -> Periods {
+    /// The periods of the entries that follow `checkpoint_count` checkpoints. Each raise restarts them, unless it is
+    /// from `last_restart_version` or later.
+    pub(crate) fn get_periods_at(
+        &self,
+        checkpoint_count: u64,
+        last_restart_version: u32,
+    ) -> Periods {
         if !self.get_parameters_at(checkpoint_count).has_periods() {
             return Periods::default();
         }
-        let mut starts = self.settings.rules_versions.iter().map(|(count, _)| *count);
-        let rules_start = starts
-            .rfind(|&count| count <= checkpoint_count)
-            .unwrap_or(0);
+        let mut rules_start = 0;
+        for &(count, version) in &self.settings.rules_versions {
+            if count > checkpoint_count {
+                break;
+            }
+            rules_start = count;
+            if version >= last_restart_version {
+                break;
+            }
+        }
         (self.settings.periods).get_periods_at(rules_start, checkpoint_count)
     }
 

@@ -42,7 +42,8 @@ impl PeriodHistory {
     }
 }
 
-/// The periods up to one position in the order. Each rules version numbers its periods from 0.
+/// The periods up to one position in the order. A raise of the rules numbers them from 0 again, except
+/// from the ledger's version 5 on. "The current rules" are then all versions since that one.
 ///
 /// Equality and the encoding only compare positions of one chain, and omit the starts of earlier periods.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -146,6 +146,12 @@ impl ChainState {
             .get_rules_version_at(self.checkpoint_count())
     }
 
+    /// The periods of the entries that follow `checkpoint_count` checkpoints.
+    pub fn get_periods_at(&self, checkpoint_count: u64) -> crate::Periods {
+        let last_restart_version = self.genesis().get_last_period_restart_version();
+        (self.membership).get_periods_at(checkpoint_count, last_restart_version)
+    }
+
     /// The engine's settings for the entries that follow the last checkpoint.
     pub fn parameters(&self) -> Parameters {
         self.membership.get_parameters_at(self.checkpoint_count)

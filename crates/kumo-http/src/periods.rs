@@ -44,9 +44,7 @@ pub async fn get_periods(State(state): State<ApiState>, parameters: Parameters) 
     let reader = parameters.read.open_view(&state).await?;
     let (chain, membership) = (reader.chain(), reader.chain().membership());
     Lengths::from(&reader).respond(Periods {
-        period: membership
-            .get_periods_at(chain.checkpoint_count())
-            .current(),
+        period: chain.get_periods_at(chain.checkpoint_count()).current(),
         period_entries: chain.parameters().period_length,
         history: membership.period_history().clone(),
     })

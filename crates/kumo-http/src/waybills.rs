@@ -60,7 +60,6 @@ pub async fn generate_shipment_code(
 fn generate_code(state: &ApiState, reader: &ViewReader) -> String {
     let periods = reader
         .chain()
-        .membership()
         .get_periods_at(reader.chain().checkpoint_count());
     state.shipment_codes.generate_code(periods.current())
 }

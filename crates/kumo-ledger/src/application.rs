@@ -15,8 +15,12 @@ use crate::rows::{DecisionRow, ReceiptRow, StockRow, Table, decode_record};
 use crate::rules::Executor;
 use crate::{names, tag};
 
-/// The version that this crate implements.
-pub const RULES_VERSION: u32 = 5;
+/// The oldest version that this crate implements, and the first with periods. Those before it are the **earlier rules**.
+pub const FIRST_PERIOD_RULES_VERSION: u32 = 5;
+/// The version that follows release 0.3.0's. It has the same rows and periods, so its raise converts nothing.
+pub const RULES_VERSION_6: u32 = 6;
+/// The newest version that this crate implements.
+pub const RULES_VERSION: u32 = RULES_VERSION_6;
 /// The version with which a new database starts, and to which a node raises an older one by itself.
 pub const DEFAULT_RULES_VERSION: u32 = RULES_VERSION;
 
@@ -24,9 +28,9 @@ pub const DEFAULT_RULES_VERSION: u32 = RULES_VERSION;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ledger;
 
-/// Whether `rows` are those of a database that has not been raised to [`RULES_VERSION`].
+/// Whether `rows` are those of a database that has not been raised to [`FIRST_PERIOD_RULES_VERSION`].
 pub fn has_earlier_rules(rows: &dyn Rows) -> bool {
-    rows.find_rules_version().unwrap_or(DEFAULT_RULES_VERSION) < RULES_VERSION
+    rows.find_rules_version().unwrap_or(DEFAULT_RULES_VERSION) < FIRST_PERIOD_RULES_VERSION
 }
 
 /// Returns the oldest version of the rules under which a client's `operation` is well formed.
@@ -34,7 +38,7 @@ pub fn get_required_rules_version(operation: &[u8]) -> u32 {
     match !(kumo_ledger_frozen::formats::schema::SCHEMA.is_well_formed)(operation)
         && is_well_formed(operation)
     {
-        true => RULES_VERSION,
+        true => FIRST_PERIOD_RULES_VERSION,
         false => kumo_ledger_frozen::get_required_rules_version(operation),
     }
 }
@@ -76,7 +80,7 @@ impl Application for Ledger {
         transaction: &mut dyn Transaction,
     ) -> Outcome {
         match context.rules_version() {
-            ..RULES_VERSION => FrozenLedger.apply(bytes, context, transaction),
+            ..FIRST_PERIOD_RULES_VERSION => FrozenLedger.apply(bytes, context, transaction),
             _ => Executor::new(bytes, context, transaction)
                 .apply_entry()
                 .into(),
@@ -91,7 +95,9 @@ impl Application for Ledger {
         transaction: &mut dyn Transaction,
     ) -> bool {
         match context.rules_version() {
-            ..RULES_VERSION => FrozenLedger.record_rejection(bytes, reason, context, transaction),
+            ..FIRST_PERIOD_RULES_VERSION => {
+                FrozenLedger.record_rejection(bytes, reason, context, transaction)
+            }
             _ => Executor::new(bytes, context, transaction).record_rejection(reason, true),
         }
     }
@@ -104,7 +110,7 @@ impl Application for Ledger {
         transaction: &mut dyn Transaction,
     ) {
         match context.rules_version() {
-            ..RULES_VERSION => {
+            ..FIRST_PERIOD_RULES_VERSION => {
                 FrozenLedger.record_expected_rejection(bytes, reason, context, transaction)
             }
             _ => _ = Executor::new(bytes, context, transaction).record_rejection(reason, false),
@@ -117,7 +123,7 @@ impl Application for Ledger {
         request: RequestPart,
         writer: &Writer,
     ) -> Option<Vec<u8>> {
-        (writer.rules_version < RULES_VERSION)
+        (writer.rules_version < FIRST_PERIOD_RULES_VERSION)
             .then(|| FrozenLedger.attach_request(bytes, request, writer))?
     }
 
@@ -136,7 +142,7 @@ impl Application for Ledger {
 
     #[inline]
     fn read_earlier_request(&self, bytes: &[u8], rules_version: u32) -> Option<RequestPart> {
-        (rules_version >= RULES_VERSION && Prefix::is_next(bytes))
+        (rules_version >= FIRST_PERIOD_RULES_VERSION && Prefix::is_next(bytes))
             .then(|| Prefix::split_entry(bytes).ok()?.0.request)?
     }
 
@@ -165,7 +171,9 @@ impl Application for Ledger {
         view: WriterView<'_>,
     ) -> Result<Preparation, ViewError> {
         match context.rules_version() {
-            ..RULES_VERSION => FrozenLedger.prepare_entry(bytes, context, transaction, view),
+            ..FIRST_PERIOD_RULES_VERSION => {
+                FrozenLedger.prepare_entry(bytes, context, transaction, view)
+            }
             _ if is_earlier_retry(bytes, context.writer, view.latest)? => {
                 Ok(Preparation::default())
             }
@@ -222,14 +230,14 @@ impl Application for Ledger {
         now_ms: i64,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         match writer.rules_version {
-            ..RULES_VERSION => Ok(Vec::new()),
+            ..FIRST_PERIOD_RULES_VERSION => Ok(Vec::new()),
             _ => crate::escrow::plan_shares(rows, membership, writer, now_ms),
         }
     }
 
     fn list_expiring_prefixes(&self, rules_version: u32) -> &'static [u8] {
         match rules_version {
-            ..RULES_VERSION => &[],
+            ..FIRST_PERIOD_RULES_VERSION => &[],
             _ => &[
                 Table::OutdatedWriter as u8,
                 Table::Receipts as u8,
@@ -268,7 +276,9 @@ impl Application for Ledger {
         rows: &dyn Rows,
         write_row: &mut RowWriter<'_>,
     ) -> Result<(), ViewError> {
-        match raise.old_version < RULES_VERSION && raise.new_version >= RULES_VERSION {
+        match raise.old_version < FIRST_PERIOD_RULES_VERSION
+            && raise.new_version >= FIRST_PERIOD_RULES_VERSION
+        {
             true => crate::migration::migrate_rows(rows, write_row),
             false => Ok(()),
         }
@@ -280,7 +290,7 @@ impl Application for Ledger {
         context: &Context<'_>,
         confirmed: &dyn Rows,
     ) -> Result<bool, ViewError> {
-        if context.rules_version() < RULES_VERSION {
+        if context.rules_version() < FIRST_PERIOD_RULES_VERSION {
             return FrozenLedger.is_guaranteed(bytes, context, confirmed);
         }
         let mut is_guaranteed = true;
@@ -296,12 +306,12 @@ impl Application for Ledger {
     }
 
     fn build_clock_operation(&self, rules_version: u32) -> Option<Vec<u8>> {
-        (rules_version >= RULES_VERSION).then(crate::reconcile::build_clock_operation)
+        (rules_version >= FIRST_PERIOD_RULES_VERSION).then(crate::reconcile::build_clock_operation)
     }
 
     fn create_reconciler(&self, rules_version: u32) -> Option<Box<dyn kumo_view::Reconciler>> {
         let reconciler = Box::<crate::reconcile::StockReconciler>::default();
-        (rules_version >= RULES_VERSION).then_some(reconciler)
+        (rules_version >= FIRST_PERIOD_RULES_VERSION).then_some(reconciler)
     }
 
     fn get_history_service(&self) -> Option<&dyn kumo_view::HistoryService> {

@@ -34,7 +34,8 @@ pub mod tag;
 mod view_hash;
 
 pub use application::{
-    DEFAULT_RULES_VERSION, Ledger, RULES_VERSION, get_required_rules_version, has_earlier_rules,
+    DEFAULT_RULES_VERSION, FIRST_PERIOD_RULES_VERSION, Ledger, RULES_VERSION, RULES_VERSION_6,
+    get_required_rules_version, has_earlier_rules,
 };
 pub use json::{
     build_operation_schema, format_operation, parse_operation, parse_operation_into,

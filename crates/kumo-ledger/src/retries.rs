@@ -3,7 +3,7 @@
 use kumo_ledger_frozen::formats::Prefix;
 use serde_json::Value;
 
-use crate::RULES_VERSION;
+use crate::FIRST_PERIOD_RULES_VERSION;
 use crate::operation::{Action, MovementKind, visit_operations};
 
 /// The first version of the rules that records idempotency keys in its operations.
@@ -11,7 +11,7 @@ const FIRST_VERSION_WITH_REQUESTS: u32 = 3;
 
 /// Whether applying `bytes` twice flags each row that it changes twice.
 pub(crate) fn tolerates_duplicate(bytes: &[u8], rules_version: u32) -> bool {
-    if rules_version < RULES_VERSION {
+    if rules_version < FIRST_PERIOD_RULES_VERSION {
         // Those versions flag nothing, but never forget an attached request.
         return Prefix::is_next(bytes)
             && Prefix::split_entry(bytes).is_ok_and(|(prefix, ..)| prefix.request.is_some());

@@ -24,11 +24,7 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
             Err(_) => continue,
         };
         let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
-        let writer = Writer::from_membership(
-            chain.membership(),
-            node.public_key(),
-            chain.checkpoint_count(),
-        );
+        let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
         if writer.is_revoked
             || last_run.is_some_and(|(last_state, time)| {
                 last_state == state && time.elapsed() < MAX_IDLE_INTERVAL

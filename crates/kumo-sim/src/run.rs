@@ -360,10 +360,7 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         ),
         (
             "period start",
-            chain
-                .membership()
-                .get_periods_at(chain.checkpoint_count())
-                .index(),
+            chain.get_periods_at(chain.checkpoint_count()).index(),
         ),
         (
             "closed log",

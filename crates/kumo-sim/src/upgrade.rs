@@ -25,11 +25,11 @@ impl UpgradePlan {
         random.set_stream(2);
         let period_length = choose(&mut random, &[4, 20, 100, DEFAULT_PERIOD_LENGTH]);
         if config.rules_version.is_none() && !config.has_custom_application {
-            config.rules_version = choose(&mut random, &[Some(3), Some(4), None, None]);
+            config.rules_version = choose(&mut random, &[Some(3), Some(4), Some(5), None]);
             config.has_issued_keys = random.random();
             config.parameters = match config.rules_version {
-                Some(_) => Parameters::FIRST,
-                None => Parameters {
+                Some(..kumo_ledger::FIRST_PERIOD_RULES_VERSION) => Parameters::FIRST,
+                _ => Parameters {
                     period_length,
                     ..config.parameters
                 },

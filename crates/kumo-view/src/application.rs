@@ -401,7 +401,12 @@ impl Writer {
     }
 
     /// Describes `key` for an entry that is ordered after exactly `checkpoint_count` checkpoints.
-    pub fn from_membership(membership: &Membership, key: PublicKey, checkpoint_count: u64) -> Self {
+    pub fn from_chain(
+        chain: &kumo_chain::ChainState,
+        key: PublicKey,
+        checkpoint_count: u64,
+    ) -> Self {
+        let membership = chain.membership();
         let roles = membership.get_roles_at(&key, checkpoint_count);
         let member = membership.get_member(&key);
         Self {
@@ -411,7 +416,7 @@ impl Writer {
             is_confirmer: roles.contains(Role::Confirmer),
             is_revoked: !roles.contains(Role::Writer),
             rules_version: membership.get_rules_version_at(checkpoint_count),
-            periods: membership.get_periods_at(checkpoint_count),
+            periods: chain.get_periods_at(checkpoint_count),
         }
     }
 }

@@ -80,7 +80,7 @@ impl OrderedBatch {
                 .ok_or(DecodeError::Invalid("log of a confirmed pack"))?
                 .header
                 .writer;
-            let writer = Writer::from_membership(chain.membership(), key, checkpoint.index);
+            let writer = Writer::from_chain(chain, key, checkpoint.index);
             self.writers.push(writer);
         }
         let first_slice = self.slices.len() as u32;

@@ -152,7 +152,7 @@ impl OrderedHistory for ViewReader {
     }
 
     fn describe_writer(&self, key: PublicKey, checkpoint_index: u64) -> Writer {
-        Writer::from_membership(self.chain().membership(), key, checkpoint_index)
+        Writer::from_chain(self.chain(), key, checkpoint_index)
     }
 
     fn find_timestamp_ms(&self, id: EntryId) -> Result<Option<i64>, ViewError> {

@@ -517,7 +517,7 @@ impl ViewReader {
         if rejections.any(|(_, writer)| *writer == key) {
             return Ok(false);
         }
-        let writer = &Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+        let writer = &Writer::from_chain(chain, key, chain.checkpoint_count());
         let confirmed = &self.published.base.confirmed_rows;
         let context = Context::from_entry(id, writer, &content);
         self.application().is_guaranteed(bytes, &context, confirmed)

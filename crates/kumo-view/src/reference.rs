@@ -5,7 +5,7 @@ use std::{
     ops::Bound::{Excluded, Included, Unbounded},
 };
 
-use kumo_chain::Membership;
+use kumo_chain::ChainState;
 use kumo_log::{Entry, EntryId, Payload, PublicKey, Request};
 
 use crate::{
@@ -195,11 +195,11 @@ impl<'a> Replay<'a> {
     /// `entry_count` entries.
     pub fn finish_checkpoint(
         &mut self,
-        membership: &Membership,
+        chain: &ChainState,
         checkpoint_count: u64,
         entry_count: u64,
     ) {
-        self.apply_transition(&Transition::new(membership, checkpoint_count, entry_count));
+        self.apply_transition(&Transition::new(chain, checkpoint_count, entry_count));
     }
 
     /// Like [`finish_checkpoint`](Self::finish_checkpoint), given any writer of that checkpoint and of the next one.

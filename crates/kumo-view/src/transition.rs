@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow};
 
-use kumo_chain::{Membership, Periods};
+use kumo_chain::{ChainState, Periods};
 
 use crate::{
     Application, Conflict, MAX_VALUE_BYTES, Raise, RowWriter, Rows, ViewError,
@@ -33,12 +33,12 @@ pub(crate) struct Transition {
 
 impl Transition {
     /// Follows `checkpoint_count` checkpoints, of which the last confirms `entry_count` entries.
-    pub fn new(membership: &Membership, checkpoint_count: u64, entry_count: u64) -> Self {
+    pub fn new(chain: &ChainState, checkpoint_count: u64, entry_count: u64) -> Self {
         let counts = [checkpoint_count - 1, checkpoint_count];
-        let versions = counts.map(|count| membership.get_rules_version_at(count));
+        let versions = counts.map(|count| chain.membership().get_rules_version_at(count));
         Self::from_states(
             versions,
-            counts.map(|count| membership.get_periods_at(count)),
+            counts.map(|count| chain.get_periods_at(count)),
             entry_count,
         )
     }

@@ -72,8 +72,7 @@ impl<'a> WriteGuard<'a> {
         if published.get_log_length(&log) != index || !shared.is_supported(chain) {
             return None;
         }
-        let mut writer =
-            Writer::from_membership(chain.membership(), header.writer, chain.checkpoint_count());
+        let mut writer = Writer::from_chain(chain, header.writer, chain.checkpoint_count());
         writer.is_revoked |= (published.base.revocation.as_ref())
             .is_some_and(|revocation| revocation.writer == header.writer);
         let mut executor = Executor::new(shared.application.clone());

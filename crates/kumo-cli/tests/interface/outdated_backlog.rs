@@ -6,14 +6,7 @@ use crate::support::{TestNode, build_receive};
 
 #[test]
 fn the_status_reports_an_outdated_backlog_on_its_device_and_the_hub() {
-    let mut hub = TestNode::initialize(&[
-        "--name",
-        "hub",
-        "--rules-version",
-        "5",
-        "--period-entries",
-        "100",
-    ]);
+    let mut hub = TestNode::initialize(&["--name", "hub", "--period-entries", "100"]);
     hub.start(&["--site", "hub"]);
     hub.wait_until_ready();
     let mut truck = hub.start_member("truck", &["writer"]);

@@ -187,7 +187,7 @@ async fn run_embedded_node(directory: &DataDirectory) -> Value {
     }
     let reader = node
         .wait_for_view(ViewKind::Confirmed, TIMEOUT, |reader| {
-            reader.rules_version() == 5
+            reader.rules_version() >= 5
         })
         .await
         .unwrap();

@@ -1,5 +1,6 @@
 //! A database of release 0.1.0 is raised to the newest rules.
 
+mod continued_periods;
 mod legacy_deliveries;
 mod row_conversion;
 
@@ -87,7 +88,10 @@ fn correct_merged_backlog(hub: &TestNode, tablet: &TestNode) {
 #[test]
 fn a_new_database_has_the_newest_rules() {
     let node = TestNode::start_founder();
-    assert_eq!(node.run_json(&["status"])["rules_version"], 5);
+    assert_eq!(
+        node.run_json(&["status"])["rules_version"],
+        kumo_ledger::RULES_VERSION
+    );
     assert!(!node.run_text(&["status"], b"").contains(COMMAND));
     assert!(
         node.run_text(&["rules", "upgrade"], b"")
@@ -125,7 +129,7 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
     tablet.assert_command_fails(&["rules", "upgrade"], b"", "not_admin");
     hub.post("/v1/rules/upgrade", &json!({})).expect_ok();
     wait_until("the tablet has the new rules", || {
-        tablet.get("/v1/status").body["rules_version"] == 5
+        tablet.get("/v1/status").body["rules_version"] == kumo_ledger::RULES_VERSION
     });
     correct_merged_backlog(&hub, &tablet);
 }
@@ -231,7 +235,7 @@ fn an_admin_device_raises_the_rules_through_an_embedded_hub() {
         .expect_ok();
     assert_eq!(receipt["status"], "confirmed");
     wait_until("the laptop has the newest rules", || {
-        laptop.get("/v1/status").body["rules_version"] == 5
+        laptop.get("/v1/status").body["rules_version"] == kumo_ledger::RULES_VERSION
     });
     runtime.block_on(node.shutdown()).unwrap();
 }

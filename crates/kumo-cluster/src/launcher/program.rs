@@ -29,8 +29,8 @@ impl ProgramArgs {
         if let Some(length) = self.period_entries {
             config.plan.parameters.period_length = length;
         }
-        let is_earlier_release =
-            self.node_binary.is_some() && config.plan.rules_version < kumo_ledger::RULES_VERSION;
+        let is_earlier_release = self.node_binary.is_some()
+            && config.plan.rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION;
         if self.protocol_version.map_or(is_earlier_release, |version| {
             version == kumo_chain::FIRST_PROTOCOL_VERSION
         }) {

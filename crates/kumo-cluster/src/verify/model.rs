@@ -128,8 +128,10 @@ impl Model {
         let roles = serde_json::from_value::<Vec<Role>>(change["roles"].take()).unwrap_or_default();
         match (change["type"].as_str(), key) {
             (Some("rules.set"), _) if change["version"] != self.rules_version => {
+                if self.rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION {
+                    self.period_starts = vec![self.checkpoint_count];
+                }
                 self.rules_version = change["version"].as_u64().unwrap_or(0) as u32;
-                self.period_starts = vec![self.checkpoint_count];
             }
             (Some("period.set"), _) => {
                 self.period_length = change["length"].as_u64().unwrap_or(0).max(1)

@@ -12,7 +12,7 @@ use super::replay_rows::{LOG_TABLE, ROW_HISTORY_TABLE, ReplayRows};
 use super::run::{RunWriter, convert_io_error};
 use crate::operation::{Action, MovementKind, Operation, visit_operations};
 use crate::rows::{StockKey, Table};
-use crate::{Ledger, RULES_VERSION, tag};
+use crate::{FIRST_PERIOD_RULES_VERSION, Ledger, tag};
 
 /// History is read in steps of this many entries.
 const STEP_ENTRY_COUNT: u64 = 8192;
@@ -70,7 +70,7 @@ impl PostingIndex<'_> {
             && batch
                 .next_rules_version
                 .unwrap_or(self.history.rules_version())
-                >= RULES_VERSION;
+                >= FIRST_PERIOD_RULES_VERSION;
         batch.assign_slots(&mut rows);
         rows.prefetch_rows();
         let mut replay = Replay::new(self, &batch, rows);
@@ -94,7 +94,7 @@ impl Batch {
         keys: &Range<Vec<u8>>,
         rows: &mut ReplayRows<'_>,
     ) {
-        let has_earlier_rules = entry.rules_version < RULES_VERSION;
+        let has_earlier_rules = entry.rules_version < FIRST_PERIOD_RULES_VERSION;
         let follows_raise = rows.has_earlier_rules && !has_earlier_rules;
         if follows_raise || entry.position >= max_end || self.byte_count > MAX_BATCH_BYTES {
             self.next_rules_version.get_or_insert(entry.rules_version);

@@ -17,11 +17,7 @@ pub(super) fn preview_correction(
     group: &[ConflictRecord],
 ) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
     let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
-    let writer = Writer::from_membership(
-        chain.membership(),
-        Default::default(),
-        chain.checkpoint_count(),
-    );
+    let writer = Writer::from_chain(chain, Default::default(), chain.checkpoint_count());
     for record in group {
         let bytes = frozen::encode_decisions("conflict.correct", &[record.id], None, None)
             .expect("only an annotation can be invalid");

@@ -69,7 +69,7 @@ impl View {
             revoked_writer: None,
             history: BTreeMap::new(),
             rules_version,
-            rules_start: (rules_version < RULES_VERSION).into(),
+            rules_start: (rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION).into(),
             checkpoint_count: 0,
         }
     }
@@ -259,7 +259,9 @@ impl View {
             new_version: RULES_VERSION,
             last_period: 0,
         });
-        self.start_periods(1);
+        if old_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION {
+            self.start_periods(1);
+        }
         self.confirm_entries();
     }
 

@@ -24,7 +24,7 @@ fn documented_operation_has_its_bytes() {
 #[test]
 fn entries_and_rows_of_every_table_are_unchanged() {
     let hashes = run_with_new_ids(|| {
-        let mut view = crate::migration::create_database(kumo_ledger::RULES_VERSION);
+        let mut view = crate::migration::create_database(5);
         let mut entries: Vec<_> = crate::encoding::list_examples()
             .into_iter()
             .map(|operation| view.force("admin", operation).0)

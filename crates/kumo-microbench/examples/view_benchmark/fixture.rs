@@ -114,7 +114,7 @@ impl Fixture {
                 log: head.log,
                 index: head.length,
             },
-            Writer::from_membership(chain.membership(), key, chain.checkpoint_count()),
+            Writer::from_chain(chain, key, chain.checkpoint_count()),
         )
     }
 
@@ -209,7 +209,7 @@ pub fn verify_history(reader: &ViewReader, history: &History) -> Result<u64> {
         let entry_count = end - position;
         while position < end {
             for item in reader.read_history(position, (end - position).min(100_000) as usize)? {
-                let writer = Writer::from_membership(chain.membership(), item.writer, index);
+                let writer = Writer::from_chain(chain, item.writer, index);
                 let expected = replay.apply_entry(item.id, &writer, item.bytes())?;
                 ensure!(
                     item.outcome == expected,
@@ -220,7 +220,7 @@ pub fn verify_history(reader: &ViewReader, history: &History) -> Result<u64> {
             }
         }
         if index < chain.checkpoint_count() {
-            replay.finish_checkpoint(chain.membership(), index + 1, entry_count);
+            replay.finish_checkpoint(chain, index + 1, entry_count);
         }
     }
     ensure!(

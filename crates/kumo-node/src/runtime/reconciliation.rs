@@ -115,7 +115,7 @@ impl BackgroundClient {
         let mut candidates = std::iter::once(&leader).chain(chain.confirmers().keys.iter());
         let key =
             *candidates.find(|key| chain.membership().get_roles(key).contains(Role::Writer))?;
-        let writer = Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+        let writer = Writer::from_chain(chain, key, chain.checkpoint_count());
         (key == self.key && writer.is_confirmer).then(|| StoredHistory { reader, writer })
     }
 }

@@ -408,11 +408,7 @@ impl Checker {
                 .closed_lengths
                 .insert(log, chain.get_log_length(&log));
         }
-        (model.replay).finish_checkpoint(
-            chain.membership(),
-            chain.checkpoint_count(),
-            ordered.len() as u64,
-        );
+        (model.replay).finish_checkpoint(&chain, chain.checkpoint_count(), ordered.len() as u64);
         model
             .logs
             .add_checkpoint(checkpoint, chain.logs().resident().len() as u64);

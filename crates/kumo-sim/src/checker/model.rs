@@ -95,9 +95,9 @@ impl Model {
         entry: &ModelEntry,
         next_chain: Option<&ChainState>,
     ) -> Result<Outcome, Violation> {
-        let membership = next_chain.unwrap_or(&self.chain).membership();
+        let chain = next_chain.unwrap_or(&self.chain);
         let count = self.chain.checkpoint_count();
-        let mut writer = Writer::from_membership(membership, entry.writer, count);
+        let mut writer = Writer::from_chain(chain, entry.writer, count);
         // The key may have regained its role between this state and the revocation.
         if let Some((_, lengths)) =
             (self.revocation.as_ref()).filter(|(key, _)| *key == entry.writer)

@@ -596,5 +596,5 @@ fn is_current(writer: &Writer, chain: &ChainState) -> bool {
 }
 
 fn describe_writer(chain: &ChainState, key: PublicKey) -> Writer {
-    Writer::from_membership(chain.membership(), key, chain.checkpoint_count())
+    Writer::from_chain(chain, key, chain.checkpoint_count())
 }

@@ -178,7 +178,7 @@ impl ViewWorker {
             let observer = self.shared.observer.get();
             batch.is_capture_due = observer
                 .is_some_and(|observer| observer.is_capture_due(&checkpoint, previous_length));
-            let transition = Transition::new(chain.membership(), index + 1, entry_count as u64);
+            let transition = Transition::new(chain, index + 1, entry_count as u64);
             batch.transition = (is_sweeping || transition.changes_context).then_some(transition);
             let is_full = batch.transition.is_some()
                 || batch.entries.order.len() >= self.config.step_entry_count

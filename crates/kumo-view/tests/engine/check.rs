@@ -48,8 +48,7 @@ pub fn check_replay(reader: &ViewReader, history: &History) -> Vec<HistoryItem> 
     for (item, position) in items.iter().zip(0..) {
         let index =
             checkpoints.partition_point(|(checkpoint, _)| checkpoint.confirmed_length <= position);
-        let writer =
-            Writer::from_membership(reader.chain().membership(), item.writer, index as u64);
+        let writer = Writer::from_chain(reader.chain(), item.writer, index as u64);
         let mut expected = replay.apply_entry(item.id, &writer, item.bytes()).unwrap();
         if let (Payload::Membership(_), Some((checkpoint, _))) =
             (item.entry().payload, checkpoints.get(index))
@@ -65,7 +64,7 @@ pub fn check_replay(reader: &ViewReader, history: &History) -> Vec<HistoryItem> 
             && checkpoint.confirmed_length == position + 1
         {
             let entry_count = slices.iter().map(|slice| slice.entries.len() as u64).sum();
-            replay.finish_checkpoint(reader.chain().membership(), index as u64 + 1, entry_count);
+            replay.finish_checkpoint(reader.chain(), index as u64 + 1, entry_count);
         }
         let receipt = (item.id, position, index < checkpoints.len(), expected);
         expected_receipts

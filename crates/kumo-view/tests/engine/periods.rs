@@ -14,7 +14,7 @@ use crate::{
 
 /// Confirms one entry after the other on the near side, until the next period starts.
 pub fn start_period(world: &mut World) {
-    let get_index = |world: &World| world.chain().membership().get_periods_at(u64::MAX).index();
+    let get_index = |world: &World| world.chain().get_periods_at(u64::MAX).index();
     let index = get_index(world);
     while get_index(world) == index {
         world.append_operations(0, 0, &[[ADD, 0, 0]]);

@@ -78,7 +78,7 @@ impl Benchmark {
     pub(super) async fn record_departure(&self) -> anyhow::Result<Departure> {
         let device = self.cluster.get_client(self.truck[0]);
         let mut clocks = HashMap::new();
-        if self.cluster.get_genesis().rules_version >= kumo_ledger::RULES_VERSION {
+        if self.cluster.get_genesis().rules_version >= kumo_ledger::FIRST_PERIOD_RULES_VERSION {
             for &node in &self.truck {
                 clocks.insert(
                     node,

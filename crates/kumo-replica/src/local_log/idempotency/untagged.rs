@@ -19,7 +19,7 @@ const LAST_PERIOD_INDEX: u64 = 2;
 pub(super) fn has_untagged_keys(chain: &ChainState) -> bool {
     let membership = chain.membership();
     membership.find_protocol_start(TAGGED_PROTOCOL_VERSION) != Some(0)
-        && membership.get_periods_at(chain.checkpoint_count()).index() <= LAST_PERIOD_INDEX
+        && chain.get_periods_at(chain.checkpoint_count()).index() <= LAST_PERIOD_INDEX
 }
 
 /// The number of entries of `log` that this disk has written or scanned.
