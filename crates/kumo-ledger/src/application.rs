@@ -214,6 +214,13 @@ impl Application for Ledger {
         result.ok().map(|()| hash)
     }
 
+    fn get_request_version(&self, rules_version: u32) -> u32 {
+        match rules_version {
+            ..RULES_VERSION_6 => 1,
+            _ => 2,
+        }
+    }
+
     fn tolerates_duplicate(&self, bytes: &[u8], rules_version: u32) -> bool {
         crate::retries::tolerates_duplicate(bytes, rules_version)
     }

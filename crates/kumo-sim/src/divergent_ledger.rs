@@ -15,6 +15,10 @@ impl Application for DivergentLedger {
         Ledger.rules_version()
     }
 
+    fn get_request_version(&self, rules_version: u32) -> u32 {
+        Ledger.get_request_version(rules_version)
+    }
+
     fn reasons(&self) -> &'static [Reason] {
         Ledger.reasons()
     }

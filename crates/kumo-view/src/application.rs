@@ -148,6 +148,12 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Selects how the engine recognizes retries under `rules_version`, which is part of those rules. Release 0.3.0
+    /// implements version 1. Version 2 also finds another body under a client's key, for 4 more bytes per write.
+    fn get_request_version(&self, _rules_version: u32) -> u32 {
+        1
+    }
+
     /// Whether [`apply`](Self::apply) gets `operation` although it [may be a duplicate](Context::may_be_duplicate),
     /// because repeating it is harmless or is flagged. Otherwise it is rejected as [`Reason::RETRY_UNDECIDABLE`].
     fn tolerates_duplicate(&self, _operation: &[u8], _rules_version: u32) -> bool {

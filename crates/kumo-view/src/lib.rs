@@ -66,7 +66,10 @@ pub use preparation::{OrderedOperation, Preparation, Refusal, WriterView};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use reconciler::{ConfirmedHistory, HubClocks, Reconciler};
-pub use requests::{Fingerprint, REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET, is_counted_request};
+pub use requests::{
+    Fingerprint, REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET, WideTag, is_counted_request,
+    lookup as request_lookup,
+};
 pub use revocation::{ReportedOutcomes, Revocation};
 pub use search::{
     HistorySearch, HistoryService, LocalAnswer, LocalIndexOwner, LocalIndexStep, SearchContext,

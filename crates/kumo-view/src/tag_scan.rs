@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{CheckpointSource, Fingerprint, ViewError, ViewReader};
+use crate::{CheckpointSource, Fingerprint, ViewError, ViewReader, WideTag};
 use kumo_log::{LogId, Payload, PublicKey, Slice};
 use kumo_store::HistoryReader;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,8 @@ pub struct TagRequest {
 /// One member's requests in a range of checkpoints, or in the tail.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TagPage {
-    /// By log, the index of each write's first entry, and the write's fingerprint.
+    /// By log, the index of each write's first entry, and the write's fingerprint. A [`WideTag`] has two items: the
+    /// fingerprint of its key, and then that of its body.
     pub writes: Vec<(LogId, Vec<(u64, Fingerprint)>)>,
     /// By log, the index and the hash of each untagged entry.
     pub untagged_entries: BTreeMap<LogId, Vec<(u64, u64)>>,
@@ -69,18 +70,27 @@ impl TagPage {
                 && let Some(start) = index.checked_sub(offset)
                 && last_start.replace(start) != Some(start)
             {
+                let body = WideTag::from_request(request).map(Fingerprint::from_body);
+                let items = [fingerprint]
+                    .into_iter()
+                    .chain(body)
+                    .map(|part| (start, part));
                 match self.writes.last_mut() {
-                    Some((log, writes)) if *log == slice.log => writes.push((start, fingerprint)),
-                    _ => self.writes.push((slice.log, vec![(start, fingerprint)])),
+                    Some((log, writes)) if *log == slice.log => writes.extend(items),
+                    _ => self.writes.push((slice.log, items.collect())),
                 }
             }
         }
     }
 }
 
-/// Returns the first page: the unconfirmed requests of `member` in `view`.
-pub fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage, ViewError> {
-    let (tail, chain, mut page) = (view.tail(), view.chain(), TagPage::default());
+/// Visits the unconfirmed entries of `member` in `view`.
+pub(crate) fn visit_tail_slices(
+    view: &ViewReader,
+    member: PublicKey,
+    mut visit: impl FnMut(&Slice),
+) -> Result<(), ViewError> {
+    let (tail, chain) = (view.tail(), view.chain());
     for end in tail.iter_writer_ends(member) {
         for start in
             (chain.get_log_length(&end.log)..end.length).step_by(MAX_PAGE_REQUESTS as usize)
@@ -88,10 +98,17 @@ pub fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage, ViewEr
             let slice =
                 tail.load_slice(&end.log, start..end.length.min(start + MAX_PAGE_REQUESTS))?;
             if let Some(slice) = slice {
-                page.push_slice(view, &slice);
+                visit(&slice);
             }
         }
     }
+    Ok(())
+}
+
+/// Returns the first page: the unconfirmed requests of `member` in `view`.
+pub fn scan_tail(view: &ViewReader, member: PublicKey) -> Result<TagPage, ViewError> {
+    let (chain, mut page) = (view.chain(), TagPage::default());
+    visit_tail_slices(view, member, |slice| page.push_slice(view, slice))?;
     let logs = chain.logs().iter_writer_logs(member);
     page.next_end_index = logs.map(|(_, state)| state.checkpoint_index + 1).fold(
         chain.logs_known_from().min(chain.checkpoint_count()),

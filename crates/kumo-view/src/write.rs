@@ -116,6 +116,11 @@ impl<'a> WriteGuard<'a> {
         &self.writer
     }
 
+    /// Whether the view may lack writes that this member has saved.
+    pub fn may_lack_own_writes(&self) -> bool {
+        self.may_lack_own_writes
+    }
+
     /// The log of the new entries.
     pub fn log(&self) -> kumo_log::LogId {
         self.first.log

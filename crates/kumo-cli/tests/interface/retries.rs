@@ -1,5 +1,7 @@
 //! Retries on a node that has lost its records of idempotency keys.
 
+mod issued_keys;
+
 use std::time::Duration;
 
 use kumo_node::{DataDirectory, Node, NodeOptions, Settings};

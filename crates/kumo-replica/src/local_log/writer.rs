@@ -191,6 +191,9 @@ impl LocalWriter {
             &heads,
             attach_evidence,
         )?;
+        if let Some(reply) = requests.check_duplicates(storage, &guard, &write, &entries)? {
+            return Ok(reply);
+        }
         let (first, entry_count) = (
             EntryId {
                 log: head.log,

@@ -1,5 +1,7 @@
 //! Retries after a wipe, under rules that record no requests themselves.
 
+mod wide_tags;
+
 use std::time::Duration;
 
 use kumo_log::{EntryId, Hash};
@@ -362,8 +364,7 @@ fn a_wiped_device_without_the_entries_of_an_earlier_release_refuses_what_may_rep
 }
 
 #[test]
-#[should_panic(expected = "the wiped device accepts another body")]
-fn known_issue_a_wiped_device_accepts_another_body_under_an_old_key() {
+fn a_wiped_device_refuses_another_body_under_an_old_key() {
     let cluster = &mut start_cluster(3, 1).unwrap();
     receive_units(cluster, build_client_key(0), 1).unwrap();
     let send_other_body = |cluster: &mut Cluster| {

@@ -27,17 +27,37 @@ impl IssuedRequest {
     }
 
     #[inline]
+    pub fn is_in_block(&self, block: Option<&[u8]>) -> bool {
+        block.is_some_and(|mut block| {
+            read_integer(&mut block);
+            ranges::contains_value(block, self.sequence % BLOCK_LENGTH)
+        })
+    }
+
+    /// The row with the last period of a late use of this series, or under request version 1 of any.
+    fn resolve_late_use(
+        &self,
+        context: &Context<'_>,
+        request_version: u32,
+        rows: &mut impl Transaction,
+    ) -> Slot {
+        let key = encode_member_key(LATE_USE_PREFIX, &context.writer.key);
+        match request_version {
+            ..=1 => rows.resolve_key(&key),
+            _ => rows.resolve_key(&[&key[..], &self.series.to_le_bytes()].concat()),
+        }
+    }
+
+    #[inline]
     pub fn classify_attempt(
         &self,
         context: &Context<'_>,
+        request_version: u32,
         rows: &mut impl Transaction,
         slot: Slot,
     ) -> Attempt {
-        if let Some(mut block) = rows.get(slot) {
-            read_integer(&mut block);
-            if ranges::contains_value(block, self.sequence % BLOCK_LENGTH) {
-                return Attempt::Duplicate;
-            }
+        if self.is_in_block(rows.get(slot)) {
+            return Attempt::Duplicate;
         }
         // No other attempt is ordered before this period.
         let periods = &context.writer.periods;
@@ -46,8 +66,11 @@ impl IssuedRequest {
             return Attempt::First;
         }
         // A log uses each of its numbers once, so only a late use can precede an old backlog's.
-        let slot = rows.resolve_key(&encode_member_key(LATE_USE_PREFIX, &context.writer.key));
-        let late_period = rows.get(slot).map(|mut value| read_integer(&mut value));
+        let late_periods = (1..=request_version).filter_map(|version| {
+            let slot = self.resolve_late_use(context, version, rows);
+            rows.get(slot).map(|mut value| read_integer(&mut value))
+        });
+        let late_period = late_periods.max();
         match self.issue_count.is_some() || late_period >= Some(first_period) {
             true => Attempt::Undecidable,
             false => Attempt::First,
@@ -58,13 +81,14 @@ impl IssuedRequest {
     pub fn record_use(
         &self,
         context: &Context<'_>,
+        request_version: u32,
         rows: &mut impl Transaction,
         slot: Slot,
         value: &mut Vec<u8>,
     ) {
         write_varint(value, context.writer.periods.index());
         if self.issue_count.is_some() {
-            let slot = rows.resolve_key(&encode_member_key(LATE_USE_PREFIX, &context.writer.key));
+            let slot = self.resolve_late_use(context, request_version, rows);
             rows.put(slot, value);
         }
 

@@ -1,13 +1,16 @@
 //! Recognizes the retry of a keyed operation, in every application. `docs/formats/view.md` describes the rows.
 
 mod issued;
+pub mod lookup;
 mod ranges;
 mod tagged;
 mod waived;
+mod wide;
 
 use kumo_log::{LogId, PublicKey, Request, codec};
 
 pub use self::tagged::{REQUEST_WINDOW_LENGTH, UNTAGGED_COUNT_OFFSET};
+pub use self::wide::WideTag;
 use self::{issued::IssuedRequest, tagged::TaggedRequest, waived::WaivedRequest};
 pub(crate) use self::{
     issued::is_block_expired,
@@ -23,15 +26,30 @@ const BLOCK_LENGTH: u64 = 1024;
 pub struct Fingerprint([u8; 4], [u8; 2]);
 
 impl Fingerprint {
+    /// The part of `wide` that identifies its key.
+    pub fn from_key(wide: WideTag) -> Self {
+        let [a, b, c, d, e, f] = wide.key_hash;
+        Self([a, b, c, d], [e, f])
+    }
+
+    /// The part of `wide` that identifies its body.
+    pub fn from_body(wide: WideTag) -> Self {
+        Self(wide.tag.to_le_bytes(), [wide.key_hash[0], wide.key_hash[1]])
+    }
+
     /// Returns the fingerprint that `operation` with `request` gives its write, and its index in that write.
     ///
-    /// All operations of a write give the same one, except for a first operation with a short tag.
+    /// All operations of a write give the same one, except for a first operation with a short tag. That of a
+    /// [`WideTag`] covers only its key.
     pub fn from_operation(
         application: &dyn Application,
         request: Request,
         operation: &[u8],
     ) -> Option<(Self, u64)> {
         let (request, index) = match request {
+            Request::LongTag { index, .. } if let Some(wide) = WideTag::from_request(request) => {
+                return Some((Self::from_key(wide), index));
+            }
             Request::ShortTag { tag, .. } => {
                 let hash = application.hash_client_fields(operation).unwrap_or(0);
                 (TaggedRequest::from_short_tag(tag, hash, 0), 0)
@@ -45,7 +63,7 @@ impl Fingerprint {
 
 /// Whether an entry with `request` adds 1 to [`ViewReader::count_requests`](crate::ViewReader::count_requests).
 pub fn is_counted_request(request: Request) -> bool {
-    matches!(Kind::new(LogId::default(), request, || 0), Kind::Tagged(tagged) if tagged.offset == 0)
+    matches!(Kind::new(LogId::default(), request, true, || 0), Kind::Tagged(tagged) if tagged.offset == 0)
 }
 
 /// What a view knows about earlier attempts of a request.
@@ -55,6 +73,8 @@ pub(crate) enum Attempt {
     Duplicate,
     /// The view has no earlier attempt, but may have deleted the record of one.
     Undecidable,
+    /// An earlier request probably has this one's key, but is not known to have its body.
+    Conflicting,
     /// A placeholder, or the first late copy of its operation.
     Waived,
 }
@@ -79,6 +99,7 @@ impl Attempt {
             Self::Undecidable => (!application
                 .tolerates_duplicate(operation, context.rules_version()))
             .then_some(Reason::RETRY_UNDECIDABLE),
+            Self::Conflicting => Some(Reason::RETRY_UNDECIDABLE),
             Self::Duplicate => Some(Reason::DUPLICATE),
             Self::Waived => Some(Reason::WAIVED),
         }
@@ -99,6 +120,7 @@ pub(crate) fn get_seen_checkpoint_count(context: &Context<'_>, request: Option<R
 /// The request of one entry.
 pub(crate) struct RequestCheck {
     kind: Kind,
+    request_version: u32,
     /// An issued request uses only the last.
     slots: [Slot; 2],
 }
@@ -112,7 +134,12 @@ enum Kind {
 
 impl Kind {
     #[inline]
-    fn new(log: LogId, request: Request, hash_operation: impl FnOnce() -> u64) -> Self {
+    fn new(
+        log: LogId,
+        request: Request,
+        has_wide_tags: bool,
+        hash_operation: impl FnOnce() -> u64,
+    ) -> Self {
         match request {
             Request::Issued { sequence } => Self::Issued(IssuedRequest {
                 series: log.to_series(),
@@ -149,7 +176,12 @@ impl Kind {
                 tag,
                 observed_count,
                 index,
-            } => Self::Tagged(TaggedRequest::from_long_tag(tag, index, observed_count)),
+            } => Self::Tagged(
+                match WideTag::from_request(request).filter(|_| has_wide_tags) {
+                    Some(wide) => TaggedRequest::from_wide_tag(wide, index, observed_count),
+                    None => TaggedRequest::from_long_tag(tag, index, observed_count),
+                },
+            ),
         }
     }
 }
@@ -157,7 +189,7 @@ impl Kind {
 /// Declares the keys of `request`, which is in the `log` of `member`.
 #[inline]
 pub(crate) fn declare_keys(member: &PublicKey, log: LogId, request: Request, keys: &mut KeyList) {
-    match Kind::new(log, request, || 0) {
+    match Kind::new(log, request, true, || 0) {
         Kind::Issued(request) => request.declare_key(member, keys),
         Kind::Waived(request) => request.declare_key(keys),
         Kind::Tagged(request) => request.declare_keys(member, keys),
@@ -186,8 +218,19 @@ impl RequestCheck {
             ));
         };
         let hash_operation = || application.hash_client_fields(operation).unwrap_or(0);
+        let request_version = application.get_request_version(context.rules_version());
+        let kind = match Kind::new(context.id.log, request, request_version > 1, hash_operation) {
+            // The declared keys are those of a wide tag, which these rules read as a narrow one.
+            Kind::Tagged(narrow)
+                if request_version == 1 && WideTag::from_request(request).is_some() =>
+            {
+                return Some(Self::from_undeclared_request(context, narrow, rows));
+            }
+            kind => kind,
+        };
         Some(Self {
-            kind: Kind::new(context.id.log, request, hash_operation),
+            kind,
+            request_version,
             slots: [2, 1].map(|offset| Slot(declared_count.wrapping_sub(offset))),
         })
     }
@@ -207,11 +250,21 @@ impl RequestCheck {
             _ => TaggedRequest::from_long_tag(tag, part.index, 0),
         };
         request.is_attached = true;
+        Self::from_undeclared_request(context, request, rows)
+    }
+
+    #[cold]
+    fn from_undeclared_request(
+        context: &Context<'_>,
+        request: TaggedRequest,
+        rows: &mut impl Transaction,
+    ) -> Self {
         let mut keys = KeyList::default();
         request.declare_keys(&context.writer.key, &mut keys);
         let mut keys = keys.iter();
         Self {
             kind: Kind::Tagged(request),
+            request_version: 1,
             slots: std::array::from_fn(|_| rows.resolve_key(keys.next().unwrap_or_default())),
         }
     }
@@ -219,9 +272,13 @@ impl RequestCheck {
     #[inline]
     pub fn classify_attempt(&self, context: &Context<'_>, rows: &mut impl Transaction) -> Attempt {
         match &self.kind {
-            Kind::Issued(request) => request.classify_attempt(context, rows, self.slots[1]),
+            Kind::Issued(request) => {
+                request.classify_attempt(context, self.request_version, rows, self.slots[1])
+            }
             Kind::Waived(request) => request.classify_attempt(rows, self.slots[1]),
-            Kind::Tagged(request) => request.classify_attempt(rows, self.slots),
+            Kind::Tagged(request) => {
+                request.classify_attempt(&context.writer.key, rows, self.slots)
+            }
             Kind::Duplicate => Attempt::Duplicate,
         }
     }
@@ -242,7 +299,9 @@ impl RequestCheck {
             }
             Kind::Duplicate => {}
             Kind::Issued(_) if !is_counted => {}
-            Kind::Issued(request) => request.record_use(context, rows, self.slots[1], buffer),
+            Kind::Issued(request) => {
+                request.record_use(context, self.request_version, rows, self.slots[1], buffer)
+            }
             Kind::Tagged(request) => request.record_attempt(is_counted, rows, self.slots, buffer),
         }
     }

@@ -8,7 +8,10 @@ use kumo_log::{
     codec::{self, write_varint},
 };
 
-use super::{Attempt, BLOCK_LENGTH, encode_member_key, ranges, read_integer};
+use super::{
+    Attempt, BLOCK_LENGTH, encode_member_key, ranges, read_integer,
+    wide::{self, KEY_HASH_BYTES, WideTag},
+};
 use crate::{
     KeyList, Slot, Transaction,
     rows::{FINGERPRINT_PREFIX, REQUEST_COUNT_PREFIX},
@@ -26,8 +29,10 @@ const MAX_BUCKET_BYTES: usize = 32 << 10;
 pub(super) struct TaggedRequest {
     /// The entry's tag, plus the number of its block in the write.
     tag: u32,
-    /// Its lowest bit says whether the others are from a hash of the operation.
+    /// Its lowest bit says whether the others are from a hash of the operation. A wide tag has its block's number here.
     extension: u16,
+    /// Only a wide tag has it.
+    key_hash: Option<[u8; KEY_HASH_BYTES]>,
     /// The operation's index in its block.
     pub offset: u64,
     observed_count: u64,
@@ -39,6 +44,7 @@ pub(super) struct TaggedRequest {
 struct Block<'a> {
     tag: u32,
     extension: u16,
+    key_hash: Option<[u8; KEY_HASH_BYTES]>,
     /// The number of complete requests at its last attempt.
     complete_count: u64,
     /// The [`ranges`] of the offsets that have been counted.
@@ -50,6 +56,7 @@ impl TaggedRequest {
         Self {
             tag,
             extension: operation_hash as u16 | 1,
+            key_hash: None,
             offset: 0,
             observed_count,
             is_attached: false,
@@ -61,9 +68,18 @@ impl TaggedRequest {
         Self {
             tag: tag.wrapping_add(index.div_ceil(BLOCK_LENGTH)) as u32,
             extension: (tag >> 32) as u16 & !1,
+            key_hash: None,
             offset: index.saturating_sub(1) % BLOCK_LENGTH,
             is_attached: false,
             observed_count,
+        }
+    }
+
+    pub fn from_wide_tag(wide: WideTag, index: u64, observed_count: u64) -> Self {
+        Self {
+            extension: index.div_ceil(BLOCK_LENGTH) as u16,
+            key_hash: Some(wide.key_hash),
+            ..Self::from_long_tag(wide.tag.into(), index, observed_count)
         }
     }
 
@@ -73,33 +89,56 @@ impl TaggedRequest {
 
     pub fn declare_keys(&self, member: &PublicKey, keys: &mut KeyList) {
         keys.push(&encode_count_key(member));
-        keys.push_with(|key| {
-            key.extend_from_slice(&encode_member_key(FINGERPRINT_PREFIX, member));
-            key.push((self.tag % BUCKET_COUNT) as u8);
-        });
+        keys.push(&encode_bucket_key(member, self.tag));
+    }
+
+    fn count_missed_requests(&self, request_count: u64) -> u64 {
+        match self.key_hash {
+            Some(_) => wide::count_missed_requests(request_count, self.observed_count),
+            None => request_count.abs_diff(self.observed_count),
+        }
     }
 
     pub fn classify_attempt(
         &self,
+        member: &PublicKey,
         rows: &mut impl Transaction,
         [count_slot, bucket_slot]: [Slot; 2],
     ) -> Attempt {
-        let request_count = decode_request_count(rows.get(count_slot));
-        let mut attempt = match request_count.abs_diff(self.observed_count) {
+        let (request_count, _) = decode_counts(rows.get(count_slot));
+        let missed_count = self.count_missed_requests(request_count);
+        let mut attempt = match missed_count {
             ..=REQUEST_WINDOW_LENGTH => Attempt::First,
             _ => Attempt::Undecidable,
         };
-        for other in iter_blocks(rows.get(bucket_slot)) {
+        for other in iter_blocks(rows.get(bucket_slot)).filter(|other| other.tag == self.tag) {
             if self.matches_fingerprint(&other) {
                 if ranges::contains_value(other.offsets, self.offset) {
                     return Attempt::Duplicate;
                 }
-            } else if other.tag == self.tag {
+            } else if self.key_hash.is_some() != other.key_hash.is_some() {
+                // A narrow and a wide tag share 32 bits, which prove no retry.
+                attempt = Attempt::Conflicting;
+            } else if self.key_hash.is_none() && attempt == Attempt::First {
                 // Another rules version may hash the same request differently.
                 attempt = Attempt::Undecidable;
             }
         }
-        attempt
+        // A writer that has records of all requests has refused another body by itself.
+        match missed_count > 0 && self.has_other_body(member, rows) {
+            true => Attempt::Conflicting,
+            false => attempt,
+        }
+    }
+
+    fn has_other_body(&self, member: &PublicKey, rows: &mut impl Transaction) -> bool {
+        let own_tag = self.tag.wrapping_sub(self.extension.into());
+        self.key_hash.is_some_and(|key_hash| {
+            iter_bucket_keys(member).any(|key| {
+                let slot = rows.resolve_key(&key);
+                iter_body_tags(rows.get(slot), key_hash).any(|tag| tag != own_tag)
+            })
+        })
     }
 
     pub fn record_attempt(
@@ -109,11 +148,9 @@ impl TaggedRequest {
         [count_slot, bucket_slot]: [Slot; 2],
         value: &mut Vec<u8>,
     ) {
-        let mut counts = rows.get(count_slot).unwrap_or_default();
-        let (request_count, mut complete_count) =
-            (read_integer(&mut counts), read_integer(&mut counts));
+        let (request_count, mut complete_count) = decode_counts(rows.get(count_slot));
         if self.offset == 0 && !self.is_attached {
-            complete_count += u64::from(request_count == self.observed_count);
+            complete_count += u64::from(self.count_missed_requests(request_count) == 0);
             write_varint(value, request_count + 1);
             write_varint(value, complete_count);
             rows.put(count_slot, value);
@@ -136,6 +173,7 @@ impl TaggedRequest {
         let block = Block {
             tag: self.tag,
             extension: self.extension,
+            key_hash: self.key_hash,
             complete_count,
             offsets: &offsets,
         };
@@ -146,7 +184,8 @@ impl TaggedRequest {
     /// A short and a long tag of one request share only `tag`.
     fn matches_fingerprint(&self, other: &Block<'_>) -> bool {
         let difference = other.extension ^ self.extension;
-        other.tag == self.tag && (difference == 0 || difference & 1 == 1)
+        (other.tag, other.key_hash) == (self.tag, self.key_hash)
+            && (difference == 0 || difference & 1 == 1 && self.key_hash.is_none())
     }
 }
 
@@ -155,10 +194,15 @@ const SINGLE_OFFSET: &[u8] = &[0, 1];
 
 impl Block<'_> {
     fn write(&self, output: &mut Vec<u8>) {
-        let has_offsets = self.offsets != SINGLE_OFFSET;
+        let has_offsets = self.offsets != SINGLE_OFFSET || self.key_hash.is_some();
         output.extend_from_slice(&self.tag.to_le_bytes());
         output.extend_from_slice(&self.extension.to_le_bytes());
         write_varint(output, self.complete_count << 1 | u64::from(has_offsets));
+        if let Some(key_hash) = self.key_hash {
+            // No narrow fingerprint has offsets of length 0.
+            output.push(0);
+            output.extend_from_slice(&key_hash);
+        }
         if has_offsets {
             write_varint(output, self.offsets.len() as u64);
             output.extend_from_slice(self.offsets);
@@ -173,17 +217,43 @@ fn iter_blocks(bucket: Option<&[u8]>) -> impl Iterator<Item = Block<'_>> {
         let tag = u32::from_le_bytes(codec::read_array(input).ok()?);
         let extension = u16::from_le_bytes(codec::read_array(input).ok()?);
         let header = read_integer(input);
-        let offsets = match (header & 1 == 1).then(|| read_integer(input)) {
+        let (mut length, mut key_hash) = ((header & 1 == 1).then(|| read_integer(input)), None);
+        if length == Some(0) {
+            key_hash = Some(codec::read_array(input).ok()?);
+            length = Some(read_integer(input));
+        }
+        let offsets = match length {
             Some(length) => codec::read_bytes(input, length).ok()?,
             None => SINGLE_OFFSET,
         };
         Some(Block {
             tag,
             extension,
+            key_hash,
             complete_count: header >> 1,
             offsets,
         })
     })
+}
+
+/// The tag of each write in `bucket` whose key has `key_hash`.
+pub(super) fn iter_body_tags(
+    bucket: Option<&[u8]>,
+    key_hash: [u8; KEY_HASH_BYTES],
+) -> impl Iterator<Item = u32> {
+    iter_blocks(bucket)
+        .filter(move |block| block.key_hash == Some(key_hash))
+        .map(|block| block.tag.wrapping_sub(block.extension.into()))
+}
+
+fn encode_bucket_key(member: &PublicKey, tag: u32) -> [u8; 10] {
+    let mut key = [(tag % BUCKET_COUNT) as u8; 10];
+    key[..9].copy_from_slice(&encode_member_key(FINGERPRINT_PREFIX, member));
+    key
+}
+
+pub(super) fn iter_bucket_keys(member: &PublicKey) -> impl Iterator<Item = [u8; 10]> {
+    (0..BUCKET_COUNT).map(|tag| encode_bucket_key(member, tag))
 }
 
 /// The key of the row that counts the tagged requests of `member`.
@@ -192,5 +262,11 @@ pub(crate) fn encode_count_key(member: &PublicKey) -> [u8; 9] {
 }
 
 pub(crate) fn decode_request_count(value: Option<&[u8]>) -> u64 {
-    read_integer(&mut value.unwrap_or_default())
+    decode_counts(value).0
+}
+
+/// Returns the numbers of requests and of complete ones.
+fn decode_counts(value: Option<&[u8]>) -> (u64, u64) {
+    let mut value = value.unwrap_or_default();
+    (read_integer(&mut value), read_integer(&mut value))
 }

@@ -45,18 +45,30 @@ impl IssuedKey {
         let Some(bytes) = key.0.strip_prefix(PREFIX) else {
             return Ok(None);
         };
+        let issued = Self::decode_integers(bytes, operation_count);
+        match issued.encode(member, body) == *key {
+            true => Ok(Some(issued)),
+            false => Err(RequestError::IdempotencyMismatch),
+        }
+    }
+
+    /// Returns the first operation's part of the key that `key` supersedes, if it does.
+    pub fn decode_superseded(key: &Hash) -> Option<Self> {
+        Some(Self::decode_integers(
+            key.0.strip_prefix(SUPERSEDING_PREFIX)?,
+            1,
+        ))
+    }
+
+    fn decode_integers(bytes: &[u8], operation_count: usize) -> Self {
         let [series, start, checkpoint_count] = std::array::from_fn(|index| {
             let bytes = bytes[index * INTEGER_BYTES..][..INTEGER_BYTES].iter();
             bytes.rfold(0, |value, &byte| value << 8 | u64::from(byte))
         });
-        let issued = Self {
+        Self {
             series,
             sequences: start..start + operation_count as u64,
             checkpoint_count,
-        };
-        match issued.encode(member, body) == *key {
-            true => Ok(Some(issued)),
-            false => Err(RequestError::IdempotencyMismatch),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The node's [`records`] answer a retry with the first attempt's entries. If a wipe or a restore has taken them, the
 //! retry is saved, and every view rejects it by the [`Request`] in its entries.
 
+mod earlier_attempts;
 mod issued_key;
 pub(crate) mod records;
 pub(crate) mod reload;
@@ -10,17 +11,17 @@ pub(crate) mod untagged;
 
 use std::{borrow::Cow, collections::BTreeSet};
 
-use kumo_log::{EntryId, Hash, PublicKey, Request};
+use kumo_log::{Hash, PublicKey, Request};
 use kumo_order::TailSnapshot;
 use kumo_store::RecordChange;
 use kumo_sync::replication::LogRange;
 use kumo_view::{
-    Application, Fingerprint, Reason, RequestPart, UNTAGGED_COUNT_OFFSET, ViewError, WriteGuard,
+    RequestPart, UNTAGGED_COUNT_OFFSET, ViewError, WideTag, WriteGuard, request_lookup,
 };
 
 pub(super) use self::issued_key::IssuedKey;
 use super::writer::Write;
-use crate::{Idempotency, Reply, RequestError, context::storage::ChainStorage};
+use crate::{Idempotency, RequestError, context::storage::ChainStorage};
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -31,7 +32,10 @@ pub(super) enum RequestEncoder {
     Client(ClientKey),
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct ClientKey {
+    /// Replaces the narrow tag, if the rules have wide ones.
+    wide_tag: Option<WideTag>,
     /// Covers the member, the key and the body.
     request_hash: Hash,
     /// Whether the application hashes the first operation.
@@ -55,27 +59,26 @@ impl RequestEncoder {
         let Some(idempotency @ Idempotency { key, body }) = write.idempotency else {
             return Ok(Self::Unkeyed);
         };
-        let (member, periods) = (&guard.writer().key, &guard.writer().periods);
+        let member = &guard.writer().key;
         let Some(key) = IssuedKey::decode(&key, member, &body, write.operations.len())? else {
-            let unknown_count = guard
-                .count_requests()?
-                .saturating_sub(records::count_known_requests(storage));
-            let key = ClientKey::new(guard.application(), member, idempotency, write.operations);
-            let unknown_ends = untagged::list_unknown_ends(storage, guard.view().tail(), *member);
-            return Ok(Self::Client(ClientKey {
-                unknown_count,
-                has_unknown_logs: !unknown_ends.is_empty(),
-                ..key
-            }));
+            if let Some(superseded) = IssuedKey::decode_superseded(&key) {
+                check_superseded_key(storage, guard, &superseded, next_sequence)?;
+            }
+            return Ok(Self::Client(ClientKey::new(
+                storage,
+                guard,
+                idempotency,
+                write.operations,
+            )?));
         };
+        check_key_age(storage, guard, &key, next_sequence)?;
         let is_own = key.series == guard.log().to_series();
-        // No other process has used an own key, and its record would not have expired yet.
-        let is_unused =
-            is_own && next_sequence < key.sequences.end + records::MIN_RECORD_COUNT as u64;
-        if !is_unused && periods.find_index(key.checkpoint_count) + 1 < periods.index() {
-            let mut candidates = list_member_logs(storage.graph().tail(), *member);
-            candidates.retain(|range| range.log.to_series() == key.series);
-            return Err(RequestError::RetryUndecidable { candidates });
+        if !is_own {
+            let superseding = Idempotency::derive_superseding_key(idempotency.key);
+            let wide = WideTag::from_hashes(&hash_key(member, &superseding), &body);
+            if !earlier_attempts::list_key_uses(storage, guard, wide)?.is_empty() {
+                return Err(RequestError::IdempotencyMismatch);
+            }
         }
         Ok(if is_own {
             Self::Issued(key)
@@ -102,14 +105,13 @@ impl RequestEncoder {
                 checkpoint_count: key.checkpoint_count,
             },
             Self::Client(key) => {
-                let request_hash = std::array::from_fn(|index| key.request_hash.0[index]);
-                let bytes = guard.attach_request(
-                    operation,
-                    RequestPart {
-                        request_hash,
-                        index,
-                    },
-                )?;
+                if let Some(wide) = key.wide_tag {
+                    let observed_count = guard.count_requests()? - key.unknown_count;
+                    let request = wide.to_request(index, observed_count, key.has_unknown_logs);
+                    return Ok((operation.into(), Some(request)));
+                }
+                let bytes =
+                    guard.attach_request(operation, build_part(&key.request_hash, index))?;
                 // Attached requests need the tag too, since an attempt under earlier rules has only that.
                 let observed_count = guard.count_requests()? - key.unknown_count
                     + u64::from(key.has_unknown_logs) * UNTAGGED_COUNT_OFFSET;
@@ -123,88 +125,6 @@ impl RequestEncoder {
             }
         };
         Ok((operation.into(), Some(request)))
-    }
-
-    /// Returns the longest earlier attempt of `write`, if only its reloaded fingerprint shows that there was one.
-    pub fn find_reloaded_write(
-        &self,
-        storage: &ChainStorage,
-        guard: &mut WriteGuard<'_>,
-        write: &Write<'_>,
-    ) -> Result<Option<Reply>, RequestError> {
-        let mut attempts = Vec::new();
-        for (index, operation) in (0..2).zip(write.operations) {
-            let (operation, request) = self.encode_request(guard, operation, index)?;
-            if let Some((fingerprint, _)) = request.and_then(|request| {
-                Fingerprint::from_operation(guard.application(), request, &operation)
-            }) {
-                attempts.extend(records::list_reloaded_attempts(storage, fingerprint));
-            }
-        }
-        // Each attempt has a prefix of the operations, and one that lacks the others ends its log.
-        let count_entries = |id: &EntryId| guard.get_log_length(&id.log).saturating_sub(id.index);
-        let Some(first) = attempts.into_iter().max_by_key(count_entries) else {
-            return self
-                .check_untagged_entries(storage, guard, write)
-                .map(|()| None);
-        };
-        let (entry_count, length) = (
-            write.operations.len() as u64,
-            guard.get_log_length(&first.log),
-        );
-        // The view forgets the blocks of one write separately, so it must recognize each surviving operation.
-        let mut is_recognized = true;
-        let surviving_indexes = match length.saturating_sub(first.index) {
-            // The view has forgotten that log.
-            0 => 0..entry_count,
-            count => 0..count,
-        };
-        for (index, operation) in surviving_indexes.zip(write.operations) {
-            let (operation, request) = self.encode_request(guard, operation, index)?;
-            let outcome = guard.evaluate_request(&operation, request)?.outcome;
-            guard.discard_evaluations();
-            if outcome.reason() != Some(Reason::DUPLICATE) {
-                is_recognized = false;
-                break;
-            }
-        }
-        match is_recognized {
-            true => Ok(None),
-            _ if first.index + entry_count <= length => Ok(Some(Reply::Written {
-                first,
-                entry_count,
-                is_retry: true,
-            })),
-            // Only the first entries of that attempt have survived.
-            _ => Err(RequestError::RetryUndecidable {
-                candidates: vec![LogRange {
-                    log: first.log,
-                    indexes: first.index..length,
-                }],
-            }),
-        }
-    }
-
-    /// Fails if `write` may repeat an [`untagged`] entry.
-    fn check_untagged_entries(
-        &self,
-        storage: &ChainStorage,
-        guard: &WriteGuard<'_>,
-        write: &Write<'_>,
-    ) -> Result<(), RequestError> {
-        if !matches!(self, Self::Client(_)) || !untagged::has_untagged_keys(guard.chain()) {
-            return Ok(());
-        }
-        let hash = guard
-            .application()
-            .hash_untagged_operation(&write.operations[0], 1);
-        let candidates = hash.map_or(Vec::new(), |hash| {
-            records::list_untagged_entries(storage, hash)
-        });
-        match candidates.is_empty() {
-            true => Ok(()),
-            false => Err(RequestError::RetryUndecidable { candidates }),
-        }
     }
 
     /// Counts the requests that `guard` has evaluated as known to this disk.
@@ -222,19 +142,90 @@ impl RequestEncoder {
 
 impl ClientKey {
     fn new(
-        application: &dyn Application,
-        member: &PublicKey,
+        storage: &ChainStorage,
+        guard: &WriteGuard<'_>,
         Idempotency { key, body }: Idempotency,
         operations: &[Vec<u8>],
-    ) -> Self {
-        let request_hash = Hash::compute("kumo request 1", &[&member.0, &key.0, &body.0]);
-        Self {
+    ) -> Result<Self, ViewError> {
+        let (application, writer) = (guard.application(), guard.writer());
+        let request_hash = Hash::compute("kumo request 1", &[&writer.key.0, &key.0, &body.0]);
+        // Rules that attach requests have an exact record of the first attempt, whose tag is narrow.
+        let is_wide = application.get_request_version(writer.rules_version) > 1
+            && guard
+                .attach_request(&operations[0], build_part(&request_hash, 0))?
+                .is_none();
+        let unknown_ends = untagged::list_unknown_ends(storage, guard.view().tail(), writer.key);
+        Ok(Self {
+            wide_tag: is_wide
+                .then(|| WideTag::from_hashes(&hash_key(&writer.key, &key), &request_hash)),
             request_hash,
             is_short: application.hash_client_fields(&operations[0]).is_some(),
-            unknown_count: 0,
-            has_unknown_logs: false,
-        }
+            unknown_count: (guard.count_requests()?)
+                .saturating_sub(records::count_known_requests(storage)),
+            has_unknown_logs: !unknown_ends.is_empty(),
+        })
     }
+}
+
+fn hash_key(member: &PublicKey, key: &Hash) -> Hash {
+    Hash::compute("kumo request key 1", &[&member.0, &key.0])
+}
+
+fn build_part(request_hash: &Hash, index: u64) -> RequestPart {
+    RequestPart {
+        request_hash: std::array::from_fn(|index| request_hash.0[index]),
+        index,
+    }
+}
+
+/// Whether `key`, of which there is no record, is unused: no other process has used an own key, and its record would
+/// not have expired yet.
+fn is_key_unused(guard: &WriteGuard<'_>, key: &IssuedKey, next_sequence: u64) -> bool {
+    key.series == guard.log().to_series()
+        && next_sequence < key.sequences.end + records::MIN_RECORD_COUNT as u64
+}
+
+/// Fails if the view may have forgotten a use of `key`.
+fn check_key_age(
+    storage: &ChainStorage,
+    guard: &WriteGuard<'_>,
+    key: &IssuedKey,
+    next_sequence: u64,
+) -> Result<(), RequestError> {
+    let periods = &guard.writer().periods;
+    match is_key_unused(guard, key, next_sequence)
+        || periods.find_index(key.checkpoint_count) + 1 >= periods.index()
+    {
+        true => Ok(()),
+        false => Err(build_undecidable_error(storage, guard, key)),
+    }
+}
+
+/// Fails unless the write for which `key` was issued is known not to be saved.
+fn check_superseded_key(
+    storage: &ChainStorage,
+    guard: &WriteGuard<'_>,
+    key: &IssuedKey,
+    next_sequence: u64,
+) -> Result<(), RequestError> {
+    let member = &guard.writer().key;
+    if request_lookup::is_sequence_used(guard.view(), member, key.series, key.sequences.start)? {
+        return Err(RequestError::IdempotencyMismatch);
+    }
+    if guard.may_lack_own_writes() && !is_key_unused(guard, key, next_sequence) {
+        return Err(build_undecidable_error(storage, guard, key));
+    }
+    check_key_age(storage, guard, key, next_sequence)
+}
+
+fn build_undecidable_error(
+    storage: &ChainStorage,
+    guard: &WriteGuard<'_>,
+    key: &IssuedKey,
+) -> RequestError {
+    let mut candidates = list_member_logs(storage.graph().tail(), guard.writer().key);
+    candidates.retain(|range| range.log.to_series() == key.series);
+    RequestError::RetryUndecidable { candidates }
 }
 
 /// The held entries of each log of `member`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kumo_log::{EntryId, Hash, Head, codec};
 use kumo_store::{RecordChange, Storage, StoreError};
 use kumo_sync::replication::LogRange;
-use kumo_view::{Fingerprint, tag_scan::TagPage};
+use kumo_view::{Fingerprint, WideTag, tag_scan::TagPage};
 use serde::{Deserialize, Serialize};
 
 use super::untagged;
@@ -61,10 +61,12 @@ impl IdempotencyRecords {
         let Context { storage, env, .. } = context;
         let (mut changes, timestamp_ms) = (Vec::new(), self.read_clock_ms(storage, env));
         for (log, writes) in page.writes {
-            for (index, fingerprint) in writes {
+            for parts in writes.chunk_by(|left, right| left.0 == right.0) {
+                let (index, fingerprint) = parts[0];
                 let first = EntryId { log, index };
                 let record = IdempotencyRecord {
-                    body: Hash::default(),
+                    body: (parts.get(1))
+                        .map_or(Hash::default(), |(_, body)| hash_fingerprint(*body)),
                     first,
                     entry_count: 1,
                     timestamp_ms,
@@ -217,9 +219,21 @@ pub(super) fn list_reloaded_attempts(storage: &Storage, fingerprint: Fingerprint
         .collect()
 }
 
+/// The first entry of each reloaded attempt with the key of `wide`, and whether it has its body too.
+pub(super) fn list_reloaded_uses(storage: &Storage, wide: WideTag) -> Vec<(EntryId, bool)> {
+    let body = hash_fingerprint(Fingerprint::from_body(wide));
+    (storage.iter_records(&build_reloaded_prefix(Fingerprint::from_key(wide))))
+        .filter_map(|(_, value)| codec::decode::<IdempotencyRecord>("record", value).ok())
+        .map(|record| (record.first, record.body == body))
+        .collect()
+}
+
+fn hash_fingerprint(fingerprint: Fingerprint) -> Hash {
+    Hash::compute("kumo reloaded key 1", &[&codec::encode(&fingerprint)])
+}
+
 fn build_reloaded_prefix(fingerprint: Fingerprint) -> Vec<u8> {
-    let hash = Hash::compute("kumo reloaded key 1", &[&codec::encode(&fingerprint)]);
-    RecordKind::Idempotency.build_key(&hash.0[..16])
+    RecordKind::Idempotency.build_key(&hash_fingerprint(fingerprint).0[..16])
 }
 
 /// The number of this member's tagged requests that this disk has, or has had, a record of.

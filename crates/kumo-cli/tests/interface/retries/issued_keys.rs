@@ -1,0 +1,81 @@
+//! Superseded keys, late uses, and retries of unconfirmed attempts.
+
+use super::*;
+
+#[test]
+fn only_one_of_a_write_and_its_superseding_write_counts_after_a_wipe() {
+    let (hub, mut device) = start_pair("6", &[]);
+    let [original, edited] = [40, 45].map(|quantity| build_receive("north", "rice", quantity));
+    let [saved, superseded, unused] = [(); 3].map(|()| issue_key(&device, &original));
+    post_with_key(&device, &saved, &original).expect_ok();
+    post_with_key(&device, &format!("{superseded};supersede"), &edited).expect_ok();
+    device.wait_for_same_view(&hub);
+    wipe_node(&mut device, &hub);
+
+    for (key, body) in [
+        (format!("{saved};supersede"), &edited),
+        (superseded, &original),
+    ] {
+        post_with_key(&device, &key, body).assert_error(
+            422,
+            "idempotency_mismatch",
+            "another body",
+        );
+    }
+    wait_until("the device knows that it lacks no write", || {
+        let response = post_with_key(&device, &format!("{unused};supersede"), &edited);
+        assert!(response.status == 200 || response.body["error"]["code"] == "retry_undecidable");
+        response.status == 200
+    });
+    device.wait_for_same_view(&hub);
+    assert_rice(&hub, 40 + 45 + 45);
+}
+
+#[test]
+fn a_retry_of_an_unconfirmed_attempt_gets_the_receipt_of_that_attempt() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let mut peer = hub.start_member("peer", &["writer"]);
+    device.wait_for_same_view(&hub);
+    assert!(hub.terminate() && peer.terminate());
+    peer.start(&["--peer", &device.listen_address]);
+    let operation = build_receive("north", "rice", 10);
+    let keys = [issue_key(&device, &operation), "chosen".to_owned()];
+    let post_both = |device: &TestNode| {
+        (keys.each_ref()).map(|key| post_with_key(device, key, &operation).expect_ok()["id"].take())
+    };
+    let ids = post_both(&device);
+    wait_until("the peer has both attempts", || count_attempts(&peer) == 2);
+    assert!(device.terminate());
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    device.start(&["--peer", &peer.listen_address]);
+    device.wait_until_ready();
+    wait_until("the device has both attempts", || {
+        count_attempts(&device) == 2
+    });
+    assert_eq!(post_both(&device), ids);
+    assert_eq!(count_attempts(&device), 2);
+}
+
+#[test]
+fn a_late_use_of_one_series_leaves_an_old_backlog_of_another_decidable() {
+    let (hub, mut device) = start_pair("6", &["--period-entries", "1000"]);
+    let operation = build_receive("north", "rice", 10);
+    let key = issue_key(&device, &operation);
+    assert!(device.terminate());
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_for_same_view(&hub);
+    post_with_key(&device, &key, &operation).expect_ok();
+    device.wait_for_same_view(&hub);
+    device.disconnect();
+    post_with_key(
+        &device,
+        &issue_key(&device, &build_addition()),
+        &build_addition(),
+    )
+    .expect_ok();
+    start_period(&hub);
+    start_period(&hub);
+    device.reconnect(&hub);
+    assert_eq!(hub.get("/v1/kv/counter").expect_ok()["value"], 1);
+    assert_rice(&hub, 10);
+}

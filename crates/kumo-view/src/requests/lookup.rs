@@ -1,0 +1,93 @@
+//! What a writer's view shows of a key's earlier uses.
+
+use kumo_log::{EntryId, LogId, Payload, PublicKey, Request};
+
+use super::{Fingerprint, WideTag, issued::IssuedRequest, tagged};
+use crate::{Application, KeyList, Rows, ViewError, ViewReader, tag_scan::visit_tail_slices};
+
+/// Returns the [`WideTag::tag`] of each body that `rows` remember under the key of `member` with `key_hash`.
+pub fn list_body_tags(
+    rows: &dyn Rows,
+    member: &PublicKey,
+    key_hash: [u8; 6],
+) -> Result<Vec<u32>, ViewError> {
+    let mut tags = Vec::new();
+    for key in tagged::iter_bucket_keys(member) {
+        tags.extend(tagged::iter_body_tags(rows.get(&key)?.as_deref(), key_hash));
+    }
+    Ok(tags)
+}
+
+/// Whether `rows` remember an operation of `member` with the number `sequence` in `series`.
+pub fn is_sequence_used(
+    rows: &dyn Rows,
+    member: &PublicKey,
+    series: u64,
+    sequence: u64,
+) -> Result<bool, ViewError> {
+    let request = IssuedRequest {
+        series,
+        sequence,
+        issue_count: None,
+    };
+    let mut keys = KeyList::default();
+    request.declare_key(member, &mut keys);
+    let block = rows.get(keys.iter().next().unwrap_or_default())?;
+    Ok(request.is_in_block(block.as_deref()))
+}
+
+/// Returns the unconfirmed entries of `member` in `view` that are attempts of `operation` with `request` in `log`.
+pub fn list_unconfirmed_attempts(
+    view: &ViewReader,
+    member: PublicKey,
+    (log, request, operation): (LogId, Request, &[u8]),
+) -> Result<Vec<EntryId>, ViewError> {
+    let expected = Identity::from_entry(view.application(), log, request, operation);
+    let mut ids = Vec::new();
+    visit_tail_slices(view, member, |slice| {
+        for (offset, entry) in slice.entries.iter().enumerate() {
+            if let Payload::Operation {
+                bytes,
+                request: Some(request),
+                ..
+            } = entry.payload
+                && expected.is_some()
+                && Identity::from_entry(view.application(), slice.log, request, bytes) == expected
+            {
+                ids.push(slice.get_id(offset));
+            }
+        }
+    })?;
+    Ok(ids)
+}
+
+/// What all attempts of one operation have in common.
+#[derive(PartialEq)]
+enum Identity {
+    Issued { series: u64, sequence: u64 },
+    Tagged(Fingerprint, u64, Option<WideTag>),
+}
+
+impl Identity {
+    fn from_entry(
+        application: &dyn Application,
+        log: LogId,
+        request: Request,
+        operation: &[u8],
+    ) -> Option<Self> {
+        match request {
+            Request::Issued { sequence } => Some(Self::Issued {
+                series: log.to_series(),
+                sequence,
+            }),
+            Request::IssuedEarlier {
+                series, sequence, ..
+            } => Some(Self::Issued { series, sequence }),
+            _ => Fingerprint::from_operation(application, request, operation).map(
+                |(fingerprint, index)| {
+                    Self::Tagged(fingerprint, index, WideTag::from_request(request))
+                },
+            ),
+        }
+    }
+}
