@@ -370,6 +370,11 @@ impl Membership {
         history.any(|(_, roles)| roles.contains(role))
     }
 
+    /// Whether a current member named `name` has the writer role.
+    pub fn can_write(&self, name: &str) -> bool {
+        (self.find_member(name)).is_some_and(|member| member.roles.contains(Role::Writer))
+    }
+
     /// The rules' version for entries that follow `checkpoint_count` checkpoints.
     pub fn get_rules_version_at(&self, checkpoint_count: u64) -> u32 {
         get_value_at(&self.settings.rules_versions, checkpoint_count)

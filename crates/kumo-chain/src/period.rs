@@ -132,6 +132,12 @@ impl Periods {
             || self.find_index(checkpoint_count) + 1 < self.index()
     }
 
+    /// Whether the entries at this position are those of a checkpoint with a gap.
+    #[inline]
+    pub fn is_in_gap(&self) -> bool {
+        self.position.gap_end == u64::MAX
+    }
+
     /// Whether any entry of `period` can be [outdated](Self::is_outdated).
     pub fn is_period_outdated(&self, period: i64) -> bool {
         let last_gap_count = self.position.gap_end.checked_sub(1);

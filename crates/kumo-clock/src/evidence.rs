@@ -118,6 +118,11 @@ pub struct ClockState {
 }
 
 impl ClockState {
+    /// What the hub's wall clock of `sample` shows more than this one, or 0 if this one is confirmed.
+    pub fn get_hub_offset_ms(&self) -> i64 {
+        (self.sample.filter(|_| !self.is_confirmed)).map_or(0, |sample| sample.compute_offset_ms())
+    }
+
     fn to_evidence(self) -> ClockEvidence {
         ClockEvidence {
             clock: self.reading.clock,

@@ -1,10 +1,10 @@
 //! One hub's samples of the other hubs' clocks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockId, ClockReading, ClockSample};
+use crate::{ClockId, ClockReading, ClockSample, RENEWAL_INTERVAL_MS};
 
 /// With 15 hubs and daily samples, this covers ten weeks.
 pub(crate) const MAX_SAMPLE_COUNT: usize = 1024;
@@ -26,8 +26,15 @@ impl HubSamples {
             .rev()
             .take_while(|(local, _)| *local == clock)
             .peekable();
-        samples.peek()?;
-        Some(samples.any(|(_, sample)| sample.shows_agreement()))
+        // Clocks drift, so only each hub's newest sample counts, and none of a clock that is no longer sampled.
+        let min_time_ms =
+            (samples.peek()?.1.local_ms).saturating_sub_unsigned(2 * RENEWAL_INTERVAL_MS);
+        let mut hub_clocks = BTreeSet::new();
+        Some(
+            samples
+                .take_while(|(_, sample)| sample.local_ms >= min_time_ms)
+                .any(|(_, sample)| hub_clocks.insert(sample.hub.clock) && sample.shows_agreement()),
+        )
     }
 
     fn find_latest(&self, clock: ClockId, hub_clock: ClockId) -> Option<&ClockSample> {

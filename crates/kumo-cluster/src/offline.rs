@@ -83,6 +83,8 @@ impl OfflineWriter {
         };
         let bytes = kumo_ledger::parse_operation(line.as_bytes())?;
         let writer_view = WriterView {
+            clock_offset_ms: 0,
+            can_write: &|_| true,
             may_lack_own_writes: false,
             writer_role_start: 0,
             has_unconfirmed_clock: false,

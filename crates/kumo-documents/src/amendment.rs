@@ -1,5 +1,7 @@
 //! Drafts the `entry.amend` that replaces a mistyped quantity, with that of the receipt which expected it.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, bail, ensure};
 use kumo_ledger::audit::CardLine;
 use kumo_ledger::operation::{Line, MovementKind, Target};
@@ -13,6 +15,7 @@ use utoipa::ToSchema;
 
 use crate::names::normalize_name;
 
+const DISPATCH_TYPES: [&str; 2] = ["shipment.dispatch", "handoff.offer"];
 const RECEIPT_TYPES: [&str; 3] = ["shipment.receive", "handoff.accept", "handoff.cancel"];
 
 /// The quantity to replace.
@@ -63,6 +66,9 @@ struct Transit {
     destination: String,
     /// It is negative if the receipts expected more than is dispatched.
     quantity: i64,
+    source: String,
+    /// The positions between the dispatch and the next one of its name, if there is one.
+    trip_positions: Option<Range<u64>>,
 }
 
 fn convert_name(name: &[u8]) -> String {
@@ -126,6 +132,8 @@ impl Amendment {
                     - amendment.sum_lines(query::get_early_receipts(reader, &name)?),
                 shipment: name,
                 destination: convert_name(shipment.to),
+                source: convert_name(shipment.from),
+                trip_positions: None,
             });
         }
         Ok(amendment)
@@ -166,6 +174,31 @@ impl Amendment {
             "entry {id} was amended to {quantity} too long ago to be amended again; adjust the stock instead"
         );
         Ok(())
+    }
+
+    /// Returns the site and item of the card for [`Self::select_trip`], if the entry is a dispatch whose name can be reused.
+    pub fn find_dispatch_card(&self) -> Option<[String; 2]> {
+        let transit = (self.transit.as_ref())
+            .filter(|transit| !kumo_ledger::names::names_one_trip(transit.shipment.as_bytes()))?;
+        Some([transit.source.clone(), self.item.clone()])
+    }
+
+    /// Ignores the later trips of the dispatch's name that `card` has. A name is reused only once nothing is in transit.
+    pub fn select_trip(&mut self, card: &[CardLine]) {
+        let (id, Some(transit)) = (self.id.to_string(), &mut self.transit) else {
+            return;
+        };
+        let mut dispatches = card.iter().filter(|line| {
+            DISPATCH_TYPES.contains(&&*line.operation_type)
+                && line.shipment.as_ref() == Some(&transit.shipment)
+                && line.lot == self.lot
+                && (card.iter()).all(|other| other.reverses.as_ref() != Some(&line.origin.id))
+        });
+        if let Some(own) = dispatches.find(|line| line.origin.id == id)
+            && let Some(next) = dispatches.find(|line| line.origin.id != id)
+        {
+            (transit.quantity, transit.trip_positions) = (0, Some(own.position..next.position));
+        }
     }
 
     /// Returns the site and item of the card that has the receipt, if the amendment to `quantity` includes one.
@@ -228,6 +261,8 @@ impl Amendment {
             RECEIPT_TYPES.contains(&&*line.operation_type)
                 && line.shipment.as_ref() == Some(&transit.shipment)
                 && line.lot == self.lot
+                && (transit.trip_positions.as_ref())
+                    .is_none_or(|positions| positions.contains(&line.position))
                 && (card.iter()).all(|other| other.reverses.as_ref() != Some(&line.origin.id))
         };
         let line = card.iter().rfind(is_receipt).context(

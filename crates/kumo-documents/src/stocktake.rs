@@ -1,18 +1,23 @@
 //! A site's stocktake: the sheet to fill in, and the counts and variances of the filled one.
 
-use std::collections::BTreeMap;
+mod spellings;
+mod stamp;
+
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use kumo_ledger::query::{self, InstanceItem, StockItem};
+use kumo_ledger::rows::{StockRow, Table};
 use kumo_ledger::{MAX_RECORDING_DELAY_SECONDS, has_earlier_rules};
 use kumo_view::Rows;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
-use xxhash_rust::xxh3::xxh3_64;
 
+use self::spellings::{LotKey, StoredSpellings};
+use self::stamp::Stamp;
 use crate::lists::collect_items;
 use crate::names::{NameResolver, normalize_name, reject_unknown_items};
 use crate::spreadsheet::{FileOptions, Row, Schema, parse_quantity, read_rows};
@@ -104,41 +109,6 @@ pub struct StocktakeDraft {
     pub warnings: Vec<String>,
 }
 
-/// The state of a stock row when a sheet was made.
-#[derive(Clone, Copy, PartialEq)]
-struct Stamp {
-    quantity: u64,
-    instance: u64,
-    time_seconds: i64,
-}
-
-impl Stamp {
-    /// The text starts with a letter, so that a spreadsheet keeps it. Its checksum binds it to the row's `names`.
-    fn format(self, names: [&str; 3]) -> String {
-        let text = format!(
-            "s{:x}-{:x}-{:x}",
-            self.quantity, self.instance, self.time_seconds
-        );
-        format!(
-            "{text}-{:x}",
-            xxh3_64((names.join("\0") + &text).as_bytes()) as u32
-        )
-    }
-
-    fn parse(text: &str, names: [&str; 3]) -> Option<Self> {
-        let mut numbers = text
-            .strip_prefix('s')?
-            .split('-')
-            .map(|digits| u64::from_str_radix(digits, 16).ok());
-        let stamp = Self {
-            quantity: numbers.next()??,
-            instance: numbers.next()??,
-            time_seconds: u32::try_from(numbers.next()??).ok()?.into(),
-        };
-        (stamp.format(names) == text).then_some(stamp)
-    }
-}
-
 /// The rows of a file with one item and lot.
 struct CountedLot<'a> {
     first_row: &'a Row,
@@ -146,12 +116,26 @@ struct CountedLot<'a> {
     stamp: Option<Stamp>,
 }
 
+fn read_stock_row(rows: &dyn Rows, names: [&str; 3]) -> Result<StockRow> {
+    let value = rows.get(&Table::Stock.encode_key(&names.map(str::as_bytes)))?;
+    Ok(value
+        .as_deref()
+        .map(StockRow::decode)
+        .transpose()?
+        .unwrap_or_default())
+}
+
 /// Lists the stock of `site` for a stocktake that starts at `now`.
 pub fn build_sheet(rows: &dyn Rows, site: &str, now: Timestamp) -> Result<Vec<SheetLine>> {
     let site = normalize_name(site);
     let build_line = |mut row: StockItem| {
         row.load_instance(rows)?;
+        let stored = match has_earlier_rules(rows) {
+            true => None,
+            false => Some(read_stock_row(rows, [&row.site, &row.item, &row.lot])?),
+        };
         let stamp = Stamp {
+            counts: stored.map(|row| [row.period as u64, row.counts.current]),
             quantity: row.quantity,
             instance: row.instance.unwrap_or(0),
             time_seconds: now.as_second(),
@@ -203,8 +187,17 @@ pub fn draft_stocktake(
         "no row has a figure in the column \"counted\""
     );
     let site = find_site(&sheet.rows)?;
-    let lots = sum_counts(rows, &site, &counted_rows, sheet.decimal_separator)?;
     let stock = collect_items(|request| query::list_stock(rows, Some(&site), None, request))?;
+    let spellings = StoredSpellings::new(&stock);
+    let lots = sum_counts(
+        rows,
+        &site,
+        &counted_rows,
+        &spellings,
+        sheet.decimal_separator,
+    )?;
+    check_blank_rows(rows, &site, &sheet.rows, &spellings, &lots)?;
+    let repeated_lots = list_repeated_lots(rows, &site, &sheet.rows, &spellings, &lots)?;
     let uncounted_row_count = stock
         .into_iter()
         .map(|row| (row.item, row.lot))
@@ -218,21 +211,11 @@ pub fn draft_stocktake(
     };
     let mut skipped_items = Vec::new();
     for ((item, lot), count) in lots {
-        let stock = query::get_stock(rows, &draft.site, &item, &lot)?;
-        // A count adds its variance to a row that has moved, so a second save of one sheet would add that twice.
-        let last_count_time = stock
-            .counted_at
-            .as_deref()
-            .map(str::parse::<Timestamp>)
-            .transpose()?;
-        let is_counted_since = |stamp: Stamp| {
-            stock.instance != Some(stamp.instance)
-                && last_count_time.is_some_and(|time| time.as_second() >= stamp.time_seconds)
-        };
-        if count.stamp.is_some_and(is_counted_since) {
+        if repeated_lots.contains(&(item.clone(), lot.clone())) {
             skipped_items.push(item);
             continue;
         }
+        let stock = query::get_stock(rows, &draft.site, &item, &lot)?;
         let time =
             find_count_time(&count, now).map(|time| time.filter(|_| !has_earlier_rules(rows)));
         (time.and_then(|time| draft.add_count(stock, &count, time, has_earlier_rules(rows))))
@@ -260,11 +243,70 @@ fn find_site(rows: &[Row]) -> Result<String> {
     Ok(site)
 }
 
+/// Fails if one of `lots` also has a row without a figure, whose shelf the count would write off.
+fn check_blank_rows(
+    rows: &dyn Rows,
+    site: &str,
+    sheet_rows: &[Row],
+    spellings: &StoredSpellings,
+    lots: &BTreeMap<LotKey, CountedLot<'_>>,
+) -> Result<()> {
+    let mut resolver = NameResolver::new(rows)?;
+    for row in sheet_rows
+        .iter()
+        .filter(|row| row.get_cell("counted").is_empty())
+    {
+        if let Ok((Some(key), _)) = spellings.resolve_row(row, site, &mut resolver)
+            && let Some(lot) = lots.get(&key)
+        {
+            anyhow::bail!(
+                "row {}: counted is empty, but row {} has a figure for the same item and lot; count every shelf of the lot, or enter 0",
+                row.number,
+                lot.first_row.number
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns those of `lots` that have been counted since the sheet was made. A count adds its variance to a row that has
+/// moved, so a second save of one sheet would add that twice.
+fn list_repeated_lots(
+    rows: &dyn Rows,
+    site: &str,
+    sheet_rows: &[Row],
+    spellings: &StoredSpellings,
+    lots: &BTreeMap<LotKey, CountedLot<'_>>,
+) -> Result<BTreeSet<LotKey>> {
+    let (mut repeated_lots, mut resolver) = (BTreeSet::new(), NameResolver::new(rows)?);
+    let sheet_stamp =
+        (sheet_rows.iter()).find_map(|row| spellings.resolve_row(row, site, &mut resolver).ok()?.1);
+    let Some(sheet_stamp) = sheet_stamp.filter(|_| !has_earlier_rules(rows)) else {
+        return Ok(repeated_lots);
+    };
+    let (mut added_lots, mut has_new_count) = (Vec::new(), false);
+    for (key, lot) in lots {
+        let row = read_stock_row(rows, [site, &key.0, &key.1])?;
+        match lot.stamp {
+            Some(stamp) if stamp.precedes_count(&row) => _ = repeated_lots.insert(key.clone()),
+            Some(_) => has_new_count = true,
+            None => added_lots.push((key, row)),
+        }
+    }
+    // An added row has no counters of its own, but was saved with the others.
+    let is_saved = !repeated_lots.is_empty() && !has_new_count;
+    added_lots
+        .retain(|(_, row)| row.was_counted() && (is_saved || sheet_stamp.precedes_count_time(row)));
+    repeated_lots.extend(added_lots.into_iter().map(|(key, _)| key.clone()));
+    Ok(repeated_lots)
+}
+
 /// Adds up the rows of each item and lot, which may be on several shelves.
 fn sum_counts<'a>(
     rows: &dyn Rows,
     site: &str,
     counted_rows: &[&'a Row],
+    spellings: &StoredSpellings,
     decimal_separator: Option<char>,
 ) -> Result<BTreeMap<(String, String), CountedLot<'a>>> {
     let (mut resolver, mut unknown_rows, mut lots) =
@@ -272,16 +314,8 @@ fn sum_counts<'a>(
     for &row in counted_rows {
         let mut add_row = || {
             let counted = parse_quantity(row.get_cell("counted"), decimal_separator)?;
-            let lot = normalize_name(row.get_cell("lot"));
-            let (item, stamp) = match row.get_cell("stamp") {
-                "" => (resolver.resolve_item(row, site)?, None),
-                text => {
-                    let item = row.read_name("item")?;
-                    let stamp = Stamp::parse(text, [site, &item, &lot]).context("the stamp belongs to another item or lot; restore the row, or clear its stamp if it is a new lot")?;
-                    (Some(item), Some(stamp))
-                }
-            };
-            match item.map(|item| lots.entry((item, lot))) {
+            let (key, stamp) = spellings.resolve_row(row, site, &mut resolver)?;
+            match key.map(|key| lots.entry(key)) {
                 None => unknown_rows.push(row),
                 Some(Entry::Vacant(entry)) => {
                     _ = entry.insert(CountedLot {
@@ -306,12 +340,7 @@ fn sum_counts<'a>(
 
 /// Returns when `count` was on the shelf, or `None` for the present.
 fn find_count_time(count: &CountedLot<'_>, now: Timestamp) -> Result<Option<Timestamp>> {
-    let time = match count.first_row.get_cell("counted_at") {
-        "" => None,
-        text => Some(text.parse().with_context(|| {
-            format!("counted_at is {text:?}; expected a time such as 2027-01-31T17:00:00+03:00")
-        })?),
-    };
+    let time = count.first_row.read_time("counted_at")?;
     let sheet_time = count
         .stamp
         .map(|stamp| Timestamp::from_second(stamp.time_seconds))

@@ -226,12 +226,15 @@ pub async fn draft_amendment(
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let reader = parameters?.read.open_view(&state).await?;
     let (rows, quantity) = (reader.clone(), request.quantity);
-    let amendment = Cost::Heavy
+    let mut amendment = Cost::Heavy
         .run(move || Amendment::load(&rows, &request).map_err(convert_document_error))
         .await?;
     if let Some(names) = amendment.find_own_card() {
         let card = read_card(&state.node, &reader, names).await?;
         (amendment.check_own_card(&card)).map_err(convert_document_error)?;
+    }
+    if let Some(names) = amendment.find_dispatch_card() {
+        amendment.select_trip(&read_card(&state.node, &reader, names).await?);
     }
     let card = match amendment.find_receipt_card(quantity) {
         Some(names) => read_card(&state.node, &reader, names).await?,

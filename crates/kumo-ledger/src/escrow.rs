@@ -3,6 +3,8 @@
 //! This is no part of the rules. A share or an escrow is taken only from a member that has lost the writer role. The entry
 //! that does so may stay unsent for days, so a member that regains the role returns its shares and renews its escrows.
 
+mod division;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
@@ -10,6 +12,7 @@ use kumo_chain::{Membership, Role};
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Rows, ViewError, Writer};
 
+use self::division::{Division, OwnerPart};
 use crate::operation::SiteList;
 use crate::rows::{
     EscrowRow, ItemRow, LotRow, Reservation, SHARE_PREFIX, SiteRow, StockKey, StockRow, Table,
@@ -19,7 +22,7 @@ use crate::{SECONDS_PER_DAY, tag};
 
 /// A site to which no member is limited has no shares if more writers than this could use it.
 const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
-/// The `note` of a planned release. It tells the precheck, which has no membership, that the holder's rights were checked.
+/// The `note` of a planned release. Its rejection is no conflict, and it may state the quantity to return.
 pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
 /// The next call plans the operations beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
@@ -40,12 +43,13 @@ pub(crate) fn plan_shares(
         writer: &writer.name,
         role_start: (membership.find_role_start(&writer.key, Role::Writer, u64::MAX)).unwrap_or(0),
         day,
+        has_partial_releases: writer.rules_version >= crate::RULES_VERSION_6,
     };
     let mut operations = planner.plan_transfers(writer.is_admin);
     if !operations.is_empty() {
         return Ok(operations);
     }
-    operations = planner.plan_releases()?;
+    operations = planner.plan_releases(writer.is_admin)?;
     let mut sites = if policies.default_owner == writer.name {
         list_stock_sites(rows)?
     } else {
@@ -164,6 +168,7 @@ struct Planner<'a> {
     /// The checkpoint count from which `writer` has had the writer role.
     role_start: u64,
     day: u64,
+    has_partial_releases: bool,
 }
 
 impl Planner<'_> {
@@ -180,8 +185,8 @@ impl Planner<'_> {
                 let owner = self.policies.get_owner(site);
                 let granted_at = *self.policies.grants.get(site).unwrap_or(default_grant);
                 let is_due = owner != successor
-                    && (owner == self.writer || (is_admin && !self.can_write(owner)))
-                    && self.can_write(successor);
+                    && (owner == self.writer || (is_admin && !self.membership.can_write(owner)))
+                    && self.membership.can_write(successor);
                 let needs_renewal = owner == self.writer
                     && granted_at < self.role_start
                     && self.policies.grants.contains_key(site);
@@ -194,35 +199,41 @@ impl Planner<'_> {
             .collect()
     }
 
-    fn plan_releases(&self) -> Result<Vec<Vec<u8>>, ViewError> {
-        let mut operations = Vec::new();
+    /// A holder returns what it may not keep. The owner's node, or if `is_admin` this one, releases the share of a
+    /// member that cannot write.
+    fn plan_releases(&self, is_admin: bool) -> Result<Vec<Vec<u8>>, ViewError> {
+        let (mut operations, mut site_holders) = (Vec::new(), BTreeMap::new());
         scan_prefix(
             self.rows,
             &Table::Reservation.encode_key(&[SHARE_PREFIX.as_bytes()]),
             |key, value| {
-                let Reservation {
-                    holder,
-                    stock,
-                    granted_at,
-                    ..
-                } = Reservation::decode(value)?;
+                let share @ Reservation { holder, stock, .. } = Reservation::decode(value)?;
                 let is_protected = self.policies.protected_items.contains(stock.item);
                 let is_owner = is_protected && self.policies.get_owner(stock.site) == self.writer;
-                let is_obsolete = match holder == self.writer.as_bytes() {
-                    true => {
-                        !is_protected
-                            || is_owner
-                            || granted_at < self.role_start
-                            || !self.can_draw(self.writer, stock.site)
-                            || !self.is_usable(stock)?
-                    }
-                    false => is_owner && !self.can_write(&String::from_utf8_lossy(holder)),
+                let quantity = if holder != self.writer.as_bytes() {
+                    let is_abandoned = (is_owner || is_admin)
+                        && !self.membership.can_write(&String::from_utf8_lossy(holder));
+                    share.quantity * u64::from(is_abandoned)
+                } else if !is_protected
+                    || is_owner
+                    || share.granted_at < self.role_start
+                    || !self.can_draw(self.writer, stock.site)
+                    || self.read_lot(stock)?.hold_count > 0
+                {
+                    share.quantity
+                } else {
+                    let holders = (site_holders.entry(stock.site.to_vec()))
+                        .or_insert_with(|| self.list_holders(stock.site));
+                    self.compute_excess(&share, holders)?
                 };
-                if is_obsolete
+                if quantity > 0
                     && let [name] = decode_key(key)?
                     && name == format_share_name(holder, stock)
                 {
                     let mut bytes = encode_operation(tag::STOCK_RELEASE, &name);
+                    if quantity < share.quantity {
+                        write_integer(&mut bytes, tag::COUNTER, quantity);
+                    }
                     write_bytes(&mut bytes, tag::NOTE, RELEASE_NOTE);
                     operations.push(bytes);
                 }
@@ -232,6 +243,27 @@ impl Planner<'_> {
         Ok(operations)
     }
 
+    /// Returns what this node must return of its `share`, so that its row can be divided among `holders`.
+    fn compute_excess(&self, share: &Reservation<'_>, holders: &[&str]) -> Result<u64, ViewError> {
+        if !holders.contains(&self.writer) {
+            // An owner on release 0.3.0 selects other holders, and would grant it again.
+            return Ok(share.quantity * u64::from(self.has_partial_releases));
+        }
+        let value = self
+            .rows
+            .get(&Table::Stock.encode_key(&share.stock.names()))?;
+        let row = value.as_deref().map(StockRow::decode).transpose()?;
+        let Some(row) = row.filter(|row| !row.needs_recount()) else {
+            return Ok(0);
+        };
+        let division = self.divide_row(share.stock, &row, holders)?;
+        Ok(match division.compute_excess(share.quantity) {
+            0 => 0,
+            excess if self.has_partial_releases => excess,
+            _ => share.quantity,
+        })
+    }
+
     /// Refills each share of `item` at `site` that has less than half of an equal part of its row.
     fn plan_refills(
         &self,
@@ -239,42 +271,24 @@ impl Planner<'_> {
         item: &[u8],
         holders: &[&str],
     ) -> Result<Vec<Vec<u8>>, ViewError> {
-        // A default owner does not work at a site that has its own members.
-        let owner_part_count = u64::from(
-            self.policies.owners.contains_key(site)
-                || !holders
-                    .iter()
-                    .any(|holder| self.policies.member_sites.contains_key(*holder)),
-        );
         let mut operations = Vec::new();
         scan_prefix(
             self.rows,
             &Table::Stock.encode_key(&[site, item, b""]),
             |key, value| {
-                let [_, _, lot] = decode_key(key)?;
+                let ([_, _, lot], row) = (decode_key(key)?, StockRow::decode(value)?);
                 let stock = StockKey {
                     site,
                     item,
                     lot: lot.as_bytes(),
                 };
-                let mut unreserved = StockRow::decode(value)?.unreserved_quantity();
-                if unreserved == 0 || !self.is_usable(stock)? {
-                    return Ok(());
-                }
-                let shares = holders
-                    .iter()
-                    .map(|holder| self.read_share(holder, stock))
-                    .collect::<Result<Vec<_>, _>>()?;
-                let total = unreserved + shares.iter().sum::<u64>();
-                let equal_part =
-                    (total / (holders.len() as u64 + owner_part_count)).max(1 - owner_part_count);
-                for (holder, share) in holders.iter().zip(shares) {
-                    let owner_part = owner_part_count * equal_part.min(unreserved.div_ceil(2));
-                    let quantity = equal_part
-                        .saturating_sub(share)
-                        .min(unreserved.saturating_sub(owner_part));
-                    if 2 * share < equal_part && quantity > share {
-                        unreserved -= quantity;
+                if row.unreserved_quantity() > 0 && !row.needs_recount() && self.is_usable(stock)? {
+                    let refills = self.divide_row(stock, &row, holders)?.list_refills();
+                    for (holder, quantity) in holders
+                        .iter()
+                        .zip(refills)
+                        .filter(|(_, quantity)| *quantity > 0)
+                    {
                         operations.push(encode_refill(holder, stock, quantity));
                     }
                 }
@@ -284,54 +298,69 @@ impl Planner<'_> {
         Ok(operations)
     }
 
-    /// Returns the other writers that are limited to `site`, or else the unlimited devices, or else the hubs.
+    fn divide_row(
+        &self,
+        stock: StockKey<'_>,
+        row: &StockRow,
+        holders: &[&str],
+    ) -> Result<Division, ViewError> {
+        let shares = holders.iter().map(|holder| self.read_share(holder, stock));
+        let has_limited_holder =
+            (holders.iter()).any(|holder| self.policies.member_sites.contains_key(*holder));
+        let owner_part = match self.policies.owners.contains_key(stock.site) {
+            true => OwnerPart::Always,
+            // A default owner does not work at a site that has its own members.
+            false if has_limited_holder => OwnerPart::Never,
+            false => OwnerPart::AfterHolders,
+        };
+        Ok(Division::new(
+            row,
+            shares.collect::<Result<_, _>>()?,
+            owner_part,
+        ))
+    }
+
+    /// Returns the members that get shares at `site`: the first of these groups that has a writer, without the escrow
+    /// owner. They are the devices that are limited to the site, such hubs, the unlimited devices, and the other hubs.
     fn list_holders(&self, site: &[u8]) -> Vec<&str> {
-        let mut groups: [Vec<&str>; 3] = Default::default();
-        for member in self
-            .membership
-            .members()
-            .filter(|member| member.name != self.writer && self.can_draw(&member.name, site))
+        let (owner, mut groups) = (self.policies.get_owner(site), <[Vec<&str>; 4]>::default());
+        for member in (self.membership.members()).filter(|member| self.can_draw(&member.name, site))
         {
             let is_limited = self.policies.member_sites.contains_key(&member.name);
-            groups[if is_limited {
-                0
-            } else {
-                1 + usize::from(member.roles.contains(Role::Confirmer))
-            }]
-            .push(&member.name);
+            let is_hub = member.roles.contains(Role::Confirmer);
+            if member.name != owner
+                || !is_hub && (is_limited || self.policies.owners.contains_key(site))
+            {
+                groups[2 * usize::from(!is_limited) + usize::from(is_hub)].push(&member.name);
+            }
         }
-        match groups {
-            [limited, ..] if !limited.is_empty() => limited,
-            [_, devices, _] if devices.len() > MAX_UNLIMITED_HOLDER_COUNT => Vec::new(),
-            [_, devices, _] if !devices.is_empty() => devices,
-            [.., hubs] => hubs,
+        let index = groups.iter().position(|group| !group.is_empty());
+        let mut holders = index.map_or(Vec::new(), |index| std::mem::take(&mut groups[index]));
+        holders.retain(|holder| *holder != owner);
+        match index == Some(2) && holders.len() > MAX_UNLIMITED_HOLDER_COUNT {
+            true => Vec::new(),
+            false => holders,
         }
     }
 
     fn can_draw(&self, member: &str, site: &[u8]) -> bool {
-        self.can_write(member) && self.policies.is_site_allowed(member, site)
+        self.membership.can_write(member) && self.policies.is_site_allowed(member, site)
     }
 
-    fn can_write(&self, member: &str) -> bool {
-        self.membership
-            .find_member(member)
-            .is_some_and(|member| member.roles.contains(Role::Writer))
-    }
-
-    /// Whether the lot of `stock` is neither held nor expired.
-    fn is_usable(&self, stock: StockKey<'_>) -> Result<bool, ViewError> {
-        let lot: Option<LotRow> = self
+    fn read_lot(&self, stock: StockKey<'_>) -> Result<LotRow, ViewError> {
+        let value = self
             .rows
-            .get(&Table::Lot.encode_key(&[stock.item, stock.lot]))?
-            .as_deref()
-            .map(decode_record)
-            .transpose()?;
-        Ok(lot.is_none_or(|lot| {
-            lot.hold_count == 0
-                && lot
-                    .expires_on
-                    .is_none_or(|expires_on| expires_on >= self.day)
-        }))
+            .get(&Table::Lot.encode_key(&[stock.item, stock.lot]))?;
+        Ok((value.as_deref().map(decode_record).transpose()?).unwrap_or_default())
+    }
+
+    /// Whether the lot of `stock` is neither held nor expired. Only the owner asks, since clocks may disagree.
+    fn is_usable(&self, stock: StockKey<'_>) -> Result<bool, ViewError> {
+        let lot = self.read_lot(stock)?;
+        Ok(lot.hold_count == 0
+            && lot
+                .expires_on
+                .is_none_or(|expires_on| expires_on >= self.day))
     }
 
     fn read_share(&self, holder: &str, stock: StockKey<'_>) -> Result<u64, ViewError> {

@@ -28,6 +28,25 @@ pub(crate) fn iter_fields(mut operation: &[u8]) -> impl Iterator<Item = (u8, Val
     std::iter::from_fn(move || read_field(&mut operation).ok())
 }
 
+/// Returns the key of the key-value row that marks the import of the opening stock of a site, item and lot.
+pub fn compute_import_marker(names: [&str; 3]) -> String {
+    const HEX_DIGIT_COUNT: usize = 20;
+    let hash = kumo_log::Hash::compute(
+        "kumo stock import 2",
+        &[names.map(clean_name).join("\0").as_bytes()],
+    );
+    format!(
+        "{}{}",
+        crate::IMPORT_MARKER_PREFIX,
+        &hash.to_string()[..HEX_DIGIT_COUNT]
+    )
+}
+
+/// Whether `name` is a shipment code, or ends with a UUID.
+pub fn names_one_trip(name: &[u8]) -> bool {
+    crate::rows::is_unique_name(name) || ShipmentCode::parse(name).is_some()
+}
+
 /// Whether [`clean_name`] changes a name in the bytes of a parsed `operation`.
 pub fn has_unclean_name(operation: &[u8]) -> bool {
     iter_fields(operation)

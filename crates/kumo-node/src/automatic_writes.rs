@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use kumo_replica::RequestError;
 use kumo_view::{ViewKind, Writer};
 
 use crate::{Node, NodeError, WriteOptions};
@@ -32,7 +33,11 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
         {
             continue;
         }
-        let (start, now_ms) = (Instant::now(), node.read_wall_clock_ms());
+        let offset_ms = node.read_clock_state().get_hub_offset_ms();
+        let (start, now_ms) = (
+            Instant::now(),
+            node.read_wall_clock_ms().saturating_add(offset_ms),
+        );
         let plan = move || {
             (reader.application()).plan_automatic_writes(
                 &reader,
@@ -47,16 +52,29 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
         interval = (start.elapsed() * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_IDLE_INTERVAL);
         last_run = Some((state, start));
         let result = match operations {
-            Ok(operations) if operations.is_empty() => continue,
-            Ok(operations) => node
-                .write_operations(operations, WriteOptions::default())
-                .await
-                .map(drop),
+            Ok(operations) => save_accepted_operations(&node, &operations).await,
             Err(error) => Err(error.into()),
         };
-        // A refusal means that the view has changed, which causes a new plan.
         if let Err(error) = result {
             tracing::debug!("cannot save the application's automatic writes: {error}");
         }
     }
+}
+
+/// Saves `operations` in order, except those that the precheck refuses.
+async fn save_accepted_operations(node: &Node, operations: &[Vec<u8>]) -> Result<(), NodeError> {
+    let mut parts = vec![operations];
+    while let Some(part) = parts.pop() {
+        if part.is_empty() {
+            continue;
+        }
+        match (node.write_operations(part.to_vec(), WriteOptions::default())).await {
+            Err(error @ NodeError::Request(RequestError::Rejected { index, .. })) => {
+                tracing::debug!("dropping an automatic operation: {error}");
+                parts.extend([&part[index + 1..], &part[..index]]);
+            }
+            result => drop(result?),
+        }
+    }
+    Ok(())
 }

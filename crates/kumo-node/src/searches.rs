@@ -163,7 +163,24 @@ impl Node {
         let (now_ms, clock) = self.shared().clock.read_system_clocks();
         let is_only_confirmer = reader.chain().confirmers().keys[..] == [self.public_key()];
         let now_ms = (clock.is_confirmed || is_only_confirmer).then_some(now_ms);
+        let data_directory = self.data_path().to_owned();
         run_blocking(&self.search_permits().write_checks, move || {
+            let context = SearchContext {
+                reader: &reader,
+                data_directory: &data_directory,
+                cancellation: &false.into(),
+            };
+            if precheck
+                && let Some((index, refusal)) =
+                    get_service(&reader)?.find_refusal(&operations, context)?
+            {
+                let (reason, message) = (refusal.reason, Some(refusal.message));
+                return Ok(Err(RequestError::Rejected {
+                    index,
+                    reason,
+                    message,
+                }));
+            }
             Ok(
                 match get_service(&reader)?.check_write(
                     &mut operations,

@@ -13,6 +13,10 @@ pub struct WriterView<'a> {
     pub confirmed: &'a dyn Rows,
     /// Whether the wall clock that stamps the entry may be wrong, because no other machine is known to agree with it.
     pub has_unconfirmed_clock: bool,
+    /// What a hub's wall clock showed more than the one that stamps the entry, if they disagreed at their last contact.
+    pub clock_offset_ms: i64,
+    /// Whether the member with the given name has the writer role.
+    pub can_write: &'a dyn Fn(&str) -> bool,
     /// Whether the view may lack earlier writes of this node, which has detected a wipe, a restore or damage.
     pub may_lack_own_writes: bool,
     /// The checkpoint count from which the writer has had the writer role without interruption.

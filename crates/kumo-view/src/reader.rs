@@ -391,7 +391,8 @@ impl ViewReader {
             Some(OrderedOperation {
                 bytes: bytes.to_vec(),
                 writer: item.writer,
-                checkpoint_count,
+                // An entry of a merged chain counts the checkpoints of that chain.
+                checkpoint_count: checkpoint_count.min(item.checkpoint_index),
                 timestamp_ms,
                 outcome: item.outcome,
             })

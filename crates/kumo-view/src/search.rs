@@ -98,6 +98,16 @@ pub trait HistoryService: Send + Sync {
         false
     }
 
+    /// Runs before [`check_write`](Self::check_write) if the write has a precheck. Returns the index of an operation
+    /// that an index of history refuses.
+    fn find_refusal(
+        &self,
+        _operations: &[Vec<u8>],
+        _context: SearchContext<'_>,
+    ) -> Result<Option<(usize, crate::Refusal)>, ViewError> {
+        Ok(None)
+    }
+
     /// Completes `operations` from history. With `precheck`, returns the index and reason of one to refuse.
     /// `now_ms` is the wall clock, unless that may be wrong.
     fn check_write(

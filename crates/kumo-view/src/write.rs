@@ -45,6 +45,7 @@ pub struct WriteGuard<'a> {
     readers: [ViewReader; 2],
     timestamp_ms: i64,
     has_unconfirmed_clock: bool,
+    clock_offset_ms: i64,
     may_lack_own_writes: bool,
     writer_role_start: u64,
     _lock: MutexGuard<'a, ()>,
@@ -83,6 +84,7 @@ impl<'a> WriteGuard<'a> {
                 .map(|kind| ViewReader::new(shared.clone(), published.clone(), kind)),
             timestamp_ms: 0,
             has_unconfirmed_clock: false,
+            clock_offset_ms: 0,
             may_lack_own_writes,
             writer_role_start: (chain.membership())
                 .find_role_start(&header.writer, Role::Writer, chain.checkpoint_count())
@@ -229,6 +231,7 @@ impl<'a> WriteGuard<'a> {
     pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>) {
         self.has_unconfirmed_clock = clock.is_some_and(|clock| !clock.is_confirmed)
             && self.chain().confirmers().keys[..] != [self.header.writer];
+        self.clock_offset_ms = clock.map_or(0, |clock| clock.get_hub_offset_ms());
     }
 
     /// The `observed_count` of the next entry's tag.
@@ -352,6 +355,8 @@ impl<'a> WriteGuard<'a> {
         let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
         let [latest, confirmed] = &self.readers;
         let view = WriterView {
+            clock_offset_ms: self.clock_offset_ms,
+            can_write: &|name| latest.chain().membership().can_write(name),
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,
             writer_role_start: self.writer_role_start,

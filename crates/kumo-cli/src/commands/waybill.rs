@@ -180,6 +180,10 @@ fn record_arrival(
     let Some(line) = matches.next() else {
         // Without the separator, the name is more likely a typo than other goods.
         let (item, lot) = goods.rsplit_once('@').with_context(|| format!("the waybill has no item {goods:?}; add other goods as ITEM@LOT, or as ITEM@ without a lot"))?;
+        ensure!(
+            quantity > 0,
+            "the waybill has no line {goods:?}; compare the item and the lot with it"
+        );
         lines.push(json!({"item": item, "lot": lot, "expected": 0, "quantity": quantity}));
         return Ok(());
     };

@@ -116,6 +116,15 @@ impl CatalogueFile {
             {
                 draft.skipped_row_count += 1;
             } else {
+                // The rules keep these if they are omitted, and another admin may have changed them meanwhile.
+                for (field, default) in [("protected", json!(false)), ("escrow_owner", json!(null))]
+                {
+                    if operation[field] == *stored.get(field).unwrap_or(&default) {
+                        operation
+                            .as_object_mut()
+                            .and_then(|fields| fields.remove(field));
+                    }
+                }
                 draft.add_operation(number, operation);
             }
         }

@@ -8,9 +8,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use kumo_ledger::audit::UnmarkedEntry;
-use kumo_ledger::names::clean_name;
-use kumo_ledger::{IMPORT_MARKER_PREFIX, MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TEXT_BYTES, query};
-use kumo_log::Hash;
+use kumo_ledger::names::{clean_name, compute_import_marker};
+use kumo_ledger::{MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TEXT_BYTES, query};
 use kumo_view::Rows;
 use serde_json::{Value, json};
 
@@ -19,8 +18,6 @@ use crate::spreadsheet::has_newer_escape;
 
 /// The number and the `stock.receive` of each row.
 pub type Receipts = Vec<(u64, Value)>;
-
-const MARKER_HEX_DIGITS: usize = 20;
 
 /// The rows of a file with one site, item and lot.
 pub struct Lot {
@@ -92,12 +89,8 @@ fn convert_to_counts(receipts: &mut [Value]) {
 
 /// The marker's key for the `site`, `item` and `lot` of an operation or a stock row.
 pub fn compute_marker(stock: &Value) -> String {
-    let names =
-        ["site", "item", "lot"].map(|field| clean_name(stock[field].as_str().unwrap_or_default()));
-    let hash = Hash::compute("kumo stock import 2", &[names.join("\0").as_bytes()]);
-    format!(
-        "{IMPORT_MARKER_PREFIX}{}",
-        &hash.to_string()[..MARKER_HEX_DIGITS]
+    compute_import_marker(
+        ["site", "item", "lot"].map(|field| stock[field].as_str().unwrap_or_default()),
     )
 }
 

@@ -17,12 +17,12 @@ use crate::spreadsheet::{FileOptions, Row, Schema, Sheet, parse_dates, parse_qua
 /// The columns of opening stock.
 pub const STOCK_SCHEMA: Schema = Schema {
     required: &["site", "item", "quantity"],
-    optional: &["lot", "note", "expires_on", "name"],
+    optional: &["lot", "note", "expires_on", "name", "counted_at"],
 };
 /// The same if the caller gives a site.
 const SITE_STOCK_SCHEMA: Schema = Schema {
     required: &["item", "quantity"],
-    optional: &["site", "lot", "note", "expires_on", "name"],
+    optional: &["site", "lot", "note", "expires_on", "name", "counted_at"],
 };
 
 /// What an import of stock may write.
@@ -226,6 +226,9 @@ pub fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Value
         if !text.is_empty() {
             operation[field] = text.into();
         }
+    }
+    if let Some(time) = row.read_time("counted_at")? {
+        operation["occurred_at"] = format!("{time:.0}").into();
     }
     if quantity > 0 {
         kumo_ledger::parse_operation(operation.to_string().as_bytes())?;

@@ -70,6 +70,14 @@ pub struct Row {
 }
 
 impl Row {
+    /// Returns the time in `column`, unless that cell is empty.
+    pub fn read_time(&self, column: &str) -> Result<Option<jiff::Timestamp>> {
+        let text = self.get_cell(column);
+        ((!text.is_empty()).then(|| text.parse()).transpose()).with_context(|| {
+            format!("{column} is {text:?}; expected a time such as 2027-01-31T17:00:00+03:00")
+        })
+    }
+
     /// The trimmed text in `column`, which is empty if the file has no such column.
     pub fn get_cell(&self, column: &str) -> &str {
         self.cells.get(column).map_or("", String::as_str)
@@ -144,7 +152,7 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
     if let Some(time) = &options.counted_at {
         ensure!(
             schema.optional.contains(&"counted_at"),
-            "--counted-at applies only to a stocktake"
+            "--counted-at applies only to a stocktake and to opening stock"
         );
         for row in sheet
             .rows
@@ -548,6 +556,8 @@ fn read_body(
         let is_sum = sums.add_quantity(quantity.max().unwrap_or(0));
         for (column, cell) in columns.iter().zip(*record) {
             if let Some(column @ ("site" | "item" | "lot" | "name" | "barcode")) = *column {
+                // A stamp shows that the node has printed the row, and its check covers the names.
+                let is_sum = is_sum && row.get_cell("stamp").is_empty();
                 check_name(column, cell, is_sum).with_context(|| format!("row {number}"))?;
             }
         }

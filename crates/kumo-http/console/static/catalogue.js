@@ -37,7 +37,7 @@ function createItemActions(entry) {
   return createActions(
     createOperationButton(
       "Edit",
-      { type: "item.set", item, protected: entry.protected },
+      { type: "item.set", item },
       {
         title: `Edit ${label}`,
         fields: listItemFields(entry),

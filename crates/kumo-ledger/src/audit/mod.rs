@@ -9,6 +9,7 @@ mod card_page;
 mod competitors;
 mod earlier_writes;
 mod entry_json;
+mod forgotten_decisions;
 mod lot;
 mod movements;
 mod own_sites;

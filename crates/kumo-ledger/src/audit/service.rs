@@ -10,7 +10,10 @@ use kumo_view::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes, stale_counts};
+use super::{
+    CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes, forgotten_decisions,
+    stale_counts,
+};
 use crate::postings::{ExtractQuery, IndexRequest, RunLengths};
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +95,18 @@ impl HistoryService for LedgerHistory {
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {
         earlier_writes::needs_check(operations, reader)
             || stale_counts::needs_check(operations, reader)
+            || forgotten_decisions::needs_check(operations, reader)
+    }
+
+    fn find_refusal(
+        &self,
+        operations: &[Vec<u8>],
+        context: SearchContext<'_>,
+    ) -> Result<Option<(usize, kumo_view::Refusal)>, ViewError> {
+        match forgotten_decisions::needs_check(operations, context.reader) {
+            true => forgotten_decisions::find_refusal(operations, context),
+            false => Ok(None),
+        }
     }
 
     fn check_write(

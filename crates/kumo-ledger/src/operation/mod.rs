@@ -15,7 +15,7 @@ pub use self::movement::{
     HandoffEnd, Line, Lines, Movement, MovementKind, MovementOptions, ObservedCounts, Posting,
     Shipment,
 };
-pub use self::observed::{Instance, Observed};
+pub use self::observed::{Instance, Observed, ObservedDecisions};
 use crate::rows::{ItemRow, SiteRow, StockKey};
 
 /// The writer period of an entry that was written under rules versions 1 to 4.
@@ -192,7 +192,7 @@ pub struct Target<'a> {
     pub operations: Vec<Operation<'a>>,
     /// The period in which it was written.
     pub writer_period: i64,
-    /// Its timestamp in Unix seconds, if the node of the decision stored it. Only cards and reports use it.
+    /// Its timestamp in Unix seconds, if the node of the decision stored it. Rules version 5 ignores it.
     pub timestamp: Option<u64>,
 }
 

@@ -16,6 +16,7 @@ pub struct Observed {
     /// `not_found`.
     pub client_instance: Option<u64>,
     /// The task or reservation that had the operation's name. For the end of a handoff, only its presence matters.
+    /// A decision has its [`ObservedDecisions`] here.
     pub instance: Option<Instance>,
     /// In the writer period: the reports of a count's row, or the receipts of a receipt's shipment. For a decision,
     /// the earlier decisions on its target, and for an amendment the quantity of its line.
@@ -35,6 +36,31 @@ pub enum Instance {
     Stamp(u64),
     /// What rules versions 3 and 4 recorded instead.
     Identity([u8; 16]),
+}
+
+/// What the writer of a decision saw of its target, from rules version 6 on.
+#[derive(Clone, Copy)]
+pub struct ObservedDecisions {
+    /// The number of earlier decisions on it.
+    pub decision_count: u64,
+    /// Whether its writer had seen every gap, although its period has one.
+    pub follows_gaps: bool,
+}
+
+impl ObservedDecisions {
+    pub(crate) fn from_observed(observed: &Observed) -> Option<Self> {
+        match observed.instance? {
+            Instance::Stamp(value) => Some(Self {
+                decision_count: value >> 1,
+                follows_gaps: value & 1 == 1,
+            }),
+            Instance::Identity(_) => None,
+        }
+    }
+
+    pub(crate) fn to_instance(self) -> Instance {
+        Instance::Stamp(self.decision_count << 1 | u64::from(self.follows_gaps))
+    }
 }
 
 impl<'a> Operation<'a> {
@@ -138,10 +164,12 @@ impl<'a> Operation<'a> {
                 facts.write(output);
                 write_integer(output, tag::COUNTS, count.observed_counts);
             }
-            Action::Decide(decision) => decision
-                .target
-                .iter()
-                .for_each(|target| target.encode(output)),
+            Action::Decide(decision) => {
+                if let Some(target) = &decision.target {
+                    target.encode(output);
+                    facts.write(output);
+                }
+            }
             _ => facts.write(output),
         }
         let causes = Some(self.observed.recount_causes.bits().into()).filter(|&bits| bits != 0);

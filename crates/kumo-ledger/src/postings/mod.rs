@@ -23,6 +23,7 @@ use kumo_view::{OrderedHistory, Rows, ViewError};
 pub(crate) use self::batch::visit_stock_keys;
 pub use self::directory::extend_index;
 pub(crate) use self::extraction::read_batch_annotations;
+pub(crate) use self::posting::IMPORT_REASON;
 pub(crate) use self::posting::MAX_RECENT_COUNTS;
 pub use self::posting::Totals;
 pub(crate) use self::posting::{Header, Posting, PostingFlags, Source};

@@ -15,7 +15,7 @@ use crate::tag;
 pub(crate) const MAX_RECENT_COUNTS: usize = 16;
 
 /// The `reason` of a count that imports opening stock.
-pub(super) const IMPORT_REASON: &[u8] = b"opening stock";
+pub(crate) const IMPORT_REASON: &[u8] = b"opening stock";
 /// A negative adjustment with one of these reasons is a disposal.
 const DISPOSAL_REASONS: [&[u8]; 2] = [b"expired", b"damaged"];
 

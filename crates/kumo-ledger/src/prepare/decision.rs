@@ -7,8 +7,8 @@ use kumo_view::{Conflict, ViewError};
 
 use super::Preparer;
 use crate::operation::{
-    Action, Decision, DecisionKind, Movement, Observed, Operation, Posting, Target, TargetLine,
-    decode_operations,
+    Action, Decision, DecisionKind, Movement, Observed, ObservedDecisions, Operation, Posting,
+    Target, TargetLine, decode_operations,
 };
 use crate::reason::NOT_FOUND;
 use crate::rows::{DecisionRow, RecountCauses, StockKey, Table};
@@ -170,6 +170,17 @@ impl Preparer<'_> {
             }
         }
         observed.counter = row.map(|row| row.decision_count);
+        if self.executor.has_rules_6() {
+            let periods = &self.executor.context.writer.periods;
+            let follows_gaps = periods.is_period_outdated(target.writer_period)
+                && matches!((self.view.read_operation)(decision.id), Ok(Some(entry)) if !periods.is_outdated(entry.checkpoint_count));
+            let decisions = ObservedDecisions {
+                decision_count: observed.counter.unwrap_or(0),
+                follows_gaps,
+            };
+            observed.instance = (follows_gaps || matches!(decision.kind, DecisionKind::Amend(_)))
+                .then(|| decisions.to_instance());
+        }
         if let DecisionKind::Amend(amendment) = &decision.kind
             && let Some(TargetLine { movement, .. }) = target.find_line(amendment)
         {

@@ -3,20 +3,21 @@
 use kumo_view::ViewError;
 
 use super::Preparer;
+use crate::operation::Observed;
 use crate::reason::NOT_OWNER;
-use crate::rows::{EscrowRow, Reservation, StockKey, Table, decode_record, format_share_name};
+use crate::rows::{EscrowRow, RecountCauses, Reservation, StockKey, Table, decode_record};
 use crate::rules::{describe_stock, quote_name};
 
 impl Preparer<'_> {
     /// Refuses a claim on protected `stock` that another member may spend too, or that this node may have spent.
-    /// `reservation` is the one that the claim names.
+    /// `reservation` is the one that the claim names. Returns whether the claim passes.
     pub(super) fn check_spender(
         &mut self,
         stock: StockKey<'_>,
         reservation: Option<&[u8]>,
-    ) -> Result<(), ViewError> {
+    ) -> Result<bool, ViewError> {
         let Some(is_owner) = self.executor.is_escrow_owner(stock) else {
-            return Ok(());
+            return Ok(true);
         };
         let role_start = self.view.writer_role_start;
         let problem = if self.view.may_lack_own_writes {
@@ -31,13 +32,13 @@ impl Preparer<'_> {
                 })
                 .then_some("the transfer of its escrow to this member is not confirmed")
         } else {
-            let key = self.encode_reservation_key(None, stock);
+            let key = self.executor.encode_reservation_key(None, stock);
             let slot = self.executor.transaction.resolve_key(&key);
             let value = self.executor.transaction.get(slot);
             let is_obsolete = value.is_some_and(|value| {
                 Reservation::decode(value).is_ok_and(|share| share.granted_at < role_start)
             });
-            (is_obsolete && key == self.encode_reservation_key(reservation, stock))
+            (is_obsolete && key == self.executor.encode_reservation_key(reservation, stock))
                 .then_some("the escrow owner may have released this member's share while it lacked the writer role")
         };
         if let Some(problem) = problem {
@@ -48,22 +49,53 @@ impl Preparer<'_> {
                 )
             });
         }
-        Ok(())
+        let needs_recount = self.executor.find_stock(stock).needs_recount();
+        if needs_recount {
+            self.executor.reject(NOT_OWNER, || {
+                format!("{} is protected, and its quantity is in doubt; count it with `stock.count`, or set `override_escrow`", describe_stock(stock))
+            });
+        }
+        Ok(problem.is_none() && !needs_recount)
     }
 
-    /// Refuses a client's release of the reservation `name`, if that is another member's share.
-    pub(super) fn check_share_release(&mut self, name: &[u8]) {
-        let (slot, writer) = (
-            self.executor.resolve_row(Table::Reservation, &[name]),
-            self.executor.writer(),
-        );
-        if let Some(Ok(share)) = self.executor.transaction.get(slot).map(Reservation::decode)
-            && share.holder != writer
-            && name == format_share_name(share.holder, share.stock).as_bytes()
+    /// Refuses the release of the reservation `name` while another member may spend it as protected stock, and records
+    /// what a holder returns of its share: `planned_quantity`, or else all.
+    pub(super) fn observe_release(
+        &mut self,
+        name: &[u8],
+        planned_quantity: Option<u64>,
+        observed: &mut Observed,
+    ) {
+        let slot = self.executor.resolve_row(Table::Reservation, &[name]);
+        let value = self
+            .executor
+            .transaction
+            .get(slot)
+            .unwrap_or_default()
+            .to_vec();
+        let Ok(reservation) = Reservation::decode(&value) else {
+            return;
+        };
+        let is_share = (self.executor).is_share(name, Some(reservation.holder), reservation.stock);
+        let is_protected = self.executor.is_escrow_owner(reservation.stock).is_some();
+        let is_own = reservation.holder == self.executor.writer();
+        if !is_own
+            && (is_share || is_protected)
+            && (self.view.can_write)(&String::from_utf8_lossy(reservation.holder))
         {
-            let holder = quote_name(share.holder);
+            let holder = quote_name(reservation.holder);
             self.executor.reject(NOT_OWNER, || format!(
-                "{holder} may still spend this share offline; release it on that device, or remove that member"));
+                "{holder} may still spend this {} offline; release it on that device, or remove that member", if is_share { "share" } else { "reservation" }));
+        }
+        if !self.executor.has_rules_6() {
+            return;
+        }
+        if is_own && is_share {
+            observed.counter = planned_quantity.or(Some(reservation.quantity));
+        }
+        // Its holder may have spent it in writes that this node lacks.
+        if is_protected && !is_own {
+            observed.recount_causes |= RecountCauses::REQUESTED;
         }
     }
 }

@@ -3,23 +3,22 @@
 //! No other node runs this, so its heuristics may change without a new version of the rules.
 
 mod catalogue;
+mod counts;
 mod decision;
 mod escrow;
 mod outflow;
+mod policy;
 mod shipment;
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 
 use kumo_log::field::write_integer;
-use kumo_view::{Context, Preparation, Reason, Transaction, ViewError, WriterView};
+use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
-use crate::operation::{
-    Action, Count, Instance, Movement, Observed, Operation, Policy, visit_entry,
-};
-use crate::rows::{RecountCauses, Reservation, StockKey, Table, Task};
-use crate::rules::{Executor, quote_name};
-use crate::{MAX_RECORDING_DELAY_SECONDS, tag};
+use crate::operation::{Action, Instance, Observed, Operation, visit_entry};
+use crate::rows::{Reservation, StockKey, Table, Task};
+use crate::rules::Executor;
+use crate::tag;
 
 /// Returns a client's entry `bytes` with what each operation sees after the earlier ones of its batch. Malformed bytes
 /// stay as they are.
@@ -85,6 +84,10 @@ impl Preparer<'_> {
     ) -> Result<(), ViewError> {
         // The operation borrows names from these.
         let (transit, lots, target_bytes);
+        let planned_quantity = operation
+            .observed
+            .counter
+            .filter(|_| operation.note == Some(crate::escrow::RELEASE_NOTE));
         let mut operation = operation.remove_recorded_fields();
         transit = self.copy_shipment_row(&operation.action);
         if let Some((_, value)) = &transit {
@@ -94,7 +97,7 @@ impl Preparer<'_> {
         match &mut operation.action {
             Action::Move(movement) => {
                 if movement.options.is_first_expiring {
-                    lots = self.select_lots(movement)?;
+                    lots = self.select_lots(movement, observed)?;
                     outflow::replace_lines(movement, &lots);
                 }
                 self.check_movement_names(movement, transit.as_ref().map(|&(slot, _)| slot))?;
@@ -117,17 +120,11 @@ impl Preparer<'_> {
                 self.observe_decision(decision, &target_bytes, timestamp, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
             }
-            Action::SetPolicy(Policy::SetMemberSites { sites, .. }) => {
-                for site in sites.unwrap_or_default().iter() {
-                    self.check_name(Table::Site, site)?;
-                }
-            }
-            Action::Reserve { stock, .. } => self.check_spender(*stock, None)?,
+            Action::SetPolicy(policy) => self.observe_policy(policy, observed)?,
+            Action::Reserve { stock, .. } => drop(self.check_spender(*stock, None)?),
             Action::ChangeTask(name, _) => self.observe_task(name, observed),
             Action::ReleaseReservation(name) => {
-                if operation.note != Some(crate::escrow::RELEASE_NOTE) {
-                    self.check_share_release(name);
-                }
+                self.observe_release(name, planned_quantity, observed);
                 self.observe_reservation(name, observed);
             }
             _ => {}
@@ -143,96 +140,6 @@ impl Preparer<'_> {
         (self.executor.context.timestamp_ms / 1000)
             .try_into()
             .unwrap_or(0)
-    }
-
-    /// Records the counts of each row of `movement`, and whether the last one includes it.
-    fn observe_stock(&mut self, movement: &mut Movement<'_>, observed: &mut Observed) {
-        let (options, sites, now) = (
-            movement.options,
-            [movement.source, movement.destination],
-            self.now(),
-        );
-        if let Some(site) = options
-            .before_count
-            .unwrap_or_default()
-            .iter()
-            .find(|&site| !sites.contains(&Some(site)))
-        {
-            self.executor.reject(Reason::MALFORMED, || {
-                format!(
-                    "`before_count` has {}, whose stock the operation does not change",
-                    quote_name(site)
-                )
-            });
-        }
-        let Ok(()) = movement.visit_observed_counts(|key, delta, counts| {
-            let row = self.executor.find_stock(key);
-            counts.counts = row.count_since(row.counts, self.executor.period);
-            counts.is_before_count = false;
-            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && row.was_counted();
-            if options.precedes_count(key.site) {
-                return Ok::<_, Infallible>(());
-            }
-            if let Some(occurred_at) = options.occurred_at.filter(|_| row.was_counted()) {
-                counts.is_before_count = row.counted_at().is_some_and(|time| {
-                    occurred_at < time && time <= now + MAX_RECORDING_DELAY_SECONDS
-                });
-                let is_certain = row.counted_at().is_some_and(|time| {
-                    occurred_at >= time
-                        || (counts.is_before_count
-                            && occurred_at + MAX_RECORDING_DELAY_SECONDS < time)
-                });
-                if !is_certain {
-                    observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
-                }
-            }
-            // A count of an earlier period can be collected with its row before this entry is confirmed.
-            let (recording, mut last_count) = (
-                self.executor
-                    .describe_recording(options.occurred_at, observed),
-                row.last_count,
-            );
-            if counts.counts == 0
-                && !counts.is_before_count
-                && !options.follows_counts()
-                && last_count.is_close_to(recording)
-                && last_count.record_later_movement(recording, delta)
-            {
-                observed.recount_causes |= RecountCauses::CONCURRENT;
-            }
-            // The inflow would hide the shortfall, although the missing goods may be others.
-            if row.balance < 0
-                && sites[1] == Some(key.site)
-                && !counts.is_before_count
-                && !self
-                    .reversed_keys
-                    .contains(&Table::Stock.encode_key(&key.names()))
-            {
-                observed.recount_causes |= RecountCauses::SHORTFALL;
-            }
-            Ok(())
-        });
-    }
-
-    fn observe_count(&mut self, count: &mut Count<'_>, observed: &mut Observed) {
-        // Only an entry from history has a prefix or a writer period.
-        let is_resent = self.bytes[1] != 0;
-        let (row, period) = (self.executor.find_stock(count.stock), self.executor.period);
-        count.observed_counts = row.count_since(row.counts, period);
-        observed.counter = Some(row.count_since(row.reports, period));
-        let shown_quantity = count
-            .observed_balance
-            .filter(|&quantity| quantity != row.quantity() as i64 && !is_resent);
-        count.observed_balance = shown_quantity.or(Some(row.balance));
-        observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
-        let is_other_instance = match observed.client_instance.take() {
-            Some(instance) => instance != row.compute_instance(),
-            // The view may have a movement that followed the date.
-            None => count.occurred_at.is_some() && row.count_since(row.reports, period - 1) > 0,
-        };
-        if shown_quantity.is_some() || is_other_instance || is_resent {
-            observed.recount_causes |= RecountCauses::STALE_COUNT;
-        }
     }
 
     fn observe_task(&mut self, name: &[u8], observed: &mut Observed) {

@@ -7,8 +7,10 @@ use kumo_view::ViewError;
 
 use super::Preparer;
 use crate::operation::{Line, Lines, Movement, Observed};
-use crate::reason::LOT_EXPIRED;
-use crate::rows::{Reservation, StockKey, Table, decode_key, format_share_name};
+use crate::reason::{LOT_EXPIRED, NOT_FOUND};
+use crate::rows::{
+    RECORDING_MARGIN_SECONDS, RecountCauses, Reservation, StockKey, Table, decode_key,
+};
 use crate::rules::describe_stock;
 use crate::{MAX_LIST_LENGTH, SECONDS_PER_DAY, tag};
 
@@ -28,7 +30,7 @@ pub(super) fn replace_lines<'a>(issue: &mut Movement<'a>, lots: &'a [SelectedLot
 impl Preparer<'_> {
     pub(super) fn observe_outflows(
         &mut self,
-        movement: &Movement<'_>,
+        movement: &mut Movement<'_>,
         type_tag: u8,
         observed: &mut Observed,
     ) -> Result<(), ViewError> {
@@ -39,6 +41,20 @@ impl Preparer<'_> {
             .reservation
             .inspect(|name| self.observe_reservation(name, observed));
         let (day, mut drawn_quantities) = (self.get_day(movement), BTreeMap::new());
+        let first_key = movement.lines[0].get_key(site);
+        if (movement.reservation).is_some_and(|name| self.executor.is_share(name, None, first_key))
+        {
+            // A merge can give a share another stamp.
+            observed.instance = None;
+        }
+        if type_tag == tag::STOCK_ADJUST && self.executor.is_escrow_owner(first_key).is_some() {
+            let lot = self.executor.find_lot(first_key);
+            if lot.hold_count > 0 || lot.expires_on.is_some_and(|expires_on| expires_on < day) {
+                // Nobody may spend the lot, so its disposal needs no share. The entry is completed instead.
+                (movement.options.overrides_escrow, observed.is_guaranteed) = (true, true);
+                return Ok(());
+            }
+        }
         observed.is_guaranteed = observed.client_instance.is_none();
         for line in movement.lines.iter() {
             let key = line.get_key(site);
@@ -55,16 +71,22 @@ impl Preparer<'_> {
                     )
                 });
             }
-            if !movement.options.overrides_escrow {
-                self.check_spender(key, movement.reservation)?;
+            // An outflow that a count includes takes nothing from the shelf.
+            let is_included = movement
+                .get_outflow(line)
+                .is_some_and(|posting| posting.delta == 0);
+            if !movement.options.overrides_escrow && !is_included {
+                observed.is_guaranteed &= self.check_spender(key, movement.reservation)?;
             }
             observed.is_guaranteed &= lot.hold_count == 0
                 && (movement.reservation.is_some() || self.executor.is_in_other_escrow(key));
             if observed.is_guaranteed {
                 let quantity = drawn_quantities.entry(key).or_insert(0);
                 *quantity += line.quantity;
-                observed.is_guaranteed =
-                    *quantity <= self.find_confirmed_quantity(movement.reservation, key)?;
+                let deficit = (self.executor.is_escrow_owner(key))
+                    .map_or(0, |_| self.executor.find_stock(key).deficit());
+                observed.is_guaranteed = quantity.saturating_add(deficit)
+                    <= self.find_confirmed_quantity(movement.reservation, key)?;
             }
         }
         Ok(())
@@ -77,7 +99,7 @@ impl Preparer<'_> {
         stock: StockKey<'_>,
     ) -> Result<u64, ViewError> {
         let (key, writer) = (
-            self.encode_reservation_key(name, stock),
+            self.executor.encode_reservation_key(name, stock),
             self.executor.writer(),
         );
         let slot = self.executor.transaction.resolve_key(&key);
@@ -103,24 +125,11 @@ impl Preparer<'_> {
         })
     }
 
-    pub(super) fn encode_reservation_key(
-        &self,
-        name: Option<&[u8]>,
-        stock: StockKey<'_>,
-    ) -> Vec<u8> {
-        match name {
-            Some(name) => Table::Reservation.encode_key(&[name]),
-            None => {
-                Table::Reservation
-                    .encode_key(&[format_share_name(self.executor.writer(), stock).as_bytes()])
-            }
-        }
-    }
-
     /// Divides `issue` among the usable lots that expire first. The last one gets what none has, and fails the claim.
     pub(super) fn select_lots(
         &mut self,
         issue: &Movement<'_>,
+        observed: &mut Observed,
     ) -> Result<Vec<SelectedLot>, ViewError> {
         let StockKey { site, item, .. } = issue.lines[0].get_key(issue.source.unwrap_or_default());
         let (start, mut names) = (Table::Stock.encode_key(&[site, item, b""]), Vec::new());
@@ -145,21 +154,60 @@ impl Preparer<'_> {
                 self.find_usable_quantity(key, issue.options.overrides_escrow),
             );
             let expires_on = lot.expires_on.unwrap_or(u64::MAX);
+            if expires_on >= day {
+                self.check_lot_count(key, issue, observed);
+            }
             if lot.hold_count == 0 && expires_on >= day && quantity > 0 {
                 candidates.push((expires_on, name, quantity));
             }
         }
         candidates.sort();
         let (mut remaining, mut lots) = (issue.lines[0].quantity, Vec::new());
+        let has_more_lots = candidates.len() > MAX_LIST_LENGTH;
         for (_, name, quantity) in candidates.into_iter().take(MAX_LIST_LENGTH) {
             lots.extend((remaining > 0).then_some((name, quantity.min(remaining))));
             remaining -= quantity.min(remaining);
+        }
+        if has_more_lots && remaining > 0 {
+            self.executor.reject(kumo_view::Reason::TOO_LARGE, || format!("`first_expiring` takes from at most {MAX_LIST_LENGTH} lots, which lack {remaining}; divide the issue"));
         }
         match lots.last_mut() {
             Some((_, quantity)) => *quantity += remaining,
             None => lots.push((String::new(), remaining)),
         }
         Ok(lots)
+    }
+
+    /// Present quantities select the wrong lots if the last count of `stock` includes `issue`.
+    fn check_lot_count(
+        &mut self,
+        stock: StockKey<'_>,
+        issue: &Movement<'_>,
+        observed: &mut Observed,
+    ) {
+        let (row, options) = (self.executor.find_stock(stock), &issue.options);
+        let is_after = |time: u64| {
+            row.was_counted() && row.counted_at().is_none_or(|counted_at| time < counted_at)
+        };
+        if options.precedes_count(stock.site) || options.occurred_at.is_some_and(is_after) {
+            observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+            self.executor.reject(NOT_FOUND, || format!(
+                "a count of {} may include this issue, so `first_expiring` cannot tell its lots; give its `lot`", describe_stock(stock)));
+        }
+        // No posting compares the issue with the count of a lot that it may have emptied.
+        let may_include_outflow =
+            (row.last_count.get_included_changes()).is_some_and(|[min, _]| min < 0);
+        let is_close = row
+            .counted_at()
+            .is_some_and(|time| self.now() <= time + RECORDING_MARGIN_SECONDS);
+        if row.quantity() == 0
+            && may_include_outflow
+            && is_close
+            && options.occurred_at.is_none()
+            && !options.follows_counts()
+        {
+            observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+        }
     }
 
     /// Returns the greatest claim on `stock` that the writer can make without naming a reservation.
@@ -170,18 +218,14 @@ impl Preparer<'_> {
             Some(true) | None => return row.unreserved_quantity(),
             Some(false) => {}
         }
-        let key = self.encode_reservation_key(None, stock);
-        let slot = self.executor.transaction.resolve_key(&key);
-        let share = self
-            .executor
-            .transaction
-            .get(slot)
-            .and_then(|value| Reservation::decode(value).ok());
-        share.map_or(0, |share| share.quantity.min(row.quantity()))
+        (self.executor.read_reserved_quantity(None, stock)).saturating_sub(row.deficit())
     }
 
-    /// Returns the day of `movement` in UTC, counted from 1970.
+    /// Returns the day of `movement` in UTC, counted from 1970. A hub's clock prevails over this node's.
     fn get_day(&self, movement: &Movement<'_>) -> u64 {
-        movement.options.occurred_at.unwrap_or(self.now()) / SECONDS_PER_DAY
+        let now = self
+            .now()
+            .saturating_add_signed(self.view.clock_offset_ms / 1000);
+        movement.options.occurred_at.unwrap_or(now) / SECONDS_PER_DAY
     }
 }

@@ -217,7 +217,7 @@ pub fn list_holds(
 ) -> Result<Page<HoldItem>, QueryError> {
     let filter = NameFilter::new(item);
     list_policies(rows, &[Table::Hold as u8], request, |key, value| {
-        let ([hold], HoldRow { item, lot }) = (decode_key(key)?, decode_record(value)?);
+        let ([hold], HoldRow { item, lot }) = (decode_key(key)?, HoldRow::decode(value)?);
         Ok(filter.matches_any([item]).then(|| HoldItem {
             hold,
             item: convert_text(item),

@@ -13,7 +13,7 @@ use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, ViewError};
 use super::RowVersion;
 use super::records::{PostingRecord, Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
-use crate::operation::{Action, decode_operations, get_writer_period};
+use crate::operation::{Action, decode_operations};
 use crate::postings::{PostingIndex, get_item_key};
 use crate::rows::{RecountCauses, StockRow, Table, WriterPeriod, decode_key};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, tag};
@@ -121,8 +121,9 @@ impl Plan {
     ) -> Result<(), ViewError> {
         let mut changes = Vec::new();
         for mut posting in std::mem::take(&mut records.postings) {
-            posting.change.origin.follows_every_count = !has_missed_count(history, row, &posting);
-            if is_in_effect(history, &records, &posting)? {
+            posting.change.origin.follows_every_count =
+                !row.has_missed_count(posting.observed_counts, describe_period(history, &posting));
+            if is_in_effect(history, row, &records, &posting)? {
                 changes.push(posting.change);
             } else if is_open_conflict(history, posting.change.origin.id)? {
                 // Its correction will post it, so its order must be certain too.
@@ -159,7 +160,17 @@ impl Plan {
             .insert(key.to_vec(), timeline.unverified_clocks);
         if estimate.is_certain && row.causes == RecountCauses::CONCURRENT {
             self.certain_keys.insert(key.to_vec());
-            self.count_ids.extend(records.concurrent_count_ids);
+            // The correction of an outdated entry would flag its rows.
+            let periods = &history.writer.periods;
+            let counts = records.concurrent_counts.iter().filter(|origin| {
+                match history.writer.rules_version {
+                    ..crate::RULES_VERSION_6 => {
+                        !periods.is_period_outdated(periods.find_period(origin.checkpoint_count))
+                    }
+                    _ => !periods.is_outdated(origin.checkpoint_count),
+                }
+            });
+            self.count_ids.extend(counts.map(|origin| origin.id));
         }
         if let Some((delta, needs_recount)) = choose_effect(row, estimate) {
             self.lines.push(encode_line(
@@ -210,13 +221,7 @@ fn build_count_correction(
     let is_decided = decode_operations(bytes).unwrap_or_default().iter().all(|operation| {
         matches!(operation.action, Action::Count(count) if certain_keys.contains(&Table::Stock.encode_key(&count.stock.names())))
     });
-    // The correction of an outdated entry would flag its rows.
-    if !is_decided
-        || history
-            .writer
-            .periods
-            .is_period_outdated(get_writer_period(bytes))
-    {
+    if !is_decided {
         return Ok(None);
     }
     let mut operation = Vec::new();
@@ -251,26 +256,20 @@ fn encode_line(
     Ok(line)
 }
 
-/// Makes the test that a decision on the entry of `posting` would make.
-fn has_missed_count(
-    history: &ConfirmedHistory<'_>,
-    row: &StockRow,
-    posting: &PostingRecord,
-) -> bool {
+/// Returns the period that the correction of the entry of `posting` would use.
+fn describe_period(history: &ConfirmedHistory<'_>, posting: &PostingRecord) -> WriterPeriod {
     let periods = &history.writer.periods;
     let period = periods.find_period(posting.change.origin.checkpoint_count);
-    row.has_missed_count(
-        posting.observed_counts,
-        WriterPeriod {
-            period,
-            is_outdated: periods.is_period_outdated(period),
-        },
-    )
+    WriterPeriod {
+        period,
+        is_outdated: periods.is_period_outdated(period),
+    }
 }
 
 /// Whether the balance must include `posting` if it followed the last count.
 fn is_in_effect(
     history: &ConfirmedHistory<'_>,
+    row: &StockRow,
     records: &RowRecords,
     posting: &PostingRecord,
 ) -> Result<bool, ViewError> {
@@ -281,7 +280,11 @@ fn is_in_effect(
         Outcome::Rejected(_) if records.corrected_ids.contains(&origin.id) => true,
         // The correction of an open conflict posts nothing if the conflict has missed a count.
         Outcome::Rejected(_) => {
-            !origin.follows_every_count && is_open_conflict(history, origin.id)?
+            row.is_repost_skipped(
+                posting.observed_counts,
+                describe_period(history, posting),
+                history.writer.rules_version,
+            ) && is_open_conflict(history, origin.id)?
         }
     })
 }

@@ -1,6 +1,7 @@
 //! Reads a row's postings backwards, and collects what its replay needs.
 //!
-//! A count's writer had seen every entry before its `checkpoint_count`, so a row needs none of those. The work
+//! A count's writer had seen every entry before its `checkpoint_count`, so a row needs only those that follow its date.
+//! The work
 //! therefore depends on how long the writers were away, and not on the age of the database.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +10,8 @@ use kumo_clock::WriterClock;
 use kumo_log::EntryId;
 use kumo_view::{Outcome, Reason};
 
-use super::replay::{Change, Count, Origin};
-use crate::postings::{Header, Posting, PostingFlags, Source};
+use super::replay::{Change, Count, CountTime, Origin};
+use crate::postings::{Header, IMPORT_REASON, Posting, PostingFlags, Source};
 use crate::rows::RECORDING_MARGIN_SECONDS;
 use crate::{Ledger, reason, tag};
 
@@ -38,7 +39,7 @@ pub(super) struct RowRecords {
     /// The counts that are not void, and that were applied or concurrent.
     pub counts: Vec<Count>,
     /// The entries of those that were rejected.
-    pub concurrent_count_ids: Vec<EntryId>,
+    pub concurrent_counts: Vec<Origin>,
     pub postings: Vec<PostingRecord>,
     /// Whether an entry may have two attempts. The attempt that counts may then have the time of the retry.
     pub has_duplicate: bool,
@@ -71,6 +72,10 @@ impl RowRecords {
         if self
             .find_start()
             .is_some_and(|start| header.checkpoint_index < start)
+            && !(self.counts.iter()).any(|count| {
+                count.time == CountTime::Dated
+                    && count.origin.timestamp_ms < header.compute_time_ms(0)
+            })
         {
             self.progress = Progress::Complete;
         } else if self.postings.len() >= max_posting_count {
@@ -153,6 +158,11 @@ impl RowRecords {
                     Count {
                         origin,
                         counted: counted as i64,
+                        time: match occurred_at_ms {
+                            Some(_) => CountTime::Dated,
+                            None if posting.reason == Some(IMPORT_REASON) => CountTime::Imported,
+                            None => CountTime::Recorded,
+                        },
                     },
                     outcome,
                 );
@@ -184,8 +194,8 @@ impl RowRecords {
         let (min_seen, max_seen) = self.seen_checkpoints.unwrap_or((seen_count, seen_count));
         if count.origin.checkpoint_index >= max_seen && !self.void_ids.contains(&count.origin.id) {
             self.seen_checkpoints = Some((min_seen.min(seen_count), max_seen.max(seen_count)));
-            self.concurrent_count_ids
-                .extend(outcome.reason().map(|_| count.origin.id));
+            self.concurrent_counts
+                .extend(outcome.reason().map(|_| count.origin));
             self.counts.push(count);
         }
     }

@@ -49,6 +49,17 @@ impl Origin {
 pub(super) struct Count {
     pub origin: Origin,
     pub counted: i64,
+    pub time: CountTime,
+}
+
+/// What the timestamp of a [`Count`] is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CountTime {
+    Recorded,
+    /// The count's `occurred_at`.
+    Dated,
+    /// That of an import of opening stock, whose figures may be days older.
+    Imported,
 }
 
 /// A change of the shelf.
@@ -175,7 +186,29 @@ impl<'a> Timeline<'a> {
 
     /// Whether the goods of `change` moved after `count`.
     fn order_change(&mut self, count: &Count, change: &Change) -> Order {
+        let order = self.order_change_by_times(count, change);
+        match count.time == CountTime::Imported
+            && !count.origin.follows(&change.origin)
+            && !order.is_later
+        {
+            true => Order {
+                is_later: true,
+                is_certain: false,
+            },
+            false => order,
+        }
+    }
+
+    fn order_change_by_times(&mut self, count: &Count, change: &Change) -> Order {
         let mut order = self.compare_entries(&count.origin, &change.origin);
+        // The node that saves a count from paper may have seen movements that followed it.
+        if count.time == CountTime::Dated
+            && count.origin.follows(&change.origin)
+            && (self.measure_difference(&count.origin, change.origin.to_timestamp()))
+                .is_some_and(|difference| difference.estimate_ms > difference.error_ms as i64)
+        {
+            order = self.compare_times(&count.origin, &change.origin);
+        }
         // A movement precedes its entry, so its date matters only if the entry may follow the count.
         if let Some(occurred_at_ms) = change.occurred_at_ms
             && (order.is_later || !order.is_certain)

@@ -106,6 +106,12 @@ impl LastCount {
         Some([-max_outflow, max_inflow]).filter(|changes| *changes != [0, 0])
     }
 
+    /// Whether the count has added goods. Once it includes a movement, its variance is unknown.
+    pub fn may_be_import(&self) -> bool {
+        self.state.contains(CountState::MAY_INCLUDE_INFLOW)
+            && matches!(self.outflow_bits, 0 | MAX_OUTFLOW_BITS)
+    }
+
     /// Records a count that missed nothing. `variance` is `None` if the balance before it was in doubt.
     pub fn record_exact_count(&mut self, count: Recording, variance: Option<i64>) {
         let time = count

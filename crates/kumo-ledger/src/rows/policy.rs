@@ -86,10 +86,30 @@ pub struct LotRow {
     pub expires_on: Option<u64>,
 }
 
-/// The lot that a hold applies to.
+impl LotRow {
+    /// Returns the `observed_counter` of a `lot.set` whose writer saw `expires_on`.
+    pub(crate) fn encode_observed_date(expires_on: Option<u64>) -> u64 {
+        expires_on.map_or(0, |day| day + 1)
+    }
+}
+
+/// The lot that a hold applies to. From rules version 6 on, the stamp of its entry follows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct HoldRow<'a> {
     pub item: &'a [u8],
     pub lot: &'a [u8],
+}
+
+impl<'a> HoldRow<'a> {
+    /// Decodes the row's `value`.
+    pub fn decode(value: &'a [u8]) -> Result<Self, kumo_log::DecodeError> {
+        (super::decode_record(value))
+            .or_else(|_| super::decode_record::<(Self, u64)>(value).map(|(row, _)| row))
+    }
+
+    /// Returns what a `lot.release` records of the row's `value`.
+    pub(crate) fn compute_instance(value: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(value) >> 32
+    }
 }

@@ -14,7 +14,7 @@ pub const SHARE_PREFIX: &str = "share-";
 pub struct Reservation<'a> {
     /// Identifies the entry that created the row. It is 0 if rules version 1 did.
     pub stamp: u64,
-    /// What the holder has drawn.
+    /// What the holder has drawn or returned.
     pub drawn_quantity: u64,
     /// What is left.
     pub quantity: u64,

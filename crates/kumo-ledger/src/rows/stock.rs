@@ -198,6 +198,12 @@ impl StockRow {
         self.quantity().saturating_sub(self.reserved)
     }
 
+    /// The quantity that is reserved but not on hand.
+    #[inline(always)]
+    pub fn deficit(&self) -> u64 {
+        self.reserved.saturating_sub(self.quantity())
+    }
+
     /// The stored causes, and those that last as long as a shortfall or an early receipt does.
     pub fn recount_causes(&self) -> RecountCauses {
         let mut causes = RecountCauses::empty();
@@ -262,6 +268,18 @@ impl StockRow {
             true => self.count_period >= writer.period,
             false => observed_counts != self.count_since(self.counts, writer.period),
         }
+    }
+
+    /// Whether a decision leaves the balance as it is, because its target has missed a count. From rules version 6 on,
+    /// that needs a count which the row records.
+    pub fn is_repost_skipped(
+        &self,
+        observed_counts: u64,
+        target: WriterPeriod,
+        rules_version: u32,
+    ) -> bool {
+        self.has_missed_count(observed_counts, target)
+            && (rules_version < crate::RULES_VERSION_6 || self.was_counted())
     }
 
     /// Makes `period` that of the counters, before one is incremented.

@@ -6,7 +6,7 @@ use super::decision::Repost;
 use super::{Executor, quote_name};
 use crate::operation::{
     Amendment, Decision, EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Observed,
-    Operation, Posting, TargetLine,
+    ObservedDecisions, Operation, Posting, TargetLine,
 };
 use crate::reason::NOT_FOUND;
 use crate::rows::{AmendedLine, DecisionRow, RecountCauses, TransitLine, WriterPeriod};
@@ -47,12 +47,16 @@ impl Executor<'_> {
                 format!("entry {id} has no effect on stock any more")
             });
         }
-        let writer_period = self.describe_target_period(&target);
+        let writer_period = self.describe_target_period(&target, observed, is_open_conflict);
         let [old_line, new_line] = [&old, &new].map(|movement| movement.lines[0]);
         let is_omitted = row.omitted_indexes.contains(&(operation_index as u64));
         // Its writer has missed an amendment to another quantity.
-        let is_contradiction =
-            old_line.quantity != new_line.quantity && observed.counter != Some(old_line.quantity);
+        let may_have_missed_amendment = self.has_rules_6()
+            && (row.amended_lines.iter()).any(|line| line.indexes == [operation_index, line_index])
+            && ObservedDecisions::from_observed(observed)
+                .is_some_and(|observed| observed.decision_count != row.decision_count);
+        let is_contradiction = old_line.quantity != new_line.quantity
+            && (observed.counter != Some(old_line.quantity) || may_have_missed_amendment);
         let is_valid = !self.is_rejected() && !row.is_void && !is_omitted;
         let repost = Repost {
             sign: i64::from(is_valid && !is_open_conflict),
@@ -62,7 +66,7 @@ impl Executor<'_> {
                 || is_contradiction
                 || writer_period.period == EARLIER_RULES_PERIOD
                 || (writer_period.is_outdated && !is_open_conflict && lacks_decisions),
-            ..Repost::new(writer_period, operation_index)
+            ..Repost::new(decision, writer_period, operation_index)
         };
         if repost.sign != 0 {
             self.post_transit_difference(&old, &new);
@@ -87,6 +91,14 @@ impl Executor<'_> {
                         row.add_causes(RecountCauses::DECISION, this.context.id);
                     }
                 });
+            }
+            if difference.nominal_delta != 0 {
+                self.check_repost_order(
+                    &[old_posting, new_posting],
+                    &old,
+                    &target.operations[operation_index],
+                    repost,
+                );
             }
             let delta = self.repost_stock(difference, repost);
             if is_valid && (difference.nominal_delta != 0 || loss != 0) {
@@ -161,7 +173,11 @@ impl Executor<'_> {
             ..movement.clone()
         };
         self.update_stock(difference.key, &mut |this, row| {
-            if row.has_missed_count(difference.observed_counts, writer_period) {
+            if row.is_repost_skipped(
+                difference.observed_counts,
+                writer_period,
+                this.context.rules_version(),
+            ) {
                 difference.delta = 0;
             }
             this.withdraw_stock(&difference, &movement, operation, row)

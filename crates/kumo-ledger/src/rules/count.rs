@@ -41,7 +41,12 @@ impl Executor<'_> {
             .occurred_at
             .map(|time| time.min(recording.recorded_at));
         let previous_count = row.last_count;
-        row.last_count.record_inexact_count(recording);
+        // No balance or reconcile uses any other rejected count, so it includes no movement.
+        if !(self.is_rejected() && self.has_rules_6())
+            || self.mode == Mode::Reject(CONCURRENT_COUNT)
+        {
+            row.last_count.record_inexact_count(recording);
+        }
         match self.mode {
             Mode::Reject(CONCURRENT_COUNT) => {
                 causes |= RecountCauses::CONCURRENT;
@@ -86,7 +91,7 @@ impl Executor<'_> {
         }
     }
 
-    /// The precheck refuses a `count` that would leave less than is reserved. `causes` are those that it sets.
+    /// The precheck refuses a `count` that would leave less than is reserved, unless the item is protected. `causes` are those that it sets.
     fn check_reserved_goods(&mut self, count: &Count<'_>, causes: RecountCauses, row: &StockRow) {
         // An exact count must be able to clear a flag, unless a client merely asked for that flag.
         let is_recount = causes.is_empty()
@@ -95,7 +100,11 @@ impl Executor<'_> {
         let reserved = row.reserved.min(row.quantity());
         let balance =
             row.balance + count.counted as i64 - count.observed_balance.unwrap_or(row.balance);
-        if self.mode == Mode::Precheck && balance.max(0) < reserved as i64 && !is_recount {
+        if self.mode == Mode::Precheck
+            && balance.max(0) < reserved as i64
+            && !is_recount
+            && self.is_escrow_owner(count.stock).is_none()
+        {
             self.reject(INSUFFICIENT_STOCK, || format!(
                 "{reserved} of {} are reserved; release them, or save the count without the precheck", describe_stock(count.stock)));
         }

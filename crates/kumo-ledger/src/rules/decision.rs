@@ -6,10 +6,13 @@ use kumo_view::{Conflict, Reason};
 use super::Executor;
 use crate::operation::{
     Action, Condition, Decision, DecisionKind, EARLIER_RULES_PERIOD, Movement, MovementKind,
-    Observed, Operation, Posting, Target, decode_operations,
+    Observed, ObservedDecisions, Operation, Posting, Target, decode_operations,
 };
 use crate::reason::NOT_FOUND;
-use crate::rows::{DecisionRow, RecountCauses, StockKey, TransitLine, TransitRow, WriterPeriod};
+use crate::rows::{
+    DecisionRow, ReceiptRow, Recording, RecountCauses, StockKey, TransitLine, TransitRow,
+    WriterPeriod,
+};
 
 /// The conflict of a decision's target.
 #[derive(Clone, Copy)]
@@ -35,11 +38,13 @@ pub(super) struct Repost {
     pub outflow_causes: RecountCauses,
     pub writer_period: WriterPeriod,
     pub target_index: usize,
+    /// When the target was recorded, in Unix seconds.
+    pub target_time: Option<u64>,
 }
 
 impl Repost {
     /// Returns a repost that neither posts nor flags.
-    pub fn new(writer_period: WriterPeriod, target_index: usize) -> Self {
+    pub fn new(decision: &Decision<'_>, writer_period: WriterPeriod, target_index: usize) -> Self {
         Self {
             sign: 0,
             is_void: false,
@@ -49,6 +54,7 @@ impl Repost {
             outflow_causes: RecountCauses::empty(),
             writer_period,
             target_index,
+            target_time: decision.target.as_ref().and_then(|target| target.timestamp),
         }
     }
 }
@@ -137,7 +143,7 @@ impl Executor<'_> {
                 format!("entry {} has no effect on stock any more", decision.id)
             });
         }
-        let writer_period = self.describe_target_period(target);
+        let writer_period = self.describe_target_period(target, observed, conflict.is_some());
         let repost = Repost {
             sign: match (is_void, conflict) {
                 _ if self.is_rejected() || is_conflicting => 0,
@@ -156,7 +162,7 @@ impl Executor<'_> {
                     && DecisionRow::may_lack_decisions(old_row.as_ref())),
             needs_transit: conflict.is_some_and(|conflict| conflict.reason == NOT_FOUND),
             outflow_causes: observed.recount_causes,
-            ..Repost::new(writer_period, 0)
+            ..Repost::new(decision, writer_period, 0)
         };
         let DecisionRow {
             decision_count,
@@ -204,11 +210,27 @@ impl Executor<'_> {
         }
     }
 
-    pub(super) fn describe_target_period(&self, target: &Target<'_>) -> WriterPeriod {
+    pub(super) fn describe_target_period(
+        &self,
+        target: &Target<'_>,
+        observed: &Observed,
+        is_open_conflict: bool,
+    ) -> WriterPeriod {
+        // A reconcile must predict what a correction posts, so that cannot depend on its writer's history.
+        let follows_gaps = self.has_rules_6()
+            && (!is_open_conflict
+                || (target.operations.iter())
+                    .all(|operation| matches!(operation.action, Action::Count(_))))
+            && !self.writer_period.is_outdated
+            && ObservedDecisions::from_observed(observed)
+                .is_some_and(|observed| observed.follows_gaps);
         let period = (target.writer_period).clamp(EARLIER_RULES_PERIOD, self.period);
         WriterPeriod {
             period,
-            is_outdated: self.context.writer.periods.is_period_outdated(period),
+            is_outdated: match follows_gaps {
+                true => period < (self.period - 1).max(0),
+                false => self.context.writer.periods.is_period_outdated(period),
+            },
         }
     }
 
@@ -242,7 +264,16 @@ impl Executor<'_> {
         let mut is_posted = false;
         match &operation.action {
             Action::Move(movement) => {
-                is_posted = self.repost_movement(movement, operation.find_waybill(), repost)
+                let needs_transit =
+                    repost.needs_transit && self.may_repeat_receipt(movement, operation, repost);
+                is_posted = self.repost_movement(
+                    movement,
+                    operation,
+                    Repost {
+                        needs_transit,
+                        ..repost
+                    },
+                )
             }
             Action::Count(count) => {
                 self.check_site(count.stock.site);
@@ -266,8 +297,8 @@ impl Executor<'_> {
                         .unwrap_or_default();
                     let values = [transit, self.copy_corrected_transit(end.name)];
                     let receipt = values.iter().find_map(|value| end.find_receipt(value));
-                    is_posted =
-                        receipt.is_some_and(|receipt| self.repost_movement(&receipt, None, repost));
+                    is_posted = receipt
+                        .is_some_and(|receipt| self.repost_movement(&receipt, operation, repost));
                 }
                 // No row could be flagged instead, so the precheck keeps the conflict open.
                 if self.mode == super::Mode::Precheck
@@ -286,10 +317,31 @@ impl Executor<'_> {
         is_posted
     }
 
+    /// Whether the shipment of the rejected `receipt` may have another receipt that its writer had not seen.
+    fn may_repeat_receipt(
+        &mut self,
+        receipt: &Movement<'_>,
+        operation: &Operation<'_>,
+        repost: Repost,
+    ) -> bool {
+        let Some(shipment) = receipt
+            .shipment()
+            .filter(|_| self.has_rules_6() && !repost.writer_period.is_outdated)
+        else {
+            return true;
+        };
+        let slot =
+            (self.transaction).resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
+        // The counter includes the rejected receipt.
+        self.read_receipts(slot)
+            .count_since(repost.writer_period.period)
+            != operation.observed.counter.unwrap_or(0) + 1
+    }
+
     fn repost_movement(
         &mut self,
         movement: &Movement<'_>,
-        waybill: Option<&[u8]>,
+        operation: &Operation<'_>,
         mut repost: Repost,
     ) -> bool {
         self.check_movement_sites(movement);
@@ -308,6 +360,7 @@ impl Executor<'_> {
                     .covers(movement.transit_postings())
             {
                 repost.sign = 0;
+                self.flag_omitted_receipt(movement, repost);
             } else if repost.sign > 0 {
                 self.mark_return(shipment, movement);
             }
@@ -315,12 +368,16 @@ impl Executor<'_> {
                 quantity: repost.sign * line.quantity,
                 ..line
             });
-            self.post_transit(slot, shipment.name, waybill, postings);
+            self.post_transit(slot, shipment.name, operation.find_waybill(), postings);
+        }
+        if repost.sign > 0 && self.has_rules_6() && self.is_excess_acknowledgment(movement) {
+            repost.sign = 0;
         }
         self.post_losses(movement, repost.sign);
         for line in movement.lines.iter() {
             let postings = [movement.get_outflow(line), movement.get_inflow(line)];
             for posting in postings.into_iter().flatten() {
+                self.check_repost_order(&[posting], movement, operation, repost);
                 let (delta, sign) = (self.repost_stock(posting, repost), repost.sign);
                 if sign != 0 {
                     let deltas = [sign * posting.nominal_delta, delta];
@@ -332,13 +389,68 @@ impl Executor<'_> {
         repost.sign != 0
     }
 
+    /// Flags the rows of `receipt` that neither a flag nor a later count has settled.
+    fn flag_omitted_receipt(&mut self, receipt: &Movement<'_>, repost: Repost) {
+        for posting in receipt.postings() {
+            self.update_stock(posting.key, &mut |this, row| {
+                if this.has_rules_6()
+                    && !row.needs_recount()
+                    && !row.has_missed_count(posting.observed_counts, repost.writer_period)
+                {
+                    row.add_causes(RecountCauses::DECISION, this.context.id);
+                }
+            });
+        }
+    }
+
+    /// Repeats the target's comparison with the last count for each of `postings`, which are those of one row before
+    /// and after the decision. A reconcile may have cancelled the first, and the count may include the last.
+    pub(super) fn check_repost_order(
+        &mut self,
+        postings: &[Posting<'_>],
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+        repost: Repost,
+    ) {
+        if repost.sign == 0 || !self.has_rules_6() {
+            return;
+        }
+        let recording = Recording {
+            // An unknown time is close to any count.
+            recorded_at: repost.target_time.unwrap_or(0),
+            occurred_at: movement.options.occurred_at,
+            has_unconfirmed_clock: operation.observed.has_unconfirmed_clock
+                || repost.target_time.is_none(),
+        };
+        self.update_stock(postings[0].key, &mut |this, row| {
+            if !row.has_missed_count(postings[0].observed_counts, repost.writer_period) {
+                let mut causes = operation.observed.recount_causes & RecountCauses::CONCURRENT;
+                for posting in postings {
+                    this.check_count_order(posting, &movement.options, recording, row, &mut causes);
+                }
+                row.add_causes(causes, this.context.id);
+            }
+        });
+    }
+
     /// A count that the target had not seen either includes what really moved or has flagged the row, so the balance
     /// then stays. Returns the change of the balance.
     pub(super) fn repost_stock(&mut self, posting: Posting<'_>, repost: Repost) -> i64 {
         let mut delta = 0;
         self.update_stock(posting.key, &mut |this, row| {
-            let is_counted = row.has_missed_count(posting.observed_counts, repost.writer_period);
+            let is_counted = row.is_repost_skipped(
+                posting.observed_counts,
+                repost.writer_period,
+                this.context.rules_version(),
+            );
             let mut causes = this.entry_causes;
+            // Only history tells whether a row that has been collected had a count.
+            if !is_counted
+                && repost.sign != 0
+                && row.has_missed_count(posting.observed_counts, repost.writer_period)
+            {
+                causes |= RecountCauses::CONCURRENT | RecountCauses::DECISION;
+            }
             if repost.sign > 0 && posting.delta < 0 && !is_counted {
                 causes |= repost.outflow_causes;
             }

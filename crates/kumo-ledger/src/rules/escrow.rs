@@ -3,8 +3,8 @@
 use kumo_log::codec;
 
 use super::{Executor, describe_stock, quote_name};
-use crate::reason::NOT_OWNER;
-use crate::rows::{EscrowRow, ItemRow, SiteRow, StockKey, Table};
+use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER};
+use crate::rows::{EscrowRow, ItemRow, SiteRow, StockKey, StockRow, Table};
 
 impl Executor<'_> {
     /// Whether only another member may claim the unreserved stock of `key`.
@@ -70,6 +70,26 @@ impl Executor<'_> {
                 owner,
             }),
         );
+    }
+
+    /// Follows a draw on `reservation`, or on the writer's share. Every other holder may use all of its rights, so the
+    /// writer's must cover all that `row` had reserved beyond its balance.
+    #[cold]
+    pub(super) fn check_deficit(
+        &mut self,
+        key: StockKey<'_>,
+        reservation: Option<&[u8]>,
+        row: &StockRow,
+    ) {
+        let deficit = row.deficit();
+        if deficit > 0
+            && self.is_escrow_owner(key).is_some()
+            && self.read_reserved_quantity(reservation, key) < deficit
+        {
+            self.reject(INSUFFICIENT_STOCK, || format!(
+                "{} is protected, and has {deficit} less than is reserved, which other members may still take; let their devices reach a hub, or set `override_escrow`",
+                describe_stock(key)));
+        }
     }
 
     /// Rejects a claim on `key` that exceeds the writer's share by `quantity`.

@@ -75,6 +75,8 @@ pub struct Executor<'a> {
     pub(crate) period: i64,
     bytes: &'a [u8],
     mode: Mode,
+    /// Whether the entry is rejected although its writer saw it applied, and is no duplicate.
+    is_overturned: bool,
     writer_period: WriterPeriod,
     /// Set on every row that the entry names.
     entry_causes: RecountCauses,
@@ -110,6 +112,7 @@ impl<'a> Executor<'a> {
             period: context.period(),
             bytes,
             mode: Mode::Apply,
+            is_overturned: false,
             writer_period: WriterPeriod {
                 period: period.min(recorded_period),
                 is_outdated: recorded_period != period || context.is_outdated(),
@@ -203,6 +206,7 @@ impl<'a> Executor<'a> {
             return self.record_rejection(Reason::DUPLICATE, false);
         }
         self.mode = Mode::Reject(reason);
+        self.is_overturned = is_applied_by_writer && reason != Reason::DUPLICATE;
         self.entry_causes.set(
             RecountCauses::REJECTED_ENTRY,
             !can_conflict && reason != Reason::DUPLICATE,
@@ -263,7 +267,7 @@ impl<'a> Executor<'a> {
             Action::ReleaseReservation(name) => self.release_reservation(name, observed),
             Action::Mutate(mutation) => self.mutate_value(mutation),
             Action::Transact(conditions, mutations) => self.transact_values(conditions, mutations),
-            Action::SetPolicy(policy) => self.set_policy(policy),
+            Action::SetPolicy(policy) => self.set_policy(policy, observed),
             Action::TransferEscrow {
                 site,
                 from,
@@ -313,6 +317,11 @@ impl<'a> Executor<'a> {
     #[inline(always)]
     fn is_rejected(&self) -> bool {
         matches!(self.mode, Mode::Reject(_))
+    }
+
+    #[inline(always)]
+    pub(crate) fn has_rules_6(&self) -> bool {
+        self.context.rules_version() >= crate::RULES_VERSION_6
     }
 
     /// The writer's member name.

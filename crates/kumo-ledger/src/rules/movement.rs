@@ -3,9 +3,11 @@
 use kumo_view::Reason;
 
 use super::{Executor, Mode, describe_stock};
-use crate::operation::{EARLIER_RULES_PERIOD, Movement, MovementKind, Operation, Posting};
+use crate::operation::{
+    EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Operation, Posting,
+};
 use crate::reason::INSUFFICIENT_STOCK;
-use crate::rows::{RecountCauses, StockRow};
+use crate::rows::{Recording, RecountCauses, StockRow};
 use crate::tag;
 
 impl Executor<'_> {
@@ -47,39 +49,23 @@ impl Executor<'_> {
         let mut row = self.read_stock(slot);
         row.advance_to(self.period);
         let recording = self.describe_recording(movement.options.occurred_at, &operation.observed);
-        let is_included = posting.delta != posting.nominal_delta;
-        if row.has_missed_count(posting.observed_counts, self.writer_period) {
+        // A merged chain's entry has periods of that chain, which do not show the counts that it missed.
+        if row.has_missed_count(posting.observed_counts, self.writer_period)
+            || (self.context.writer.periods.is_in_gap() && row.was_counted() && self.has_rules_6())
+        {
             row.last_count.record_included_movement();
             causes |= RecountCauses::CONCURRENT;
         }
-        // Only history tells whether the row was counted after that date, and then collected.
-        if !row.was_counted()
-            && recording.is_late()
-            && row.count_period >= -i64::from(self.context.writer.periods.rules_start() > 0)
-        {
-            causes |= RecountCauses::CONCURRENT;
-        }
-        if is_included || row.last_count.is_close_to(recording) {
-            let is_order_unknown = if is_included {
-                let is_derived_from_date = !movement.options.precedes_count(posting.key.site);
-                row.last_count.record_included_movement()
-                    || (is_derived_from_date && row.last_count.has_unconfirmed_clock(recording))
-            } else {
-                posting.delta != 0
-                    && !movement.options.follows_counts()
-                    && self.mode != Mode::Reject(Reason::DUPLICATE)
-                    && row
-                        .last_count
-                        .record_later_movement(recording, posting.delta)
-            };
-            row.record_order_check(is_order_unknown, &mut causes);
-        }
+        self.check_count_order(posting, &movement.options, recording, &mut row, &mut causes);
         if posting.may_rely_on_lost_count(self.writer_period) {
             causes |= RecountCauses::UNCERTAIN_TIME;
         }
         // The writer records a shortfall for the whole operation, but only an inflow into that row hides it.
         if posting.nominal_delta < 0 || (row.balance >= 0 && movement.lines.len() > 1) {
             causes -= RecountCauses::SHORTFALL;
+        }
+        if self.is_overturned && posting.nominal_delta < 0 && self.has_rules_6() {
+            causes |= self.withdraw_rejected_outflow(posting, movement, operation, &mut row);
         }
         row.add_causes(causes, self.context.id);
         row.reports.current += self.report_weight;
@@ -93,6 +79,66 @@ impl Executor<'_> {
             self.record_effect(posting.key, [posting.nominal_delta, posting.delta]);
         }
         self.write_stock(slot, &row);
+    }
+
+    /// Compares `posting` with the last count of `row`, which its writer saw. Adds to `causes` if their order is unknown.
+    #[inline(always)]
+    pub(super) fn check_count_order(
+        &self,
+        posting: &Posting<'_>,
+        options: &MovementOptions<'_>,
+        recording: Recording,
+        row: &mut StockRow,
+        causes: &mut RecountCauses,
+    ) {
+        let is_included = posting.delta != posting.nominal_delta;
+        // Only history tells whether the row was counted after that date, and then collected.
+        if !row.was_counted()
+            && recording.is_late()
+            && row.count_period >= -i64::from(self.context.writer.periods.rules_start() > 0)
+        {
+            *causes |= RecountCauses::CONCURRENT;
+        }
+        if is_included || row.last_count.is_close_to(recording) {
+            let is_order_unknown = if is_included {
+                let is_derived_from_date = !options.precedes_count(posting.key.site);
+                row.last_count.record_included_movement()
+                    || (is_derived_from_date && row.last_count.has_unconfirmed_clock(recording))
+            } else {
+                posting.delta != 0
+                    && !options.follows_counts()
+                    && self.mode != Mode::Reject(Reason::DUPLICATE)
+                    && row
+                        .last_count
+                        .record_later_movement(recording, posting.delta)
+            };
+            row.record_order_check(is_order_unknown, causes);
+        }
+    }
+
+    /// The goods of a rejected outflow have probably left, so nobody else may spend them if they are protected. Returns
+    /// the causes to set.
+    #[cold]
+    fn withdraw_rejected_outflow(
+        &mut self,
+        posting: &Posting<'_>,
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+        row: &mut StockRow,
+    ) -> RecountCauses {
+        let Some(is_owner) = self.is_escrow_owner(posting.key) else {
+            return RecountCauses::empty();
+        };
+        let drawn_quantity = match movement.reservation {
+            Some(name) => self.draw_reservation(name, posting, operation.observed.instance, false),
+            None if is_owner => 0,
+            None => self.draw_share(posting),
+        };
+        row.reserved = row.reserved.saturating_sub(drawn_quantity);
+        match drawn_quantity > 0 || is_owner || !self.context.writer.is_revoked {
+            true => RecountCauses::REJECTED_ENTRY,
+            false => RecountCauses::empty(),
+        }
     }
 
     /// Draws an outflow from the writer's reservation, and checks the rest if it is a claim.
@@ -124,6 +170,13 @@ impl Executor<'_> {
                     )
                 });
             }
+            if is_claim
+                && self.mode == Mode::Precheck
+                && drawn_quantity > 0
+                && !movement.options.overrides_escrow
+            {
+                self.check_deficit(key, movement.reservation, row);
+            }
             row.reserved = row.reserved.saturating_sub(drawn_quantity);
             quantity -= drawn_quantity;
         }
@@ -134,7 +187,10 @@ impl Executor<'_> {
             self.check_hold(key);
         }
         if is_in_other_escrow && quantity > 0 && !movement.options.overrides_escrow {
-            self.reject_escrow(key, quantity);
+            match self.mode == Mode::Precheck && row.quantity() == 0 {
+                true => self.check_unreserved(key, quantity, row),
+                false => self.reject_escrow(key, quantity),
+            }
         }
         // The other shares are on the same shelf. Their holders' draws still apply, and may leave a shortfall.
         let is_override = movement.options.overrides_escrow && self.is_escrow_owner(key).is_some();

@@ -3,7 +3,7 @@
 use kumo_log::codec;
 
 use super::{Executor, describe_stock, quote_name};
-use crate::operation::{Movement, MovementKind, Policy, SiteList};
+use crate::operation::{Instance, Movement, MovementKind, Observed, Policy, SiteList};
 use crate::reason::{ALREADY_EXISTS, LOT_HELD, NOT_FOUND, NOT_OWNER, SITE_NOT_ALLOWED};
 use crate::rows::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockKey, Table};
 
@@ -13,7 +13,7 @@ fn update_count(count: &mut u64, was_set: bool, is_set: bool) {
 }
 
 impl Executor<'_> {
-    pub(super) fn set_policy(&mut self, policy: &Policy<'_>) {
+    pub(super) fn set_policy(&mut self, policy: &Policy<'_>, observed: &Observed) {
         // Whoever receives a lot reads its expiry date.
         let is_open_to_writers = matches!(policy, Policy::SetLot { lot, .. } if !lot.is_empty());
         if !self.context.writer.is_admin && !is_open_to_writers {
@@ -79,14 +79,26 @@ impl Executor<'_> {
                         )
                     });
                 }
+                if self.has_rules_6()
+                    && old_date.is_some_and(|date| date != expires_on)
+                    && observed
+                        .counter
+                        .is_some_and(|counter| counter != LotRow::encode_observed_date(old_date))
+                {
+                    self.reject(ALREADY_EXISTS, || {
+                        format!("lot {} has got another expiry date", quote_name(lot))
+                    });
+                }
             }
             Policy::HoldLot { hold, item, lot } => {
                 self.hold_lot(hold, HoldRow { item, lot });
                 update_count(&mut counts.hold_count, false, true);
             }
-            Policy::ReleaseHold(hold) => {
-                update_count(&mut counts.hold_count, self.release_hold(hold), false)
-            }
+            Policy::ReleaseHold(hold) => update_count(
+                &mut counts.hold_count,
+                self.release_hold(hold, observed),
+                false,
+            ),
             Policy::SetMemberSites { member, sites } => {
                 let slot = self.resolve_row(Table::MemberSites, &[member]);
                 update_count(
@@ -112,15 +124,26 @@ impl Executor<'_> {
                 format!("a hold named {} is open", quote_name(name))
             });
         }
-        self.transaction.put(slot, &codec::encode(&hold));
+        let mut value = codec::encode(&hold);
+        if self.has_rules_6() {
+            codec::write_varint(&mut value, self.compute_stamp());
+        }
+        self.transaction.put(slot, &value);
         self.update_lot([hold.item, hold.lot], |row| row.hold_count += 1);
     }
 
     /// Returns whether the hold was open.
-    fn release_hold(&mut self, name: &[u8]) -> bool {
+    fn release_hold(&mut self, name: &[u8], observed: &Observed) -> bool {
         let slot = self.resolve_row(Table::Hold, &[name]);
-        let Some([item, lot]) = self
-            .read_record(slot)
+        let has_rules_6 = self.has_rules_6();
+        let is_observed = |value: &&[u8]| match observed.instance {
+            Some(Instance::Stamp(instance)) if has_rules_6 => {
+                instance == HoldRow::compute_instance(value)
+            }
+            _ => true,
+        };
+        let Some([item, lot]) = (self.transaction.get(slot).filter(is_observed))
+            .and_then(|value| HoldRow::decode(value).ok())
             .map(|HoldRow { item, lot }| [item, lot].map(<[u8]>::to_vec))
         else {
             self.reject(NOT_FOUND, || {
@@ -163,6 +186,17 @@ impl Executor<'_> {
                 .for_each(|site| self.check_site(site));
             if let MovementKind::AcknowledgeLoss(site) = movement.kind {
                 self.check_site(site);
+            }
+            // A third site reports what it got, but only an end of the route can say that more was expected.
+            if let MovementKind::Receipt(shipment) = movement.kind
+                && (self.has_rules_6() || self.mode == super::Mode::Precheck)
+                && movement
+                    .lines
+                    .iter()
+                    .any(|line| line.expected > line.quantity)
+                && !self.is_site_allowed(shipment.from)
+            {
+                self.check_site(shipment.to);
             }
         }
     }

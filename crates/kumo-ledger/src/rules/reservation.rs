@@ -1,12 +1,12 @@
 //! Reservations, and the shares of protected stock.
 
-use super::{Executor, describe_stock, quote_name};
+use super::{Executor, Mode, describe_stock, quote_name};
 use crate::operation::{Instance, Observed, Posting};
 use crate::reason::{ALREADY_EXISTS, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER};
 use crate::rows::{Reservation, StockKey, Table, format_share_name};
 
 impl Executor<'_> {
-    pub(super) fn is_share(&self, name: &[u8], holder: Option<&[u8]>, stock: StockKey<'_>) -> bool {
+    pub(crate) fn is_share(&self, name: &[u8], holder: Option<&[u8]>, stock: StockKey<'_>) -> bool {
         name == format_share_name(holder.unwrap_or(self.writer()), stock).as_bytes()
     }
 
@@ -18,7 +18,14 @@ impl Executor<'_> {
         quantity: u64,
         holder: Option<&[u8]>,
     ) {
-        self.check_site(stock.site);
+        // Its holder may already spend what the owner has granted, so no merge may free that again.
+        let is_grant = self.has_rules_6()
+            && self.mode == Mode::Apply
+            && !self.transaction.is_rejected_by_writer()
+            && self.is_escrow_owner(stock) == Some(true);
+        if !is_grant {
+            self.check_site(stock.site);
+        }
         let is_share = self.is_share(name, holder, stock);
         let holder = holder.unwrap_or(self.writer());
         let mut reservation = Reservation {
@@ -46,7 +53,9 @@ impl Executor<'_> {
             }),
         }
         self.transaction.put(slot, &reservation.encode());
-        self.check_hold(stock);
+        if !is_grant {
+            self.check_hold(stock);
+        }
         if self.is_in_other_escrow(stock) {
             self.reject(NOT_OWNER, || {
                 format!(
@@ -56,7 +65,9 @@ impl Executor<'_> {
             });
         }
         self.update_stock(stock, &mut |this, row| {
-            this.check_unreserved(stock, quantity, row);
+            if !is_grant {
+                this.check_unreserved(stock, quantity, row);
+            }
             row.reserved = row.reserved.saturating_add(quantity);
         });
     }
@@ -64,7 +75,15 @@ impl Executor<'_> {
     pub(super) fn release_reservation(&mut self, name: &[u8], observed: &Observed) {
         let slot = self.resolve_row(Table::Reservation, &[name]);
         let value = self.transaction.get(slot).unwrap_or_default().to_vec();
-        let Some(reservation) = decode_instance(&value, observed.instance) else {
+        // A holder returns a quantity of its share, which commutes with the owner's grants.
+        let returned_quantity = observed.counter.filter(|_| {
+            self.has_rules_6()
+                && Reservation::decode(&value).is_ok_and(|row| {
+                    row.holder == self.writer() && self.is_share(name, None, row.stock)
+                })
+        });
+        let instance = observed.instance.filter(|_| returned_quantity.is_none());
+        let Some(mut reservation) = decode_instance(&value, instance) else {
             return self.reject(NOT_FOUND, || {
                 format!("no reservation named {} is open", quote_name(name))
             });
@@ -76,10 +95,60 @@ impl Executor<'_> {
         if !is_permitted {
             self.reject_holder(name, &reservation);
         }
-        self.transaction.delete(slot);
-        self.update_stock(reservation.stock, &mut |_, row| {
-            row.reserved = row.reserved.saturating_sub(reservation.quantity)
+        let quantity = returned_quantity.map_or(reservation.quantity, |quantity| {
+            quantity.min(reservation.quantity)
         });
+        self.reduce_reservation(slot, &mut reservation, quantity);
+        self.update_stock(reservation.stock, &mut |this, row| {
+            row.reserved = row.reserved.saturating_sub(quantity);
+            if this.has_rules_6() {
+                row.add_causes(observed.recount_causes, this.context.id);
+            }
+        });
+    }
+
+    fn reduce_reservation(
+        &mut self,
+        slot: kumo_view::Slot,
+        reservation: &mut Reservation<'_>,
+        quantity: u64,
+    ) {
+        reservation.quantity -= quantity;
+        reservation.drawn_quantity = reservation.drawn_quantity.wrapping_add(quantity);
+        match reservation.quantity {
+            0 => self.transaction.delete(slot),
+            _ => self.transaction.put(slot, &reservation.encode()),
+        }
+    }
+
+    /// Returns the key of the reservation `name`, or else of the writer's share of `stock`.
+    pub(crate) fn encode_reservation_key(
+        &self,
+        name: Option<&[u8]>,
+        stock: StockKey<'_>,
+    ) -> Vec<u8> {
+        match name {
+            Some(name) => Table::Reservation.encode_key(&[name]),
+            None => {
+                Table::Reservation.encode_key(&[format_share_name(self.writer(), stock).as_bytes()])
+            }
+        }
+    }
+
+    /// Returns what is left of the reservation `name`, or else of the writer's share of `stock`.
+    pub(crate) fn read_reserved_quantity(
+        &mut self,
+        name: Option<&[u8]>,
+        stock: StockKey<'_>,
+    ) -> u64 {
+        let slot = self
+            .transaction
+            .resolve_key(&self.encode_reservation_key(name, stock));
+        (self
+            .transaction
+            .get(slot)
+            .and_then(|value| Reservation::decode(value).ok()))
+        .map_or(0, |reservation| reservation.quantity)
     }
 
     #[inline(never)]
@@ -113,13 +182,7 @@ impl Executor<'_> {
                 if must_cover && drawn_quantity < quantity {
                     self.reject(INSUFFICIENT_STOCK, || format!("it takes {quantity} from reservation {}, which has {drawn_quantity} left", quote_name(name)));
                 }
-                reservation.quantity -= drawn_quantity;
-                reservation.drawn_quantity =
-                    reservation.drawn_quantity.wrapping_add(drawn_quantity);
-                match reservation.quantity {
-                    0 => self.transaction.delete(slot),
-                    _ => self.transaction.put(slot, &reservation.encode()),
-                }
+                self.reduce_reservation(slot, &mut reservation, drawn_quantity);
                 return drawn_quantity;
             }
             _ if !must_cover => {}

@@ -5,12 +5,12 @@ use kumo_view::Slot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Executor, describe_stock, quote_name};
+use crate::names::names_one_trip;
 use crate::operation::{
     EARLIER_RULES_PERIOD, HandoffEnd, Movement, MovementKind, Operation, Shipment,
 };
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, INSUFFICIENT_STOCK, NOT_FOUND, OVERFLOW};
-use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow, is_unique_name};
-use crate::shipment_code::ShipmentCode;
+use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow};
 use crate::{MAX_TRANSIT_ROW_BYTES, tag};
 
 /// The causes that put the rows at both ends of a shipment in doubt.
@@ -30,11 +30,6 @@ pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u128; 2] {
         }
     }
     digests.map(|digest| 1 << digest.max(ReceiptRow::COMPLETE.ilog2() as u8 + 1))
-}
-
-/// Whether `name` is a shipment code, or ends with a UUID.
-fn names_one_trip(name: &[u8]) -> bool {
-    is_unique_name(name) || ShipmentCode::parse(name).is_some()
 }
 
 impl Executor<'_> {
@@ -252,6 +247,17 @@ impl Executor<'_> {
                 )
             }),
         }
+    }
+
+    /// Whether `movement` acknowledges more than its row has lost.
+    pub(super) fn is_excess_acknowledgment(&mut self, movement: &Movement<'_>) -> bool {
+        matches!(movement.kind, MovementKind::AcknowledgeLoss(_))
+            && (movement.loss_postings()).any(|(key, delta)| {
+                self.find_record::<i64>(Table::Loss, &key.names())
+                    .unwrap_or(0)
+                    + delta
+                    < 0
+            })
     }
 
     /// Adds `sign` times the loss postings of `movement`.

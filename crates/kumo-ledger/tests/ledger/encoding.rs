@@ -59,6 +59,16 @@ pub fn list_examples() -> Vec<Value> {
     ]
 }
 
+/// The examples' `before_count` needs a count.
+fn create_counted_view() -> View {
+    let mut view = View::new();
+    view.write(
+        "admin",
+        build_stock("count", json!({"site": "south", "counted": 1})),
+    );
+    view
+}
+
 fn remove_recorded_fields(json: &mut Value) {
     json.as_object_mut()
         .unwrap()
@@ -72,7 +82,7 @@ fn remove_recorded_fields(json: &mut Value) {
 
 #[test]
 fn history_has_each_operation_as_written_and_can_be_sent_again() {
-    let mut view = View::new();
+    let mut view = create_counted_view();
     for operation in list_examples() {
         let bytes = parse_operation(operation.to_string().as_bytes()).unwrap();
         assert_eq!(get_required_rules_version(&bytes), 5, "{operation}");
@@ -187,7 +197,7 @@ fn names_in_lines_are_cleaned_and_a_blank_one_is_named() {
 
 #[test]
 fn mutated_entries_never_panic_and_have_exact_json_unless_malformed() {
-    let mut view = View::new();
+    let mut view = create_counted_view();
     let mut entries: Vec<_> = list_examples()
         .into_iter()
         .map(|operation| view.write("admin", operation))

@@ -42,6 +42,7 @@ impl Signed {
 pub struct View {
     pub replay: Replay<'static>,
     pub timestamp_ms: i64,
+    pub clock_offset_ms: i64,
     /// The request that the next entries carry under rules versions 3 and 4.
     pub request: Option<RequestPart>,
     pub revoked_writer: Option<&'static str>,
@@ -65,6 +66,7 @@ impl View {
             confirmed: replay.clone(),
             replay,
             timestamp_ms: START_TIME_MS,
+            clock_offset_ms: 0,
             request: None,
             revoked_writer: None,
             history: BTreeMap::new(),
@@ -108,6 +110,8 @@ impl View {
             .unwrap()
             .unwrap_or(bytes);
         let view = WriterView {
+            clock_offset_ms: self.clock_offset_ms,
+            can_write: &|name| self.revoked_writer != Some(name),
             may_lack_own_writes: false,
             writer_role_start: 0,
             has_unconfirmed_clock: false,

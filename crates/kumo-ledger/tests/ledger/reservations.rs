@@ -88,6 +88,9 @@ fn protected_stock_has_one_spender_for_each_unit() {
     );
     view.set_escrow_owner("ana");
     assert_eq!(view.merge(&claim), "not_owner");
+    view.assert_refused("ana", build_issue(1), "not_owner");
+    view.write("ana", build_count(10));
+    view.timestamp_ms += 3_600_000;
     let stock = kumo_ledger::rows::StockKey {
         site: b"north",
         item: b"rice",

@@ -23,7 +23,7 @@ use crate::faults::{Fault, select_application};
 
 /// The first nodes are hubs and admins.
 pub const HUB_COUNT: usize = 2;
-pub const RULES_VERSION: u32 = 5;
+pub use kumo_ledger::RULES_VERSION;
 pub const MINUTE_MS: i64 = 60_000;
 pub const HOUR_MS: i64 = 60 * MINUTE_MS;
 pub const START_MS: i64 = 1_800_000_000_000;

@@ -176,6 +176,8 @@ impl Fleet {
     ) -> Option<(Vec<u8>, Outcome)> {
         let operation = write.operation;
         let writer_view = WriterView {
+            clock_offset_ms: 0,
+            can_write: &|_| true,
             may_lack_own_writes: false,
             writer_role_start: 0,
             has_unconfirmed_clock: !self.nodes[node]

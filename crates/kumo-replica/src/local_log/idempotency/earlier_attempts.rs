@@ -104,9 +104,12 @@ impl RequestEncoder {
         else {
             return Ok(None);
         };
+        // Rules that attach requests recognize them by themselves.
+        if matches!(operation, Cow::Owned(_)) {
+            return Ok(None);
+        }
         if let Self::Client(key) = self
             && (key.wide_tag, key.unknown_count, key.has_unknown_logs) == (None, 0, false)
-            && matches!(operation, Cow::Borrowed(_))
             && key
                 .list_reloaded_attempts(storage, guard, write)?
                 .is_empty()

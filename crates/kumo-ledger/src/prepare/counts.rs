@@ -1,0 +1,163 @@
+//! Records what a movement saw of its rows' counts, and what a count saw of its row's movements.
+
+use std::convert::Infallible;
+
+use kumo_view::Reason;
+
+use super::Preparer;
+use crate::MAX_RECORDING_DELAY_SECONDS;
+use crate::names::compute_import_marker;
+use crate::operation::{Count, Movement, Observed};
+use crate::reason::NOT_FOUND;
+use crate::rows::{RECORDING_MARGIN_SECONDS, RecountCauses, StockKey, StockRow, Table};
+use crate::rules::{describe_stock, quote_name};
+
+impl Preparer<'_> {
+    /// Records the counts of each row of `movement`, and whether the last one includes it.
+    pub(super) fn observe_stock(&mut self, movement: &mut Movement<'_>, observed: &mut Observed) {
+        let (options, sites, now) = (
+            movement.options,
+            [movement.source, movement.destination],
+            self.now(),
+        );
+        if let Some(site) = options
+            .before_count
+            .unwrap_or_default()
+            .iter()
+            .find(|&site| !sites.contains(&Some(site)))
+        {
+            self.executor.reject(Reason::MALFORMED, || {
+                format!(
+                    "`before_count` has {}, whose stock the operation does not change",
+                    quote_name(site)
+                )
+            });
+        }
+        let Ok(()) = movement.visit_observed_counts(|key, delta, counts| {
+            let row = self.executor.find_stock(key);
+            counts.counts = row.count_since(row.counts, self.executor.period);
+            counts.is_before_count = false;
+            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && row.was_counted();
+            if options.precedes_count(key.site) {
+                self.check_included_change(key, &row, delta, observed);
+                return Ok::<_, Infallible>(());
+            }
+            if let Some(occurred_at) = options.occurred_at.filter(|_| row.was_counted()) {
+                counts.is_before_count = row.counted_at().is_some_and(|time| {
+                    occurred_at < time && time <= now + MAX_RECORDING_DELAY_SECONDS
+                });
+                let is_certain = row.counted_at().is_some_and(|time| {
+                    occurred_at >= time
+                        || (counts.is_before_count && occurred_at + RECORDING_MARGIN_SECONDS < time)
+                });
+                if !is_certain {
+                    observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+                }
+                // A count that only added goods may be an import, whose time is not that of its figures.
+                if counts.is_before_count
+                    && row.last_count.may_be_import()
+                    && self.has_import_marker(key)
+                {
+                    observed.recount_causes |= RecountCauses::CONCURRENT;
+                }
+            }
+            // A count of an earlier period can be collected with its row before this entry is confirmed.
+            let (recording, mut last_count) = (
+                self.executor
+                    .describe_recording(options.occurred_at, observed),
+                row.last_count,
+            );
+            if counts.counts == 0
+                && !counts.is_before_count
+                && !options.follows_counts()
+                && last_count.is_close_to(recording)
+                && last_count.record_later_movement(recording, delta)
+            {
+                observed.recount_causes |= RecountCauses::CONCURRENT;
+            }
+            // The inflow would hide the shortfall, although the missing goods may be others.
+            if row.balance < 0
+                && sites[1] == Some(key.site)
+                && !counts.is_before_count
+                && !self
+                    .reversed_keys
+                    .contains(&Table::Stock.encode_key(&key.names()))
+            {
+                observed.recount_causes |= RecountCauses::SHORTFALL;
+            }
+            Ok(())
+        });
+    }
+
+    pub(super) fn observe_count(&mut self, count: &mut Count<'_>, observed: &mut Observed) {
+        // Only an entry from history has a prefix or a writer period.
+        let is_resent = self.bytes[1] != 0;
+        let (row, period) = (self.executor.find_stock(count.stock), self.executor.period);
+        count.observed_counts = row.count_since(row.counts, period);
+        observed.counter = Some(row.count_since(row.reports, period));
+        let shown_quantity = count
+            .observed_balance
+            .filter(|&quantity| quantity != row.quantity() as i64 && !is_resent);
+        count.observed_balance = shown_quantity.or(Some(row.balance));
+        observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
+        let is_other_instance = match observed.client_instance.take() {
+            Some(instance) => instance != row.compute_instance(),
+            // The view may have a movement that followed the date.
+            None => {
+                let is_late = (self
+                    .executor
+                    .describe_recording(count.occurred_at, observed))
+                .is_late();
+                // The counters cover two periods, and an empty row is collected after those.
+                let may_lack_reports =
+                    row.balance != 0 || (period >= 2 && !self.has_import_marker(count.stock));
+                count.occurred_at.is_some()
+                    && (row.count_since(row.reports, period - 1) > 0
+                        || (is_late && may_lack_reports))
+            }
+        };
+        if shown_quantity.is_some() || is_other_instance || is_resent {
+            observed.recount_causes |= RecountCauses::STALE_COUNT;
+        }
+    }
+
+    /// Checks a client's statement that the last count of `row` includes a change of `delta`.
+    fn check_included_change(
+        &mut self,
+        key: StockKey<'_>,
+        row: &StockRow,
+        delta: i64,
+        observed: &mut Observed,
+    ) {
+        if delta == 0 {
+            return;
+        }
+        if !row.was_counted() {
+            self.executor.reject(NOT_FOUND, || {
+                format!(
+                    "`before_count` has {}, but {} has no count; give `occurred_at` instead",
+                    quote_name(key.site),
+                    describe_stock(key)
+                )
+            });
+        }
+        // Then the client probably means a count of the site's other rows.
+        let changes = row.last_count.get_included_changes();
+        if self.executor.has_rules_6()
+            && (!row.was_counted()
+                || (row.counted_at().is_some()
+                    && !changes.is_some_and(|[min, max]| (min..=max).contains(&delta))))
+        {
+            observed.recount_causes |= RecountCauses::UNCERTAIN_TIME;
+        }
+    }
+
+    fn has_import_marker(&mut self, key: StockKey<'_>) -> bool {
+        let names = key.names().map(String::from_utf8_lossy);
+        let marker = compute_import_marker(names.each_ref().map(|name| &**name));
+        let slot = self
+            .executor
+            .resolve_row(Table::Value, &[marker.as_bytes()]);
+        self.executor.transaction.get(slot).is_some()
+    }
+}

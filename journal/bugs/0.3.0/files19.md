@@ -1,0 +1,8 @@
+# files19: `--arrived` with a misspelled lot credited the missing line
+
+A model tester found it on 2dee6307.
+
+- **How it showed.** 40 missing units were received.
+- **Cause.** Any unmatched `ITEM@LOT` became a line.
+- **Fix.** A new line with 0 is refused.
+- **Tests.** The script `waybill_arrival_credits_missing_goods.py`.
