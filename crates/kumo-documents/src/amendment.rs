@@ -1,5 +1,7 @@
 //! Drafts the `entry.amend` that replaces a mistyped quantity, with that of the receipt which expected it.
 
+mod acknowledgments;
+
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -58,6 +60,8 @@ pub struct Amendment {
     /// A site of the line, if the entry is outdated, so that the view may have forgotten its amendments.
     outdated_site: Option<String>,
     transit: Option<Transit>,
+    /// The destination of its shipment, if the line has been received there.
+    loss_site: Option<String>,
 }
 
 /// What remains in transit of a dispatched line.
@@ -75,6 +79,14 @@ fn convert_name(name: &[u8]) -> String {
     String::from_utf8_lossy(name).into_owned()
 }
 
+/// An expired row reads as missing.
+fn read_decision_row(reader: &ViewReader, id: EntryId) -> Result<Option<DecisionRow>> {
+    let writer = reader.describe_writer(Default::default(), reader.chain().checkpoint_count());
+    let value = reader.get(&DecisionRow::encode_key(id))?;
+    let row: Option<DecisionRow> = value.as_deref().map(decode_record).transpose()?;
+    Ok(row.filter(|row| !row.is_expired(writer.periods.current())))
+}
+
 impl Amendment {
     /// Finds the only line that `request` selects.
     pub fn load(reader: &ViewReader, request: &AmendmentRequest) -> Result<Self> {
@@ -83,10 +95,7 @@ impl Amendment {
             .with_context(|| format!("entry {id} is no operation in this node's view"))?;
         let mut target = Target::from_entry(&entry.bytes);
         let writer = reader.describe_writer(entry.writer, reader.chain().checkpoint_count());
-        if let Some(value) = reader.get(&DecisionRow::encode_key(id))?
-            && let row = decode_record::<DecisionRow>(&value)?
-            && !row.is_expired(writer.periods.current())
-        {
+        if let Some(row) = read_decision_row(reader, id)? {
             target.apply_amendments(&row.amended_lines);
         }
         let matches_name = |requested: &Option<String>, name: &[u8]| {
@@ -122,6 +131,12 @@ impl Amendment {
                 .filter(|_| is_outdated)
                 .map(convert_name),
             transit: None,
+            loss_site: match movement.kind {
+                MovementKind::Receipt(shipment) if movement.destination == Some(shipment.to) => {
+                    Some(convert_name(shipment.to))
+                }
+                _ => None,
+            },
         };
         if let (MovementKind::Dispatch(shipment), false) =
             (movement.kind, amendment.is_open_conflict)
@@ -242,6 +257,7 @@ impl Amendment {
             !operations.is_empty(),
             "the entry already has the quantity {quantity}"
         );
+        operations.splice(..0, self.reduce_acknowledgments(reader, change)?);
         if self.is_open_conflict {
             operations.push(json!({"type": "conflict.correct", "id": self.id.to_string()}));
         }

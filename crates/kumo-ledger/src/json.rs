@@ -202,7 +202,7 @@ const TYPES: &[OperationType] = &[
     define_movement!("handoff.cancel", HANDOFF_CANCEL: [HANDOFF] INSTANCE; OBSERVED_HANDOFF),
     define_movement!("shipment.dispatch", SHIPMENT_DISPATCH:
         [SHIPMENT FROM TO DISPATCHED_LINES WAYBILL COMPLETED OVERRIDE]),
-    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES ADDITIONAL]),
+    define_movement!("shipment.receive", SHIPMENT_RECEIVE: [SHIPMENT FROM TO SITE RECEIVED_LINES ADDITIONAL] INSTANCE),
     define_type!("shipment.join", SHIPMENT_JOIN: SHIPMENT RECEIPT),
     define_type!("loss.acknowledge", LOSS_ACKNOWLEDGE: SITE ITEM LOT QUANTITY REASON),
     define_type!("kv.put", KV_PUT: KEY VALUE),

@@ -14,6 +14,9 @@ pub const UNKNOWN_ITEM: Reason = Reason::new(12, "unknown_item");
 /// The catalogue lacks the site. Only the precheck gives this reason.
 pub const UNKNOWN_SITE: Reason = Reason::new(13, "unknown_site");
 
+/// In the message with which the precheck refuses a decision on a void entry as `not_found`.
+pub const VOID_ENTRY_PROBLEM: &str = "has no effect on stock any more";
+
 pub(crate) const ALL: &[Reason] = &[
     NOT_FOUND,
     NOT_OWNER,

@@ -6,3 +6,4 @@ A model tester found it on 2dee6307.
 - **Cause.** Only stock postings were checked.
 - **Fix.** Expecting more than arrived needs `from` or `to`: in the precheck, and under rules 6 in the merge.
 - **Tests.** `spenders.rs` in the ledger tests: `third_site_books_no_loss_of_another`.
+- **The same kind.** A third site could book the loss by amending its receipt. Test: `third_site_books_no_loss_by_an_amendment`.

@@ -1,6 +1,6 @@
 //! `kumo conflicts`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use reqwest::Method;
 use reqwest::header::HeaderValue;
 use serde::Serialize;
@@ -107,6 +107,34 @@ impl OperationOptions {
         let response = send_operation(client, &operation, &self.wait, self.idempotency_key).await?;
         print_receipts(
             response,
+            self.wait.get_expectation(Expectation::Applied),
+            is_json,
+        )
+    }
+
+    /// Like [`Self::write_operation`]. The same request saves each of `others` as an entry of its own, or nothing.
+    pub async fn write_with_others(
+        self,
+        client: &Client,
+        operation: Value,
+        others: Vec<Value>,
+        is_json: bool,
+    ) -> Result<()> {
+        let lines = [operation].into_iter().chain(others).map(|mut operation| {
+            self.annotations.annotate(&mut operation);
+            format!("{operation}\n")
+        });
+        let request = (client.build_request(Method::POST, "/v1/operations"))
+            .query(&self.wait)
+            .header(reqwest::header::CONTENT_TYPE, kumo_http::NDJSON_MEDIA_TYPE)
+            .body(String::from_iter(lines));
+        let response = client.send_write(request, self.idempotency_key).await?;
+        let mut response: serde_json::Map<String, Value> = serde_json::from_str(response.get())?;
+        let mut items = response.remove("items").unwrap_or_default();
+        let receipt = items.get_mut(0).and_then(Value::as_object_mut);
+        response.append(receipt.context("the response lacks the receipts")?);
+        print_receipts(
+            serde_json::value::to_raw_value(&response)?,
             self.wait.get_expectation(Expectation::Applied),
             is_json,
         )

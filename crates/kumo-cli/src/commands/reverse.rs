@@ -1,9 +1,12 @@
 //! `kumo reverse` and `kumo amend`.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use kumo_documents::amendment::{AmendmentDraft, AmendmentRequest};
-use kumo_ledger::operation::Target;
-use kumo_ledger::reason::NOT_FOUND;
+use kumo_ledger::audit::CardLine;
+use kumo_ledger::operation::{Action, Target, decode_operations};
+use kumo_ledger::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -20,7 +23,7 @@ pub struct ReverseArguments {
     /// The entry, as LOG:INDEX.
     #[arg(required_unless_present_any = ["wait", "writer"])]
     id: Option<String>,
-    /// Instead of one entry, reverse every applied movement of the member with this name or public key.
+    /// Instead of one entry, reverse every applied or corrected movement of the member with this name or public key.
     #[arg(long, requires = "from", conflicts_with_all = ["id", "wait", "idempotency_key"])]
     writer: Option<String>,
     /// The first position of those movements.
@@ -65,12 +68,13 @@ struct Entry {
     writer_key: Option<String>,
 }
 
-impl Entry {
-    fn has_applied_goods(&self) -> bool {
-        let bytes = kumo_ledger::parse_recorded_operation(self.operation.get().as_bytes());
-        self.outcome == "applied"
-            && bytes.is_ok_and(|bytes| !Target::from_entry(&bytes).operations.is_empty())
-    }
+/// A writer's entries that have changed stock, oldest first.
+#[derive(Default)]
+struct WriterEntries {
+    /// The applied or corrected ones that move or count goods.
+    movements: Vec<Entry>,
+    /// The applied ones that decide an entry outside the listed range or of another writer, which no reversal undoes.
+    decision_ids: Vec<String>,
 }
 
 pub async fn reverse_entries(
@@ -84,17 +88,33 @@ pub async fn reverse_entries(
             .write_decision(client, "entry.reverse", arguments.id, is_json)
             .await;
     };
-    let entries = list_movements(client, writer, arguments.from).await?;
-    let (mut lines, mut reversed_count) = (Vec::new(), 0);
+    let WriterEntries {
+        movements: entries,
+        decision_ids,
+    } = list_entries(client, writer, arguments.from).await?;
+    let (mut lines, mut reversed_count, mut failure) = (Vec::new(), 0, None);
     for entry in entries.iter().rev() {
         let mut line = format!("{} {} {}", entry.position, entry.id, entry.operation);
         if arguments.confirm {
             match reverse_entry(client, &entry.id, &arguments.options.annotations).await? {
-                Some(refusal) => line += &format!(" is skipped: {}", refusal.message),
+                // An interrupted command can be repeated.
+                Some(refusal) if refusal.message.contains(VOID_ENTRY_PROBLEM) => {
+                    line += &format!(" is skipped: {}", refusal.message)
+                }
+                Some(refusal) => {
+                    line += &format!(" is not reversed: {}", refusal.message);
+                    failure.get_or_insert(refusal);
+                }
                 None => reversed_count += 1,
             }
         }
         lines.push(format_cell(&line.into()));
+    }
+    if !decision_ids.is_empty() {
+        lines.push(format!(
+            "These decisions on other entries stay in effect: {}",
+            decision_ids.join(" ")
+        ));
     }
     lines.push(match arguments.confirm {
         true => format!("Reversed {reversed_count} of {} entries.", entries.len()),
@@ -102,32 +122,87 @@ pub async fn reverse_entries(
     });
     print_outcome(
         is_json,
-        json!({"items": entries, "reversed_count": reversed_count}),
+        json!({"items": entries, "reversed_count": reversed_count, "decision_ids": decision_ids}),
         &lines.join("\n"),
-        None,
+        failure,
     )
 }
 
-async fn list_movements(client: &Client, writer: &str, from: Option<u64>) -> Result<Vec<Entry>> {
+async fn list_entries(client: &Client, writer: &str, from: Option<u64>) -> Result<WriterEntries> {
     let (filter, mut entries) = (json!({"writer": writer, "from": from}), Vec::new());
     let add_page = |page: Vec<Entry>| {
-        entries.extend(page.into_iter().filter(Entry::has_applied_goods));
+        entries.extend(page.into_iter().filter_map(|entry| {
+            let bytes = kumo_ledger::parse_recorded_operation(entry.operation.get().as_bytes());
+            Some((entry, bytes.ok()?))
+        }));
         Ok(())
     };
     client
         .visit_pages("/v1/history", &filter, ListRange::default(), add_page)
         .await?;
-    let keys = std::collections::BTreeSet::from_iter(
-        entries.iter().filter_map(|entry| entry.writer_key.as_ref()),
+    let (mut result, mut cards) = (WriterEntries::default(), CorrectedIds::default());
+    let mut own_ids = BTreeSet::new();
+    for (entry, bytes) in entries {
+        let (is_applied, target) = (entry.outcome == "applied", Target::from_entry(&bytes));
+        let has_other_target = (decode_operations(&bytes).iter().flatten()).any(|operation| {
+            matches!(&operation.action, Action::Decide(decision) if !own_ids.contains(&decision.id.to_string()))
+        });
+        if is_applied && has_other_target {
+            result.decision_ids.push(entry.id.clone());
+        }
+        own_ids.insert(entry.id.clone());
+        if !target.operations.is_empty()
+            && (is_applied || cards.is_corrected(client, &entry.id, &target).await?)
+        {
+            result.movements.push(entry);
+        }
+    }
+    let keys = BTreeSet::from_iter(
+        (result.movements.iter()).filter_map(|entry| entry.writer_key.as_ref()),
     );
     anyhow::ensure!(
         keys.len() <= 1,
         "several devices have written as {writer:?}; give --writer one of their keys: {keys:?}"
     );
-    Ok(entries)
+    Ok(result)
 }
 
-/// Returns the refusal of an entry that is reversed already, so that an interrupted command can be repeated.
+/// The corrected conflicts on the stock cards that have been read.
+#[derive(Default)]
+struct CorrectedIds {
+    /// The site and item of each card.
+    card_names: BTreeSet<[String; 2]>,
+    ids: BTreeSet<String>,
+}
+
+impl CorrectedIds {
+    /// Whether a correction has posted a movement of the rejected entry `id`, which is `target`.
+    async fn is_corrected(
+        &mut self,
+        client: &Client,
+        id: &str,
+        target: &Target<'_>,
+    ) -> Result<bool> {
+        for line in target.select_lines(None, |_| true) {
+            for key in Vec::from_iter(line.movement.postings().map(|posting| posting.key)) {
+                let names =
+                    [key.site, key.item].map(|name| String::from_utf8_lossy(name).into_owned());
+                if self.card_names.insert(names.clone()) {
+                    let filters = [("site", &*names[0]), ("item", &*names[1])];
+                    let add_line = |line: CardLine| {
+                        self.ids.extend(line.corrected_by.map(|_| line.origin.id));
+                    };
+                    client
+                        .visit_items("/v1/stock-card", &filters, add_line)
+                        .await?;
+                }
+            }
+        }
+        Ok(self.ids.contains(id))
+    }
+}
+
+/// Returns the refusal, if it concerns only that entry.
 async fn reverse_entry(
     client: &Client,
     id: &str,

@@ -9,7 +9,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::conflicts::OperationOptions;
-use super::drafts::{fetch_draft, print_warnings, save_operations};
+use super::drafts::{fetch_draft, print_warnings};
 use super::write::read_input;
 use crate::client::Client;
 use crate::output::print_result;
@@ -126,7 +126,7 @@ pub async fn run_waybill_command(
             } else {
                 codes.join(" ").into()
             };
-            let mut draft: ReceiptDraft = fetch_draft(client, "receipt", &(), text).await?;
+            let draft: ReceiptDraft = fetch_draft(client, "receipt", &(), text).await?;
             print_warnings(&draft.warnings);
             let mut operation = draft.operation.with_context(|| {
                 format!(
@@ -135,8 +135,13 @@ pub async fn run_waybill_command(
                 )
             })?;
             let mut lines: Vec<Value> = serde_json::from_value(operation["lines"].take())?;
+            let mut changed_indexes = std::collections::BTreeSet::new();
             for (goods, quantity) in arrived {
-                record_arrival(&mut lines, &goods, quantity, partial)?;
+                let index = record_arrival(&mut lines, &goods, quantity, partial)?;
+                ensure!(
+                    changed_indexes.insert(index),
+                    "--arrived has {goods:?} twice; give the total once"
+                );
             }
             operation["lines"] = lines.into();
             if let Some(site) = site {
@@ -145,14 +150,13 @@ pub async fn run_waybill_command(
             if dry_run {
                 return Ok(print_result(is_json, &operation, &operation.to_string())?);
             }
-            if !draft.expiry_operations.is_empty() {
-                draft
-                    .expiry_operations
-                    .iter_mut()
-                    .for_each(|operation| options.annotations.annotate(operation));
-                save_operations(client, &draft.expiry_operations, true, None).await?;
+            match draft.expiry_operations.is_empty() {
+                true => options.write_operation(client, operation, is_json).await,
+                false => {
+                    (options.write_with_others(client, operation, draft.expiry_operations, is_json))
+                        .await
+                }
             }
-            options.write_operation(client, operation, is_json).await
         }
         WaybillCommand::Match {
             receipt,
@@ -166,26 +170,38 @@ pub async fn run_waybill_command(
     }
 }
 
-/// `goods` is `ITEM` or `ITEM@LOT`.
+/// `goods` is `ITEM` or `ITEM@LOT`. Returns the index of its line.
 fn record_arrival(
     lines: &mut Vec<Value>,
     goods: &str,
     quantity: u64,
     is_partial: bool,
-) -> Result<()> {
-    let mut matches = lines.iter_mut().filter(|line| {
+) -> Result<usize> {
+    let mut matches = lines.iter_mut().enumerate().filter(|(_, line)| {
         let [item, lot] = ["item", "lot"].map(|field| line[field].as_str().unwrap_or_default());
         goods == item || goods == format!("{item}@{lot}")
     });
-    let Some(line) = matches.next() else {
+    let Some((index, line)) = matches.next() else {
         // Without the separator, the name is more likely a typo than other goods.
         let (item, lot) = goods.rsplit_once('@').with_context(|| format!("the waybill has no item {goods:?}; add other goods as ITEM@LOT, or as ITEM@ without a lot"))?;
         ensure!(
             quantity > 0,
             "the waybill has no line {goods:?}; compare the item and the lot with it"
         );
+        for line in lines.iter().filter(|line| line["item"] == item) {
+            let listed_lot = line["lot"].as_str().unwrap_or_default();
+            ensure!(
+                listed_lot.to_lowercase() != lot.to_lowercase(),
+                "the waybill has no line {goods:?}; it spells that lot {listed_lot:?}"
+            );
+        }
+        if lines.iter().any(|line| line["item"] == item) {
+            print_warnings(&[format!(
+                "{goods:?} is added to the waybill's other lots of {item:?}, which count as arrived unless --arrived changes them"
+            )]);
+        }
         lines.push(json!({"item": item, "lot": lot, "expected": 0, "quantity": quantity}));
-        return Ok(());
+        return Ok(lines.len() - 1);
     };
     ensure!(
         matches.next().is_none(),
@@ -195,5 +211,5 @@ fn record_arrival(
     if is_partial {
         line["expected"] = line["expected"].as_u64().min(Some(quantity)).into();
     }
-    Ok(())
+    Ok(index)
 }

@@ -1,5 +1,7 @@
 //! Under rules version 5, a clerk's mistake is flagged or can be repaired, and the stock card stays true.
 
+mod deliveries;
+
 use serde_json::{Value, json};
 
 use crate::audit::{list_fields, read_all_pages};

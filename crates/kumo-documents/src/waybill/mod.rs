@@ -82,7 +82,7 @@ pub fn build_waybill(rows: &dyn Rows, name: &str) -> Result<Waybill> {
 
 /// Drafts the receipt of `text`: the scanned codes of a waybill, or the name of an open shipment.
 pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
-    let mut draft = ReceiptDraft::default();
+    let (mut draft, mut instance) = (ReceiptDraft::default(), None);
     let shipment = match has_code(text).then(|| decode_waybill(text)).transpose()? {
         None => find_open_shipment(rows, text)?,
         Some(ScannedWaybill::Incomplete(missing_code_numbers)) => {
@@ -102,6 +102,7 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
             if remainder.lines != printed.lines {
                 draft.warnings.push("a part of this waybill has been received or amended, so the lines show what is still expected".to_owned());
             }
+            instance = remainder.find_waybill_instance(rows)?;
             remainder
         }
     };
@@ -117,7 +118,10 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
         waybill,
         ..
     } = shipment;
-    let operation = json!({"type": "shipment.receive", "shipment": shipment, "from": from, "to": to, "site": to, "lines": lines});
+    let mut operation = json!({"type": "shipment.receive", "shipment": shipment, "from": from, "to": to, "site": to, "lines": lines});
+    if let Some(instance) = instance {
+        operation["instance"] = instance.into();
+    }
     Ok(ReceiptDraft {
         operation: Some(operation),
         waybill,
@@ -142,13 +146,15 @@ fn find_remainder(rows: &dyn Rows, mut printed: ShipmentItem) -> Result<Shipment
         .flat_map(|receipt| &receipt.lines)
         .map(|line| ((&*line.item, &*line.lot), line.quantity))
         .collect();
+    // What the receipt expected beyond an amended dispatch looks like an early receipt.
+    let is_received = !received_quantities.is_empty() && printed.has_whole_receipt(rows)?;
     for line in &mut printed.lines {
         let received_quantity = received_quantities.get(&(&*line.item, &*line.lot)).copied();
         line.quantity = line.quantity.saturating_sub(received_quantity.unwrap_or(0));
     }
     printed.lines.retain(|line| line.quantity > 0);
     ensure!(
-        !printed.lines.is_empty(),
+        !printed.lines.is_empty() && !is_received,
         "the shipment {:?} has been received; amend or reverse that entry if it is wrong",
         printed.shipment
     );

@@ -9,7 +9,7 @@ use super::scan::{get_operation, load_stored_entry};
 use super::service::select_postings;
 use crate::operation::{Action, DecisionKind, Target, visit_operations};
 use crate::postings::encode_key_range;
-use crate::reason::NOT_FOUND;
+use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{DecisionRow, decode_record};
 use crate::tag;
 
@@ -132,7 +132,7 @@ fn find_problem(
             let mut problem = None;
             (index.create_item_reader()).visit_postings_backwards(&keys.start, &mut |header, posting| {
                 problem = match posting.decision.filter(|decision| decision.target_id == id) {
-                    Some(decision) if decision.is_void() => Some("has no effect on stock any more"),
+                    Some(decision) if decision.is_void() => Some(VOID_ENTRY_PROBLEM),
                     Some(decision) if decision.is_amendment() => Some("was amended too long ago to be decided again; adjust the stock instead"),
                     _ => None,
                 };

@@ -44,6 +44,13 @@ pub struct Shipment<'a> {
     pub to: &'a [u8],
 }
 
+impl Shipment<'_> {
+    /// Returns the `instance` of a receipt whose names are those of a scanned waybill.
+    pub(crate) fn compute_waybill_instance(&self) -> u64 {
+        crate::rows::hash_instance(&[self.name, self.from, self.to])
+    }
+}
+
 /// One lot of one item in a [`Movement`].
 #[derive(Clone, Copy)]
 #[allow(missing_docs)]
@@ -66,6 +73,15 @@ impl<'a> Line<'a> {
             quantity,
             expected: quantity,
             observed: Default::default(),
+        }
+    }
+
+    /// What a receipt's line has lost. Before rules version 6, excess goods are a negative loss.
+    #[inline(always)]
+    pub fn compute_loss(&self, rules_version: u32) -> i64 {
+        match self.expected as i64 - self.quantity as i64 {
+            ..0 if rules_version >= crate::RULES_VERSION_6 => 0,
+            loss => loss,
         }
     }
 
@@ -271,10 +287,10 @@ impl<'a> Movement<'a> {
     }
 
     /// What `line` adds to the losses of the row that it posts to.
-    pub(crate) fn compute_loss(&self, line: &Line<'_>) -> i64 {
+    pub(crate) fn compute_loss(&self, line: &Line<'_>, rules_version: u32) -> i64 {
         match self.kind {
             MovementKind::Receipt(shipment) if self.destination == Some(shipment.to) => {
-                line.expected as i64 - line.quantity as i64
+                line.compute_loss(rules_version)
             }
             _ => 0,
         }
@@ -283,11 +299,17 @@ impl<'a> Movement<'a> {
     /// What it adds to each loss row.
     #[inline]
     pub fn loss_postings(&self) -> impl Iterator<Item = (StockKey<'a>, i64)> {
-        self.lines.iter().filter_map(|line| match self.kind {
-            MovementKind::Receipt(shipment) if line.expected != line.quantity => Some((
-                line.get_key(shipment.to),
-                line.expected as i64 - line.quantity as i64,
-            )),
+        self.list_losses(crate::FIRST_PERIOD_RULES_VERSION)
+    }
+
+    /// What it adds to each loss row under `rules_version`.
+    #[inline]
+    pub fn list_losses(&self, rules_version: u32) -> impl Iterator<Item = (StockKey<'a>, i64)> {
+        self.lines.iter().filter_map(move |line| match self.kind {
+            MovementKind::Receipt(shipment) => match line.compute_loss(rules_version) {
+                0 => None,
+                loss => Some((line.get_key(shipment.to), loss)),
+            },
             MovementKind::AcknowledgeLoss(site) => {
                 Some((line.get_key(site), -(line.quantity as i64)))
             }

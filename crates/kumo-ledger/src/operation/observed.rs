@@ -45,21 +45,25 @@ pub struct ObservedDecisions {
     pub decision_count: u64,
     /// Whether its writer had seen every gap, although its period has one.
     pub follows_gaps: bool,
+    /// Whether the target is a conflict that is `not_found`, although no other entry has the goods of its receipts.
+    pub has_unique_receipts: bool,
 }
 
 impl ObservedDecisions {
     pub(crate) fn from_observed(observed: &Observed) -> Option<Self> {
         match observed.instance? {
             Instance::Stamp(value) => Some(Self {
-                decision_count: value >> 1,
-                follows_gaps: value & 1 == 1,
+                decision_count: value >> 2,
+                follows_gaps: value & 1 != 0,
+                has_unique_receipts: value & 2 != 0,
             }),
             Instance::Identity(_) => None,
         }
     }
 
     pub(crate) fn to_instance(self) -> Instance {
-        Instance::Stamp(self.decision_count << 1 | u64::from(self.follows_gaps))
+        let flags = u64::from(self.has_unique_receipts) << 1 | u64::from(self.follows_gaps);
+        Instance::Stamp(self.decision_count << 2 | flags)
     }
 }
 

@@ -13,11 +13,13 @@ use crate::rules::quote_name;
 const MAX_SUGGESTION_COUNT: usize = 3;
 
 impl Preparer<'_> {
-    /// `transit_slot` has the row of the movement's shipment. Goods that are in transit can always be received.
+    /// `transit_slot` has the row of the movement's shipment. Goods that are in transit can always be received, and so
+    /// can those on the scanned waybill with `waybill_instance`.
     pub(super) fn check_movement_names(
         &mut self,
         movement: &Movement<'_>,
         transit_slot: Option<Slot>,
+        waybill_instance: Option<u64>,
     ) -> Result<(), ViewError> {
         if !self.has_catalogue(Table::Item) && !self.has_catalogue(Table::Site) {
             return Ok(());
@@ -31,6 +33,20 @@ impl Preparer<'_> {
                     .destination
                     .filter(|site| ![shipment.from, shipment.to].contains(site));
                 return other_site.map_or(Ok(()), |site| self.check_name(Table::Site, site));
+            }
+            MovementKind::Receipt(shipment)
+                if waybill_instance == Some(shipment.compute_waybill_instance()) =>
+            {
+                for (posting, line) in movement.postings().zip(movement.lines.iter()) {
+                    if ![shipment.from, shipment.to].contains(&posting.key.site) {
+                        self.check_name(Table::Site, posting.key.site)?;
+                    }
+                    // The clerk has added this line.
+                    if line.expected == 0 && !self.executor.find_stock(posting.key).is_listed() {
+                        self.check_name(Table::Item, line.item)?;
+                    }
+                }
+                return Ok(());
             }
             MovementKind::Receipt(shipment) => self.check_name(Table::Site, shipment.from)?,
             _ => {}

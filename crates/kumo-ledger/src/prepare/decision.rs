@@ -174,12 +174,17 @@ impl Preparer<'_> {
             let periods = &self.executor.context.writer.periods;
             let follows_gaps = periods.is_period_outdated(target.writer_period)
                 && matches!((self.view.read_operation)(decision.id), Ok(Some(entry)) if !periods.is_outdated(entry.checkpoint_count));
+            let has_unique_receipts =
+                decision.kind == DecisionKind::Correct && self.has_unique_receipts(&target);
             let decisions = ObservedDecisions {
+                has_unique_receipts,
                 decision_count: observed.counter.unwrap_or(0),
                 follows_gaps,
             };
-            observed.instance = (follows_gaps || matches!(decision.kind, DecisionKind::Amend(_)))
-                .then(|| decisions.to_instance());
+            observed.instance = (follows_gaps
+                || has_unique_receipts
+                || matches!(decision.kind, DecisionKind::Amend(_)))
+            .then(|| decisions.to_instance());
         }
         if let DecisionKind::Amend(amendment) = &decision.kind
             && let Some(TargetLine { movement, .. }) = target.find_line(amendment)

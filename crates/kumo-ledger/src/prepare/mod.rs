@@ -100,7 +100,10 @@ impl Preparer<'_> {
                     lots = self.select_lots(movement, observed)?;
                     outflow::replace_lines(movement, &lots);
                 }
-                self.check_movement_names(movement, transit.as_ref().map(|&(slot, _)| slot))?;
+                let waybill_instance = (observed.client_instance)
+                    .take_if(|_| operation.type_tag == tag::SHIPMENT_RECEIVE);
+                let transit_slot = transit.as_ref().map(|&(slot, _)| slot);
+                self.check_movement_names(movement, transit_slot, waybill_instance)?;
                 self.observe_stock(movement, observed);
                 if operation.type_tag == tag::STOCK_ADJUST {
                     self.observe_adjustment(movement, observed);

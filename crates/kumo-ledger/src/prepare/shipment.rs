@@ -1,12 +1,18 @@
 //! Matches a receipt with its dispatch, and with the earlier receipts of its name.
 
+use std::collections::BTreeMap;
+
 use kumo_ledger_frozen::formats::{self as frozen, Deliveries, Route, RowBuffer};
 use kumo_view::Slot;
 
 use super::Preparer;
-use crate::operation::{Action, Instance, Movement, MovementKind, Observed, Operation, Shipment};
+use crate::operation::{
+    Action, Instance, Movement, MovementKind, Observed, Operation, Posting, Shipment, Target,
+};
 use crate::reason::{ALREADY_EXISTS, NOT_FOUND};
-use crate::rows::{EndedWaybill, ReceiptRow, RecountCauses, TransitRow, decode_record};
+use crate::rows::{
+    EndedWaybill, GoodsDigest, ReceiptRow, RecountCauses, TransitRow, decode_record,
+};
 use crate::rules::{compute_digests, quote_name};
 use crate::shipment_code::ShipmentCode;
 use crate::tag;
@@ -104,7 +110,7 @@ impl Preparer<'_> {
             && row.lines.iter().all(|line| line.quantity > 0)
             && {
                 let receipts = self.find_receipts(shipment);
-                receipts.digests != 0 && !receipts.is_rejected
+                !receipts.digests.is_empty() && !receipts.is_rejected
             }
     }
 
@@ -113,7 +119,45 @@ impl Preparer<'_> {
             .executor
             .transaction
             .resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
-        self.executor.read_receipts(slot)
+        let row = self.executor.read_receipts(slot);
+        ReceiptRow {
+            digests: row.get_recent_digests(self.executor.period),
+            ..row
+        }
+    }
+
+    /// Whether the conflict `target` has receipts, and no other entry may have received their goods.
+    pub(super) fn has_unique_receipts(&mut self, target: &Target<'_>) -> bool {
+        let periods = &self.executor.context.writer.periods;
+        if periods.is_period_outdated(target.writer_period) {
+            return false;
+        }
+        let (period, mut own_counts) = (target.writer_period, BTreeMap::<_, u64>::new());
+        for operation in target.operations.iter().rev() {
+            let receipt = match &operation.action {
+                Action::Move(movement) => movement,
+                Action::EndHandoff(_) => return false,
+                _ => continue,
+            };
+            let MovementKind::Receipt(shipment) = receipt.kind else {
+                continue;
+            };
+            // The counter includes this receipt and the later ones of its batch.
+            let own_count = own_counts.entry([shipment.name, shipment.to]).or_default();
+            *own_count += 1;
+            let has_other_receipt = self.find_receipts(shipment).count_since(period)
+                != operation.observed.counter.unwrap_or(0) + *own_count;
+            // A receipt that may repeat it has flagged its rows, unless a count has cleared that.
+            let may_be_repeated = |posting: Posting<'_>| {
+                let row = self.executor.find_stock(posting.key);
+                row.causes.contains(RecountCauses::REPEATED_RECEIPT)
+                    || row.count_since(row.counts, period) != posting.observed_counts
+            };
+            if has_other_receipt && receipt.postings().any(may_be_repeated) {
+                return false;
+            }
+        }
+        !own_counts.is_empty()
     }
 
     /// Marks a receipt that the transit `row` does not cover as stray, unless the view has every receipt of its name.
@@ -172,8 +216,10 @@ impl Preparer<'_> {
             }
             return;
         }
-        let [repeats_expected, repeats_received] = compute_digests(receipt)
-            .map(|digest| earlier.digests & (digest | ReceiptRow::COMPLETE) != 0);
+        let [repeats_expected, repeats_received] = compute_digests(receipt).map(|digest| {
+            earlier.digests.contains(digest) || earlier.digests.contains(GoodsDigest::COMPLETE)
+        });
+        let is_repeated = repeats_expected || repeats_received;
         let is_new = covering_row.is_some_and(|row| {
             let mut lines = receipt.transit_postings().zip(receipt.lines.iter());
             let is_whole =
@@ -181,13 +227,13 @@ impl Preparer<'_> {
             !earlier.is_rejected && (is_whole || !repeats_received)
         });
         if !is_new {
-            // Without digests, the earlier receipts are reversed, unless two had equal goods.
-            observed.recount_causes |= match earlier.digests == 0 && !earlier.is_rejected {
+            // Other goods are those of another trip or part, if their dispatch arrives.
+            observed.recount_causes |= match !is_repeated && !earlier.is_rejected {
                 true => RecountCauses::STRAY_RECEIPT,
                 false => RecountCauses::REPEATED_RECEIPT,
             };
         }
-        if covering_row.is_none() && (repeats_expected || repeats_received) {
+        if covering_row.is_none() && is_repeated {
             self.reject_repeated_receipt(shipment.name);
         }
     }

@@ -1,5 +1,7 @@
 //! Groups of conflicts, and the operations that close a whole group.
 
+pub(super) mod split_deliveries;
+
 use std::collections::BTreeSet;
 
 use kumo_ledger_frozen::query::EndedOffers;
@@ -9,7 +11,7 @@ use kumo_log::EntryId;
 use kumo_view::{Conflict, Reason, ViewError, ViewReader};
 
 use super::conflicts::{ConflictFilter, describe_conflict, list_resource_keys, select_conflicts};
-use super::preview::preview_correction;
+use super::preview::{preview_correction, simulate_correction};
 use super::{
     ConflictGroupItem, ConflictItem, GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT,
     MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, frozen, has_earlier_rules,
@@ -118,6 +120,19 @@ pub fn build_group_operations(
             grouping::sort_for_resolution(group, id, list_group_keys),
         ),
     };
+    let amendments = match action {
+        GroupAction::Correct => simulate_correction(reader, &records)?.amendments,
+        GroupAction::Resolve => Vec::new(),
+    };
+    // Each amendment embeds its whole target, so it is an entry of its own.
+    let amendments = amendments.into_iter().map(|mut amendment| {
+        for (name, text) in [("note", note), ("operator", operator)] {
+            if let Some(text) = text {
+                amendment[name] = text.into();
+            }
+        }
+        crate::parse_operation(amendment.to_string().as_bytes())
+    });
     let (mut batches, mut operation_count, mut byte_count) = (Vec::<Vec<EntryId>>::new(), 0, 0);
     for record in records {
         let own_count =
@@ -141,7 +156,9 @@ pub fn build_group_operations(
     let operations = batches
         .iter()
         .map(|ids| frozen::encode_decisions(operation_type, ids, note, operator));
-    Ok(Some(operations.collect::<Result<_, _>>()?))
+    Ok(Some(
+        amendments.chain(operations).collect::<Result<_, _>>()?,
+    ))
 }
 
 fn read_groups(reader: &ViewReader) -> Result<Vec<Vec<ConflictRecord>>, ViewError> {

@@ -4,31 +4,76 @@ use std::collections::BTreeMap;
 
 use kumo_ledger_frozen::formats::RowOverlay;
 use kumo_ledger_frozen::query::grouping::ConflictRecord;
-use kumo_view::{Context, Rows, ViewError, ViewReader, Writer};
+use kumo_view::{Context, Rows, Transaction, ViewError, ViewReader, Writer, WriterView};
+use serde_json::{Value, json};
 
-use super::{OtherChangeItem, StockChangeItem, convert_text, frozen};
-use crate::Executor;
-
+use super::groups::split_deliveries::draft_amendments;
+use super::{OtherChangeItem, StockChangeItem, convert_text};
+use crate::prepare::prepare_entry;
+use crate::reason::NOT_FOUND;
 use crate::rows::{StockRow, Table, TransitRow, decode_key, decode_record};
+use crate::{Ledger, parse_operation};
+
+/// The correction of a group, after it has run on a copy of the rows.
+pub(super) struct Correction<'a> {
+    /// The operations that must precede it.
+    pub amendments: Vec<Value>,
+    overlay: RowOverlay<'a>,
+}
+
+/// Corrects `group` in its order.
+pub(super) fn simulate_correction<'a>(
+    reader: &'a ViewReader,
+    group: &[ConflictRecord],
+) -> Result<Correction<'a>, ViewError> {
+    let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
+    let writer = Writer::from_chain(chain, Default::default(), chain.checkpoint_count());
+    let view = WriterView {
+        latest: reader,
+        confirmed: reader,
+        has_unconfirmed_clock: false,
+        clock_offset_ms: 0,
+        can_write: &|_| true,
+        may_lack_own_writes: false,
+        writer_role_start: 0,
+        read_operation: &|id| reader.read_operation(id),
+    };
+    let mut amendments = Vec::new();
+    for record in group {
+        let (conflict, start) = (record.as_conflict(), amendments.len());
+        if conflict.outcome.decode(&Ledger).reason() == Some(NOT_FOUND) {
+            amendments.extend(draft_amendments(reader, &conflict, &mut |key| {
+                let slot = overlay.resolve_key(key);
+                overlay.get(slot).map(<[u8]>::to_vec)
+            })?);
+        }
+        let correction = json!({"type": "conflict.correct", "id": record.id.to_string()});
+        for operation in amendments[start..].iter().chain([&correction]) {
+            let bytes = parse_operation(operation.to_string().as_bytes())
+                .expect("its names and figures are those of an entry");
+            overlay.keys.clear();
+            // Preparation executes the operation. The write reports a refusal.
+            prepare_entry(
+                &bytes,
+                &Context::new(record.id, &writer),
+                &mut overlay,
+                view,
+            )?;
+        }
+    }
+    overlay.failure.take().map_or(Ok(()), Err)?;
+    Ok(Correction {
+        amendments,
+        overlay,
+    })
+}
 
 /// Returns what correcting `group` in its order does to stock, and to shipments and losses.
 pub(super) fn preview_correction(
     reader: &ViewReader,
     group: &[ConflictRecord],
 ) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
-    let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
-    let writer = Writer::from_chain(chain, Default::default(), chain.checkpoint_count());
-    for record in group {
-        let bytes = frozen::encode_decisions("conflict.correct", &[record.id], None, None)
-            .expect("only an annotation can be invalid");
-        let mut keys = kumo_view::KeyList::default();
-        kumo_view::Application::declare_keys(&crate::Ledger, &bytes, &mut keys);
-        overlay.keys = keys.iter().map(<[u8]>::to_vec).collect();
-        // The write reports a correction that is rejected.
-        let _ =
-            Executor::new(&bytes, &Context::new(record.id, &writer), &mut overlay).apply_entry();
-    }
-    overlay.failure.map_or(Ok(()), Err)?;
+    let overlay = simulate_correction(reader, group)?.overlay;
     let (mut changes, mut other_changes) = (Vec::new(), Vec::new());
     for (key, after) in &overlay.rows {
         let before = reader.get(key)?;

@@ -8,7 +8,11 @@ use super::{
     HandoffItem, InstanceItem, NameFilter, Page, PageRequest, QueryError, convert_page,
     convert_text, frozen, has_earlier_rules, list_rows,
 };
-use crate::rows::{Table, TransitLine, TransitRow, decode_key};
+use crate::operation::Shipment;
+use crate::rows::{
+    GoodsDigest, PolicyCounts, ReceiptRow, Table, TransitLine, TransitRow, decode_key,
+    decode_record,
+};
 
 /// The goods that are dispatched under one name on one route, and not yet received.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -35,6 +39,42 @@ pub struct ShipmentLine {
     pub lot: String,
     /// The quantity that is still in transit.
     pub quantity: u64,
+}
+
+impl ShipmentItem {
+    /// Whether `rows` have a receipt of this name and destination that expected exactly these lines.
+    pub fn has_whole_receipt(&self, rows: &dyn Rows) -> Result<bool, ViewError> {
+        let key = ReceiptRow::encode_key(self.shipment.as_bytes(), self.to.as_bytes());
+        let row = rows
+            .get(&key)?
+            .as_deref()
+            .map(ReceiptRow::decode)
+            .transpose()?;
+        let lines = (self.lines.iter())
+            .map(|line| (line.item.as_bytes(), line.lot.as_bytes(), line.quantity));
+        Ok(row.is_some_and(|row| row.digests.contains(GoodsDigest::from_lines(lines))))
+    }
+
+    /// Returns the `instance` with which a `shipment.receive` of these lines passes the precheck, if the catalogue in
+    /// `rows` lacks one of their names. The dispatch has passed that check with a newer catalogue.
+    pub fn find_waybill_instance(&self, rows: &dyn Rows) -> Result<Option<u64>, ViewError> {
+        let value = rows
+            .get(PolicyCounts::KEY)?
+            .filter(|_| !has_earlier_rules(rows));
+        let counts: Option<PolicyCounts> = value.as_deref().map(decode_record).transpose()?;
+        let counts = counts.unwrap_or_default();
+        let sites =
+            [&self.from, &self.to].map(|site| (Table::Site, counts.catalogue_site_count, site));
+        let items =
+            (self.lines.iter()).map(|line| (Table::Item, counts.catalogue_item_count, &line.item));
+        for (table, catalogue_count, name) in sites.into_iter().chain(items) {
+            if catalogue_count > 0 && rows.get(&table.encode_key(&[name.as_bytes()]))?.is_none() {
+                let [name, from, to] = [&self.shipment, &self.from, &self.to].map(String::as_bytes);
+                return Ok(Some(Shipment { name, from, to }.compute_waybill_instance()));
+            }
+        }
+        Ok(None)
+    }
 }
 
 impl From<HandoffItem> for ShipmentItem {

@@ -6,6 +6,7 @@
 mod decision;
 mod last_count;
 mod policy;
+mod receipt_digests;
 mod reservation;
 mod stock;
 mod task;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::decision::{AcceptanceSources, AmendedLine, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
+pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
@@ -95,7 +97,7 @@ pub fn decode_record<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, Decod
 }
 
 /// Returns the API's `instance` of a row with the identifying `fields`.
-fn hash_instance(fields: &impl Serialize) -> u64 {
+pub(crate) fn hash_instance(fields: &impl Serialize) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&codec::encode(fields)) & crate::MAX_QUANTITY
 }
 

@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::stock::{decode_integers, encode_integers};
-use super::{Counter, StockKey, Table};
+use super::{Counter, ReceiptDigests, StockKey, Table};
 use crate::shipment_code::ShipmentCode;
 
 /// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
@@ -186,23 +186,20 @@ impl<'a> TransitRow<'a> {
 }
 
 /// The recent receipts, applied or rejected, of one shipment code, or of the shipments with one other name and destination.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct ReceiptRow {
     /// The period of the last one.
     pub period: i64,
     /// Their number.
     pub receipts: Counter,
-    /// A set of 7-bit checksums: those of the goods that each one expected and received, unless it is reversed,
-    /// or else `Self::COMPLETE`. Only the writer's node reads this and `is_rejected`.
-    pub digests: u128,
+    /// Those of the goods that each one expected and received, unless it is reversed. Only the writer's node reads
+    /// this and `is_rejected`.
+    pub(crate) digests: ReceiptDigests,
     /// Whether the last one was rejected.
     pub is_rejected: bool,
 }
 
 impl ReceiptRow {
-    /// Replaces the digests of a first receipt that left nothing of a unique name in transit. Any further one repeats it.
-    pub(crate) const COMPLETE: u128 = 1 << 1;
-
     /// Returns the key for the shipment `name` and its destination `to`. The codes of one process have consecutive
     /// keys, and so have names that differ only in a final serial number. Such keys take a few bits each in a snapshot.
     #[inline]
@@ -218,39 +215,43 @@ impl ReceiptRow {
     /// Decodes the row's `value`.
     pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
         let [period, current, first_digest, previous, is_rejected] = decode_integers(&mut value)?;
-        let digests = value.iter().copied().chain([first_digest as u8]);
+        let mut digests = ReceiptDigests::default();
+        digests
+            .0
+            .extend(Some(first_digest as u32).filter(|&digest| digest != 0));
+        while !value.is_empty() {
+            digests.0.push(read_varint(&mut value)? as u32);
+        }
         Ok(Self {
             period: period as i64,
             receipts: Counter { current, previous },
-            // No checksum is 0.
-            digests: digests.fold(0, |set, digest| set | 1 << (digest & 0x7f)) & !1,
+            digests,
             is_rejected: is_rejected != 0,
         })
     }
 
     #[inline]
-    pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; 192]) -> &'a [u8] {
-        let mut remaining_digests = self.digests;
-        let mut digests = std::iter::from_fn(|| {
-            let digest = remaining_digests.checked_ilog2()?;
-            remaining_digests ^= 1 << digest;
-            Some(digest as u8)
-        });
-        let Counter { current, previous } = self.receipts;
-        let first_digest = digests.next().unwrap_or(0).into();
+    pub(crate) fn encode(&self) -> RowBuffer {
+        let (Counter { current, previous }, digests) = (self.receipts, &self.digests.0);
         let integers = [
             self.period as u64,
             current,
-            first_digest,
+            digests.first().map_or(0, |&digest| digest.into()),
             previous,
             self.is_rejected.into(),
         ];
-        let mut length = encode_integers(&integers, self.digests.count_ones() > 1, buffer);
-        for digest in digests {
-            buffer[length] = digest;
-            length += 1;
+        let mut buffer = [0; 64];
+        let length = encode_integers(&integers, digests.len() > 1, &mut buffer);
+        let mut value = RowBuffer::from_slice(&buffer[..length]);
+        for &digest in digests.iter().skip(1) {
+            emit_varint(digest.into(), |byte| value.push(byte));
         }
-        &buffer[..length]
+        value
+    }
+
+    /// Returns the digests of the receipts in `period` and the one before it.
+    pub(crate) fn get_recent_digests(&self, period: i64) -> ReceiptDigests {
+        self.digests.advance(period - self.period)
     }
 
     /// Returns the number of receipts since the start of `first_period`.

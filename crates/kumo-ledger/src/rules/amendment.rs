@@ -8,7 +8,7 @@ use crate::operation::{
     Amendment, Decision, EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Observed,
     ObservedDecisions, Operation, Posting, TargetLine,
 };
-use crate::reason::NOT_FOUND;
+use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{AmendedLine, DecisionRow, RecountCauses, TransitLine, WriterPeriod};
 
 impl Executor<'_> {
@@ -42,10 +42,12 @@ impl Executor<'_> {
         } = line;
         let new = amendment.build_movement(&old);
         self.check_amendment(amendment, &old);
+        // A lower quantity makes a receipt book a loss.
+        if new.lines[0].quantity < old.lines[0].quantity {
+            self.check_movement_sites(&new);
+        }
         if row.is_void {
-            self.reject(NOT_FOUND, || {
-                format!("entry {id} has no effect on stock any more")
-            });
+            self.reject(NOT_FOUND, || format!("entry {id} {VOID_ENTRY_PROBLEM}"));
         }
         let writer_period = self.describe_target_period(&target, observed, is_open_conflict);
         let [old_line, new_line] = [&old, &new].map(|movement| movement.lines[0]);
@@ -74,13 +76,14 @@ impl Executor<'_> {
                 self.flag_route(&new, RecountCauses::EXCESS_GOODS);
             }
         }
+        let version = self.context.rules_version();
         for (old_posting, new_posting) in old.postings().zip(new.postings()) {
             let difference = Posting {
                 nominal_delta: new_posting.nominal_delta - old_posting.nominal_delta,
                 delta: new_posting.delta - old_posting.delta,
                 ..old_posting
             };
-            let loss = new.compute_loss(&new_line) - old.compute_loss(&old_line);
+            let loss = new.compute_loss(&new_line, version) - old.compute_loss(&old_line, version);
             if repost.sign != 0 && new_posting.nominal_delta < old_posting.nominal_delta.min(0) {
                 let operation = &target.operations[operation_index];
                 self.withdraw_difference(difference, &new, operation, writer_period);

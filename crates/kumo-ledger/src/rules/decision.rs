@@ -8,9 +8,9 @@ use crate::operation::{
     Action, Condition, Decision, DecisionKind, EARLIER_RULES_PERIOD, Movement, MovementKind,
     Observed, ObservedDecisions, Operation, Posting, Target, decode_operations,
 };
-use crate::reason::NOT_FOUND;
+use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{
-    DecisionRow, ReceiptRow, Recording, RecountCauses, StockKey, TransitLine, TransitRow,
+    DecisionRow, Recording, RecountCauses, StockKey, StockRow, TransitLine, TransitRow,
     WriterPeriod,
 };
 
@@ -59,9 +59,13 @@ impl Repost {
     }
 }
 
-/// Whether `bytes` are a batch that imports opening stock.
-fn is_import(bytes: &[u8]) -> bool {
-    has_import_marker(&decode_operations(bytes).unwrap_or_default())
+/// Whether the target of `repost`, which has missed a count of `row`, may follow the last count that the balance uses.
+fn may_be_in_balance(row: &StockRow, repost: Repost) -> bool {
+    const LIMIT: i64 = crate::MAX_QUANTITY as i64;
+    // The missed count may be a rejected one.
+    row.causes.intersects(RecountCauses::REJECTED_ENTRY | RecountCauses::POSSIBLE_RETRY)
+        // A count has no known variance after a concurrent movement. A reconcile has already placed an open conflict.
+        || (repost.is_void && row.last_count.get_included_changes() == Some([-LIMIT, LIMIT]))
 }
 
 /// Whether `operations` are those of a batch that imports opening stock.
@@ -106,9 +110,8 @@ impl Executor<'_> {
                 }
                 let rejection = conflict.outcome.decode(&crate::Ledger).reason();
                 if !target.operations.is_empty() {
-                    // Another import may have recorded the same shelves, so its correction only flags them.
-                    let only_flags =
-                        decision.kind == DecisionKind::Correct && is_import(conflict.operation);
+                    let only_flags = decision.kind == DecisionKind::Correct
+                        && self.may_repeat_goods(conflict.operation);
                     self.decide_target(
                         decision,
                         observed,
@@ -120,6 +123,14 @@ impl Executor<'_> {
             (None, Some(target)) => self.decide_target(decision, observed, target, None),
             (None, None) => self.decide_without_target(decision),
         }
+    }
+
+    /// Whether the conflict `bytes` imports opening stock, or is a client's own correction of earlier rules. Another
+    /// import or correction may have recorded the same goods.
+    fn may_repeat_goods(&self, bytes: &[u8]) -> bool {
+        let operations = decode_operations(bytes).unwrap_or_default();
+        let is_decision = |operation: &Operation<'_>| matches!(operation.action, Action::Decide(_));
+        has_import_marker(&operations) || (self.has_rules_6() && operations.iter().any(is_decision))
     }
 
     fn decide_target(
@@ -140,7 +151,7 @@ impl Executor<'_> {
         });
         if is_conflicting {
             self.reject(NOT_FOUND, || {
-                format!("entry {} has no effect on stock any more", decision.id)
+                format!("entry {} {VOID_ENTRY_PROBLEM}", decision.id)
             });
         }
         let writer_period = self.describe_target_period(target, observed, conflict.is_some());
@@ -160,7 +171,8 @@ impl Executor<'_> {
                 || (writer_period.is_outdated
                     && conflict.is_none()
                     && DecisionRow::may_lack_decisions(old_row.as_ref())),
-            needs_transit: conflict.is_some_and(|conflict| conflict.reason == NOT_FOUND),
+            needs_transit: conflict.is_some_and(|conflict| conflict.reason == NOT_FOUND)
+                && !self.has_unique_receipts(observed),
             outflow_causes: observed.recount_causes,
             ..Repost::new(decision, writer_period, 0)
         };
@@ -208,6 +220,13 @@ impl Executor<'_> {
             };
             self.transaction.put(slot, &codec::encode(&row));
         }
+    }
+
+    /// The posting index has no receipt counters, so the writer of a correction compares them.
+    fn has_unique_receipts(&self, observed: &Observed) -> bool {
+        self.has_rules_6()
+            && ObservedDecisions::from_observed(observed)
+                .is_some_and(|observed| observed.has_unique_receipts)
     }
 
     pub(super) fn describe_target_period(
@@ -263,18 +282,7 @@ impl Executor<'_> {
     fn repost_operation(&mut self, operation: &Operation<'_>, repost: Repost) -> bool {
         let mut is_posted = false;
         match &operation.action {
-            Action::Move(movement) => {
-                let needs_transit =
-                    repost.needs_transit && self.may_repeat_receipt(movement, operation, repost);
-                is_posted = self.repost_movement(
-                    movement,
-                    operation,
-                    Repost {
-                        needs_transit,
-                        ..repost
-                    },
-                )
-            }
+            Action::Move(movement) => is_posted = self.repost_movement(movement, operation, repost),
             Action::Count(count) => {
                 self.check_site(count.stock.site);
                 self.repost_stock(
@@ -317,27 +325,6 @@ impl Executor<'_> {
         is_posted
     }
 
-    /// Whether the shipment of the rejected `receipt` may have another receipt that its writer had not seen.
-    fn may_repeat_receipt(
-        &mut self,
-        receipt: &Movement<'_>,
-        operation: &Operation<'_>,
-        repost: Repost,
-    ) -> bool {
-        let Some(shipment) = receipt
-            .shipment()
-            .filter(|_| self.has_rules_6() && !repost.writer_period.is_outdated)
-        else {
-            return true;
-        };
-        let slot =
-            (self.transaction).resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
-        // The counter includes the rejected receipt.
-        self.read_receipts(slot)
-            .count_since(repost.writer_period.period)
-            != operation.observed.counter.unwrap_or(0) + 1
-    }
-
     fn repost_movement(
         &mut self,
         movement: &Movement<'_>,
@@ -373,6 +360,9 @@ impl Executor<'_> {
         if repost.sign > 0 && self.has_rules_6() && self.is_excess_acknowledgment(movement) {
             repost.sign = 0;
         }
+        if repost.sign > 0 {
+            self.clear_negative_losses(movement);
+        }
         self.post_losses(movement, repost.sign);
         for line in movement.lines.iter() {
             let postings = [movement.get_outflow(line), movement.get_inflow(line)];
@@ -381,7 +371,7 @@ impl Executor<'_> {
                 let (delta, sign) = (self.repost_stock(posting, repost), repost.sign);
                 if sign != 0 {
                     let deltas = [sign * posting.nominal_delta, delta];
-                    let loss = sign * movement.compute_loss(line);
+                    let loss = sign * movement.compute_loss(line, self.context.rules_version());
                     self.record_repost(posting.key, repost, deltas, loss, sign < 0);
                 }
             }
@@ -389,12 +379,12 @@ impl Executor<'_> {
         repost.sign != 0
     }
 
-    /// Flags the rows of `receipt` that neither a flag nor a later count has settled.
+    /// Flags the rows of `receipt` that have neither the flag of a repetition nor a later count.
     fn flag_omitted_receipt(&mut self, receipt: &Movement<'_>, repost: Repost) {
         for posting in receipt.postings() {
             self.update_stock(posting.key, &mut |this, row| {
                 if this.has_rules_6()
-                    && !row.needs_recount()
+                    && !row.causes.contains(RecountCauses::REPEATED_RECEIPT)
                     && !row.has_missed_count(posting.observed_counts, repost.writer_period)
                 {
                     row.add_causes(RecountCauses::DECISION, this.context.id);
@@ -424,11 +414,12 @@ impl Executor<'_> {
         };
         self.update_stock(postings[0].key, &mut |this, row| {
             if !row.has_missed_count(postings[0].observed_counts, repost.writer_period) {
-                let mut causes = operation.observed.recount_causes & RecountCauses::CONCURRENT;
+                // Each comparison raises `flags` once, whatever its result.
                 for posting in postings {
+                    let mut causes = operation.observed.recount_causes & RecountCauses::CONCURRENT;
                     this.check_count_order(posting, &movement.options, recording, row, &mut causes);
+                    row.add_causes(causes, this.context.id);
                 }
-                row.add_causes(causes, this.context.id);
             }
         });
     }
@@ -460,8 +451,9 @@ impl Executor<'_> {
                 causes |= RecountCauses::DECISION;
             }
             if is_counted && repost.sign * posting.delta != 0 {
+                let needs_replay = this.has_rules_6() && may_be_in_balance(row, repost);
                 let is_order_unknown = row.last_count.record_included_movement();
-                row.record_order_check(is_order_unknown, &mut causes);
+                row.record_order_check(is_order_unknown || needs_replay, &mut causes);
             }
             if posting.may_rely_on_lost_count(repost.writer_period) {
                 causes |= RecountCauses::UNCERTAIN_TIME;

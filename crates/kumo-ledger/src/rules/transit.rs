@@ -2,7 +2,6 @@
 
 use kumo_ledger_frozen::formats::{RowBuffer, compute_row_stamp};
 use kumo_view::Slot;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Executor, describe_stock, quote_name};
 use crate::names::names_one_trip;
@@ -10,26 +9,26 @@ use crate::operation::{
     EARLIER_RULES_PERIOD, HandoffEnd, Movement, MovementKind, Operation, Shipment,
 };
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, INSUFFICIENT_STOCK, NOT_FOUND, OVERFLOW};
-use crate::rows::{ReceiptRow, RecountCauses, Table, TransitLine, TransitRow};
+use crate::rows::{
+    GoodsDigest, ReceiptDigests, ReceiptRow, RecountCauses, Table, TransitLine, TransitRow,
+};
 use crate::{MAX_TRANSIT_ROW_BYTES, tag};
 
 /// The causes that put the rows at both ends of a shipment in doubt.
 const ROUTE_CAUSES: RecountCauses =
     RecountCauses::REPEATED_RECEIPT.union(RecountCauses::POSSIBLE_RETRY);
 
-/// Returns the [digests](ReceiptRow::digests) of the expected and of the received goods of `receipt`.
-/// They do not depend on the order of its lines.
-pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [u128; 2] {
-    let mut digests = [0_u8; 2];
-    for line in receipt.lines.iter() {
-        let goods_hash = xxh3_64_with_seed(line.lot, xxh3_64_with_seed(line.item, 0));
-        for (digest, quantity) in digests.iter_mut().zip([line.expected, line.quantity]) {
-            *digest = digest
-                .wrapping_add(xxh3_64_with_seed(&quantity.to_le_bytes(), goods_hash) as u8)
-                & 0x7f;
-        }
-    }
-    digests.map(|digest| 1 << digest.max(ReceiptRow::COMPLETE.ilog2() as u8 + 1))
+/// Returns the digests of the expected and of the received goods of `receipt`.
+pub(crate) fn compute_digests(receipt: &Movement<'_>) -> [GoodsDigest; 2] {
+    let lines = receipt.lines.iter();
+    [
+        GoodsDigest::from_lines(
+            lines
+                .clone()
+                .map(|line| (line.item, line.lot, line.expected)),
+        ),
+        GoodsDigest::from_lines(lines.map(|line| (line.item, line.lot, line.quantity))),
+    ]
 }
 
 impl Executor<'_> {
@@ -51,7 +50,10 @@ impl Executor<'_> {
                 self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
             let row = self.read_receipts(slot);
             let receipt_count = row.count_since(self.writer_period.period.max(self.period - 1));
-            receipts = Some((slot, row.digests == 0 && names_one_trip(shipment.name)));
+            receipts = Some((
+                slot,
+                row.digests.is_empty() && names_one_trip(shipment.name),
+            ));
             for (posting, line) in movement.transit_postings().zip(movement.lines.iter()) {
                 if line.quantity > line.expected {
                     for key in posting.stock_keys() {
@@ -66,9 +68,15 @@ impl Executor<'_> {
                     self.mark_route(movement);
                 }
             }
-            if self.writer_period.is_outdated
-                || operation.observed.counter.unwrap_or(0) != receipt_count
+            let has_missed_receipt = operation.observed.counter.unwrap_or(0) != receipt_count;
+            if has_missed_receipt
+                && self.has_rules_6()
+                && !(self.writer_period.is_outdated || row.is_rejected)
+                && transit_slot.is_some_and(|slot| self.has_only_other_goods(slot, movement))
             {
+                // The dispatch shows whether it has the goods of all receipts.
+                self.mark_route(movement);
+            } else if has_missed_receipt || self.writer_period.is_outdated {
                 causes |= RecountCauses::REPEATED_RECEIPT;
                 // Earlier rules left no counter, but a writer that saw the offer cannot have received it early.
                 needs_transit = receipt_count > 0
@@ -99,6 +107,7 @@ impl Executor<'_> {
                     )
                 });
             }
+            self.clear_negative_losses(movement);
             self.post_losses(movement, 1);
         }
         if let Some((slot, is_first_of_trip)) = receipts {
@@ -106,10 +115,10 @@ impl Executor<'_> {
                 && !self.is_rejected()
                 && transit_slot.is_some_and(|slot| self.transaction.get(slot).is_none());
             let digests = match is_complete {
-                true => [ReceiptRow::COMPLETE; 2],
+                true => [GoodsDigest::COMPLETE; 2],
                 false => compute_digests(movement),
             };
-            self.count_receipt(slot, digests[0] | digests[1]);
+            self.count_receipt(slot, &ReceiptDigests::new(&digests, self.has_rules_6()));
         }
         causes
     }
@@ -139,16 +148,25 @@ impl Executor<'_> {
     }
 
     /// Adds a receipt to the counter in `slot`.
-    fn count_receipt(&mut self, slot: Slot, digests: u128) {
+    fn count_receipt(&mut self, slot: Slot, digests: &ReceiptDigests) {
         let old_row = self.read_receipts(slot);
         let mut row = ReceiptRow {
             period: self.period,
             receipts: old_row.receipts.advance(self.period - old_row.period),
-            digests: digests | old_row.digests,
+            digests: self.get_digests(old_row),
             is_rejected: self.is_rejected(),
         };
+        row.digests.insert_all(digests, self.has_rules_6());
         row.receipts.current += 1;
-        self.transaction.put(slot, row.encode(&mut [0; _]));
+        self.transaction.put(slot, &row.encode());
+    }
+
+    /// Rules version 5 keeps each digest for as long as its `row`.
+    fn get_digests(&self, row: ReceiptRow) -> ReceiptDigests {
+        match self.has_rules_6() {
+            true => row.get_recent_digests(self.period),
+            false => row.digests,
+        }
     }
 
     /// Lets the precheck accept the goods of the reversed `receipt` again.
@@ -156,14 +174,15 @@ impl Executor<'_> {
         let slot = self
             .transaction
             .resolve_key(&ReceiptRow::encode_key(shipment.name, shipment.to));
-        let (mut row, [expected_digest, received_digest]) =
-            (self.read_receipts(slot), compute_digests(receipt));
-        if row.digests != 0 {
-            row.digests &= match row.digests & (expected_digest | received_digest) {
-                0 => !ReceiptRow::COMPLETE,
-                digests => !digests,
-            };
-            self.transaction.put(slot, row.encode(&mut [0; _]));
+        let (mut row, digests) = (self.read_receipts(slot), compute_digests(receipt));
+        if !row.digests.is_empty() {
+            match digests.iter().any(|&digest| row.digests.contains(digest)) {
+                true => digests
+                    .into_iter()
+                    .for_each(|digest| row.digests.remove(digest)),
+                false => row.digests.remove(GoodsDigest::COMPLETE),
+            }
+            self.transaction.put(slot, &row.encode());
         }
     }
 
@@ -198,6 +217,20 @@ impl Executor<'_> {
     /// Whether the transit row in `slot` has everything that `receipt` expects.
     pub(crate) fn is_in_transit(&mut self, slot: Slot, receipt: &Movement<'_>) -> bool {
         self.read_transit(slot).covers(receipt.transit_postings())
+    }
+
+    /// Whether the transit row in `slot` has only early receipts of the route of `receipt`, and none of its goods.
+    fn has_only_other_goods(&mut self, slot: Slot, receipt: &Movement<'_>) -> bool {
+        let row = self.read_transit(slot);
+        let is_early_receipt = |line: &TransitLine<'_>| {
+            line.quantity < 0
+                && (receipt.shipment())
+                    .is_some_and(|shipment| [shipment.from, shipment.to] == [line.from, line.to])
+        };
+        !row.lines.is_empty()
+            && row.lines.iter().all(is_early_receipt)
+            && (receipt.transit_postings())
+                .all(|posting| posting.quantity == 0 || row.get_quantity(&posting) == 0)
     }
 
     pub(super) fn post_transit<'b>(
@@ -252,7 +285,7 @@ impl Executor<'_> {
     /// Whether `movement` acknowledges more than its row has lost.
     pub(super) fn is_excess_acknowledgment(&mut self, movement: &Movement<'_>) -> bool {
         matches!(movement.kind, MovementKind::AcknowledgeLoss(_))
-            && (movement.loss_postings()).any(|(key, delta)| {
+            && (movement.list_losses(self.context.rules_version())).any(|(key, delta)| {
                 self.find_record::<i64>(Table::Loss, &key.names())
                     .unwrap_or(0)
                     + delta
@@ -260,9 +293,22 @@ impl Executor<'_> {
             })
     }
 
+    /// A loss that was acknowledged and then withdrawn leaves a negative row, which must not cancel those of `movement`.
+    #[inline]
+    pub(super) fn clear_negative_losses(&mut self, movement: &Movement<'_>) {
+        for (key, delta) in movement.list_losses(self.context.rules_version()) {
+            if delta > 0 && self.has_rules_6() {
+                let slot = self.resolve_row(Table::Loss, &key.names());
+                if self.read_record(slot).is_some_and(|loss: i64| loss < 0) {
+                    self.transaction.delete(slot);
+                }
+            }
+        }
+    }
+
     /// Adds `sign` times the loss postings of `movement`.
     pub(super) fn post_losses(&mut self, movement: &Movement<'_>, sign: i64) {
-        for (key, delta) in movement.loss_postings() {
+        for (key, delta) in movement.list_losses(self.context.rules_version()) {
             let slot = self.resolve_row(Table::Loss, &key.names());
             let old_loss = self.read_record(slot).unwrap_or(0);
             let loss = self.add_quantity(old_loss, sign * delta);
@@ -368,9 +414,10 @@ impl Executor<'_> {
                 self.transaction
                     .resolve_key(&ReceiptRow::encode_key(name, to))
             });
-            let digests = self.read_receipts(receipt_slot).digests;
-            self.count_receipt(receipt_slot, 0);
-            self.count_receipt(shipment_slot, digests);
+            let row = self.read_receipts(receipt_slot);
+            let digests = self.get_digests(row);
+            self.count_receipt(receipt_slot, &ReceiptDigests::default());
+            self.count_receipt(shipment_slot, &digests);
         }
         // A rejected join cannot find these rows, so no join may increment `reports`.
         for key in lines.iter().flat_map(TransitLine::stock_keys) {

@@ -1,0 +1,261 @@
+//! Waybills that arrive in parts, before their dispatch or with other figures.
+
+use serde_json::{Value, json};
+
+use crate::audit::{list_fields, read_all_pages};
+use crate::corrections::{
+    correct_all_groups, start_offline_devices, start_partitioned, start_partitioned_with_rules,
+};
+use crate::support::{TestNode, build_issue, build_receive};
+
+fn get_id(receipt: &Value) -> &str {
+    receipt["id"].as_str().unwrap()
+}
+
+fn build_dispatch(name: &str, lines: &[(&str, u64)]) -> Value {
+    let lines = (lines.iter()).map(|(item, quantity)| json!({"item": item, "quantity": quantity}));
+    json!({"type": "shipment.dispatch", "shipment": name, "from": "depot", "to": "camp", "lines": Vec::from_iter(lines)})
+}
+
+/// Each of `lines` has an item, what was expected, and what arrived.
+fn build_receipt(name: &str, lines: &[(&str, u64, u64)]) -> Value {
+    let lines = (lines.iter()).map(|(item, expected, quantity)| json!({"item": item, "expected": expected, "quantity": quantity}));
+    json!({"type": "shipment.receive", "shipment": name, "from": "depot", "to": "camp", "site": "camp", "lines": Vec::from_iter(lines)})
+}
+
+/// Returns the operations after which `S` carries 100 rice and 40 oil.
+fn build_shipment() -> [Value; 3] {
+    [
+        build_receive("depot", "rice", 1000),
+        build_receive("depot", "oil", 40),
+        build_dispatch("S", &[("rice", 100), ("oil", 40)]),
+    ]
+}
+
+fn list_losses(node: &TestNode) -> Value {
+    list_fields(&read_all_pages(node, "/v1/losses?site=camp"), "quantity")
+}
+
+fn get_waybill_codes(node: &TestNode) -> String {
+    let waybill = node.get("/v1/waybill?shipment=S").expect_ok();
+    waybill["codes"][0].as_str().unwrap().to_owned()
+}
+
+fn assert_explained_card(node: &TestNode, site: &str) {
+    let card = read_all_pages(node, &format!("/v1/stock-card?site={site}&item=rice"));
+    assert!(
+        card.iter().all(|line| line["type"] != "stock.unexplained"),
+        "{card:?}"
+    );
+}
+
+#[test]
+fn correction_counts_both_parts_of_a_delivery_in_either_order() {
+    let first_part = build_receipt("S", &[("rice", 60, 60), ("oil", 40, 40)]);
+    let last_part = build_receipt("S", &[("rice", 100, 37), ("oil", 40, 0)]);
+    for version in [5, 6] {
+        for [first, second] in [[&first_part, &last_part], [&last_part, &first_part]] {
+            let (hub, [mut device]) = start_partitioned_with_rules(version, &build_shipment());
+            hub.write_confirmed(std::slice::from_ref(first));
+            device.write(second.clone());
+            device.reconnect(&hub);
+            let changes = hub.get_items("/v1/conflict-groups")[0]["changes"].take();
+            let rice = (changes.as_array().unwrap().iter())
+                .find(|change| change["site"] == "camp" && change["item"] == "rice");
+            assert_eq!(rice.unwrap()["quantity_after"], 97);
+            correct_all_groups(&hub);
+            assert_eq!(
+                hub.get_quantities("?site=camp"),
+                json!({"camp/oil/": 40, "camp/rice/": 97})
+            );
+            assert_eq!(list_losses(&hub), json!([3]));
+            for path in ["/v1/shipments", "/v1/early-receipts"] {
+                assert_eq!(hub.get_items(path), json!([]));
+            }
+            assert_explained_card(&hub, "camp");
+        }
+    }
+}
+
+#[test]
+fn correction_omits_a_repeated_short_receipt_and_one_that_exceeds_the_dispatch() {
+    for quantity in [40, 61] {
+        let mut setup = Vec::from(build_shipment());
+        setup.extend([
+            build_dispatch("T", &[("rice", 500)]),
+            build_receipt("T", &[("rice", 500, 0)]),
+        ]);
+        let (hub, [mut device]) = start_partitioned(&setup);
+        hub.write_confirmed(&[build_receipt("S", &[("rice", 100, 40)])]);
+        device.write(build_receipt("S", &[("rice", 100, quantity)]));
+        device.reconnect(&hub);
+        correct_all_groups(&hub);
+        assert_eq!(hub.get_quantities("?site=camp"), json!({"camp/rice/": 40}));
+        assert_eq!(list_losses(&hub), json!([560]));
+    }
+}
+
+#[test]
+fn card_has_a_corrected_early_receipt() {
+    let task = json!({"type": "task.create", "task": "t", "site": "camp", "title": ""});
+    let (hub, [mut device]) = start_partitioned(&[
+        task,
+        json!({"type": "task.handoff", "task": "t", "to": "device-0"}),
+    ]);
+    let completion = json!({"type": "task.complete", "task": "t"});
+    device.write(json!({"type": "batch", "operations": [build_receipt("S", &[("rice", 40, 40)]), completion]}));
+    hub.write_confirmed(&[completion]);
+    device.reconnect(&hub);
+    correct_all_groups(&hub);
+    hub.write_confirmed(&[build_issue("camp", "rice", 1)]);
+    let card = read_all_pages(&hub, "/v1/stock-card?site=camp&item=rice");
+    assert_eq!(
+        list_fields(&card, "type"),
+        json!(["shipment.receive", "stock.issue"])
+    );
+}
+
+#[test]
+fn amendment_of_a_receipt_withdraws_only_its_own_acknowledged_loss() {
+    for acknowledged_quantity in [90, 30, 0] {
+        let hub = TestNode::start_founder();
+        hub.write_confirmed(&build_shipment());
+        let receipt = hub.write(build_receipt("S", &[("rice", 100, 10)]));
+        if acknowledged_quantity > 0 {
+            hub.write(json!({"type": "loss.acknowledge", "site": "camp", "item": "rice", "quantity": acknowledged_quantity}));
+        }
+        hub.write_confirmed(&[
+            build_dispatch("T", &[("rice", 100)]),
+            build_receipt("T", &[("rice", 100, 40)]),
+        ]);
+        hub.run_json(&["amend", get_id(&receipt), "--quantity", "100"]);
+        assert_eq!(list_losses(&hub), json!([60]));
+    }
+}
+
+#[test]
+fn second_scan_is_refused_after_a_concurrent_amendment_of_the_dispatch() {
+    let hub = TestNode::start_founder();
+    let receipts = hub.write_confirmed(&build_shipment());
+    let (codes, [mut device]) = (get_waybill_codes(&hub), start_offline_devices(&hub));
+    hub.run_json(&[
+        "amend",
+        get_id(&receipts[2]),
+        "--item",
+        "rice",
+        "--quantity",
+        "98",
+    ]);
+    device.run_json(&["waybill", "receive", &codes, "--arrived", "rice=97"]);
+    device.reconnect(&hub);
+    device.assert_command_fails(&["waybill", "receive", &codes], b"", "has been received");
+}
+
+#[test]
+fn scanned_waybill_is_received_although_the_catalogue_lacks_its_names() {
+    let catalogue =
+        |kind: &str, name: &str| json!({"type": format!("{kind}.set"), kind: name, "name": name});
+    let (hub, [device]) = start_partitioned(&[catalogue("item", "oil"), catalogue("site", "camp")]);
+    let line = json!({"item": "rice", "lot": "R1", "quantity": 40});
+    hub.write_confirmed(&[
+        catalogue("item", "rice"),
+        catalogue("site", "depot"),
+        json!({"type": "lot.set", "item": "rice", "lot": "R1", "expires_on": "2099-01-31"}),
+        json!({"type": "stock.receive", "site": "depot", "item": "rice", "lot": "R1", "quantity": 40}),
+        json!({"type": "shipment.dispatch", "shipment": "S", "from": "depot", "to": "camp", "lines": [line]}),
+    ]);
+    let codes = get_waybill_codes(&hub);
+    let typed_receipt = device.post("/v1/operations", &build_receipt("S", &[("rice", 40, 40)]));
+    typed_receipt.assert_error(409, "unknown_site", "depot");
+    let command = ["waybill", "receive", &codes];
+    device.assert_command_fails(
+        &[&command[..], &["--arrived", "oli@=3"]].concat(),
+        b"",
+        "unknown_item",
+    );
+    assert_eq!(device.get_items("/v1/lots"), json!([]));
+    assert_eq!(device.run_json(&command)["outcome"], "applied");
+    assert_eq!(device.get_quantities(""), json!({"camp/rice/R1": 40}));
+    assert_eq!(device.get_items("/v1/lots")[0]["expires_on"], "2099-01-31");
+}
+
+#[test]
+fn arrival_with_a_misspelled_lot_or_a_repeated_line_is_refused() {
+    let hub = TestNode::start_founder();
+    let line = json!({"item": "rice", "lot": "A17", "quantity": 40});
+    hub.write_confirmed(&[
+        json!({"type": "stock.receive", "site": "depot", "item": "rice", "lot": "A17", "quantity": 40}),
+        json!({"type": "shipment.dispatch", "shipment": "S", "from": "depot", "to": "camp", "lines": [line]}),
+    ]);
+    for (arrivals, fragment) in [
+        (&["--arrived=rice@A71=0"][..], "has no line"),
+        (&["--arrived=rice@a17=35"], "spells that lot"),
+        (&["--arrived=rice=10", "--arrived=rice@A17=13"], "twice"),
+    ] {
+        hub.assert_command_fails(
+            &[&["waybill", "receive", "S"], arrivals].concat(),
+            b"",
+            fragment,
+        );
+    }
+    assert_eq!(hub.get_quantities("?site=camp"), json!({}));
+}
+
+#[test]
+fn amendment_of_a_dispatch_leaves_the_next_trip_of_its_name() {
+    for next_quantity in [10, 40] {
+        let hub = TestNode::start_founder();
+        let receipts = hub.write_confirmed(&[
+            build_receive("depot", "rice", 100),
+            build_dispatch("S", &[("rice", 40)]),
+            build_receipt("S", &[("rice", 40, 4)]),
+            build_dispatch("S", &[("rice", next_quantity)]),
+        ]);
+        hub.run_json(&["amend", get_id(&receipts[1]), "--quantity", "4"]);
+        assert_eq!(hub.get_items("/v1/handoffs")[0]["quantity"], next_quantity);
+        assert_eq!(list_losses(&hub), json!([]));
+    }
+}
+
+#[test]
+fn reversal_of_a_writer_includes_its_corrected_movements() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("camp", "rice", 40)]);
+    let [corrected, resolved] =
+        [30, 9].map(|quantity| device.write(build_issue("camp", "rice", quantity)));
+    let issue = hub
+        .write_confirmed(&[build_issue("camp", "rice", 35)])
+        .remove(0);
+    device.reconnect(&hub);
+    device.write(build_receive("camp", "rice", 100));
+    for (action, conflict) in [("correct", &corrected), ("resolve", &resolved)] {
+        device.run_json(&["conflicts", action, get_id(conflict), "--only"]);
+    }
+    let amendment = device.run_json(&["amend", get_id(&issue), "--quantity", "34", "--wait"]);
+    device.wait_for_same_view(&hub);
+    let command = [
+        "reverse",
+        "--writer",
+        "device-0",
+        "--from",
+        "0",
+        "--confirm",
+    ];
+    for reversed_count in [2, 0] {
+        let output = hub.run_json(&command);
+        assert_eq!(output["reversed_count"], reversed_count);
+        assert_eq!(output["decision_ids"], json!([amendment["id"]]));
+        assert_eq!(hub.get_quantities(""), json!({"camp/rice/": 6}));
+    }
+}
+
+#[test]
+fn reversal_of_a_writer_fails_on_a_device_that_lacks_its_entries() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("camp", "rice", 40)]);
+    let tablet = hub.start_member("tablet", &["writer"]);
+    tablet.write_confirmed(&[build_issue("camp", "rice", 10)]);
+    hub.write_until_snapshot();
+    let laptop = hub.start_member("laptop", &["writer"]);
+    let command = ["reverse", "--writer", "tablet", "--from", "0", "--confirm"];
+    laptop.assert_command_fails(&command, b"", "on a hub");
+}
