@@ -20,7 +20,7 @@ use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES};
 use super::names::filter_by_names;
 use super::operations::{
-    Receipts, Wait, adapt_to_view, hash_idempotency_key, respond_with_all_receipts,
+    Receipts, Wait, adapt_to_view, check_replay, hash_idempotency_key, respond_with_all_receipts,
     respond_with_receipts, wait_for_saved_entry,
 };
 use super::read::{Cost, List, WithLengths, respond_from_view};
@@ -250,6 +250,7 @@ async fn close_group(
         }
     };
     let timeout = parameters.route.wait.map(|_| parameters.read.timeout());
+    check_replay(&state.node, saved)?;
     let reader = wait_for_saved_entry(&state.node, saved.last(), timeout).await?;
     if writes.is_empty() {
         return respond_with_receipts(reader, saved, true).await;

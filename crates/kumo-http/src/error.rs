@@ -155,6 +155,12 @@ impl ApiError {
         self
     }
 
+    /// Replaces the message.
+    pub fn with_message(mut self, message: String) -> Self {
+        self.body.error.message = message;
+        self
+    }
+
     /// Reports the lengths of the view that produced the error.
     pub fn with_lengths(mut self, lengths: Lengths) -> Self {
         self.body.confirmed_length = Some(lengths.confirmed_length);

@@ -87,6 +87,11 @@ impl From<RequestError> for ApiError {
                 return Self::new(StatusCode::CONFLICT, "retry_undecidable", &error)
                     .with_candidates(ranges);
             }
+            RequestError::EarlierAttemptPossible(cause) => {
+                let message = format!("this attempt was refused: {error}");
+                return Self::from((**cause).clone()).with_message(message);
+            }
+            RequestError::BackupIncomplete => return Self::catching_up(error),
             RequestError::IdempotencyMismatch => {
                 let message = "this Idempotency-Key was used with another body, or issued for another body or member";
                 return Self::new(
@@ -136,7 +141,9 @@ impl From<RequestError> for ApiError {
             RequestError::HubNotCurrent(_) => (StatusCode::SERVICE_UNAVAILABLE, "hub_unreachable"),
             RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),
             RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),
-            RequestError::ImportUnfinished => (StatusCode::CONFLICT, "import_unfinished"),
+            RequestError::ImportUnfinished | RequestError::PeerImportUnfinished(_) => {
+                (StatusCode::CONFLICT, "import_unfinished")
+            }
             RequestError::TrustIneffective(_) | RequestError::ComparisonPending(_) => {
                 (StatusCode::CONFLICT, "trust_ineffective")
             }

@@ -355,6 +355,7 @@ pub async fn post_operations(
         }
     };
     drop(body);
+    check_replay(&state.node, saved)?;
     let reader = wait_for_saved_entry(
         &state.node,
         saved.last(),
@@ -406,8 +407,13 @@ async fn explain_rejection(
 
 /// `lines` has the line number of each operation of an NDJSON body.
 fn convert_write_error(error: NodeError, lines: &[usize]) -> ApiError {
-    let line = match &error {
-        NodeError::Request(
+    let cause = match &error {
+        NodeError::Request(RequestError::EarlierAttemptPossible(cause)) => Some(&**cause),
+        NodeError::Request(cause) => Some(cause),
+        _ => None,
+    };
+    let line = match cause {
+        Some(
             RequestError::Rejected { index, .. }
             | RequestError::EntryTooLarge { index, .. }
             | RequestError::RowsTooLarge { index },
@@ -441,6 +447,18 @@ pub async fn respond_with_receipts(
             .insert(REPLAY_HEADER, HeaderValue::from_static("true"));
     }
     Ok(response)
+}
+
+/// Fails if `saved` answers a retry while the node refuses reads. Its view may then be older than a receipt that it has sent.
+pub fn check_replay(node: &Node, saved: SavedEntries) -> ApiResult<()> {
+    if saved.is_retry && node.read_view(ViewKind::Confirmed).is_err() {
+        let message = format!(
+            "entry {} is saved, but this node is catching up; retry with the same key for its receipt",
+            saved.first
+        );
+        return Err(ApiError::catching_up(message).mark_possibly_saved());
+    }
+    Ok(())
 }
 
 /// Returns a view with this node's durable entry `id`, after waiting up to `confirmation_timeout`.

@@ -142,19 +142,28 @@ impl Node {
     /// Verifies and saves a bundle's records, and returns their number. What the node already has is
     /// skipped, so a repeated or interrupted import is harmless.
     pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<u64, BundleError> {
-        self.send_request(Request::BeginImport).await?;
+        self.send_request(Request::AnnounceImport).await?;
         let mut bundle = BundleReader::open(input, self.database()).await?;
+        self.send_request(Request::BeginImport).await?;
+        let mut deferred_batches = RecordStack::new(self.data_path());
         let (mut is_chain_imported, mut backfills) = (false, RecordStack::new(self.data_path()));
         while let Some(record) = bundle.read_record().await? {
             let record = Bytes::from(record);
-            let result = self.import_record(&record).await;
-            // This node has all that the exporter had confirmed, so the exporter lacked the predecessors too.
-            if is_chain_imported
-                && let Err(NodeError::Request(RequestError::DetachedEntries(_))) = result
-            {
-                tracing::warn!(
-                    "the import skips entries that follow an entry which the bundle's exporter had lost"
-                );
+            let result = self
+                .send_request(Request::ImportRecord(record.clone()))
+                .await;
+            // The bundle's own history may decide whether the entries of a retired log are confirmed.
+            let must_defer = match &result {
+                Err(NodeError::Request(RequestError::UnknownLog(_))) => true,
+                Err(NodeError::Request(RequestError::DetachedEntries(_))) => {
+                    !deferred_batches.is_empty()
+                }
+                _ => false,
+            };
+            if must_defer {
+                deferred_batches.push_record(&record).await?;
+            }
+            if must_defer || is_lost_by_exporter(&result, is_chain_imported) {
                 continue;
             }
             let Reply::Imported {
@@ -186,6 +195,13 @@ impl Node {
             has_checkpoints: is_chain_imported,
         })
         .await?;
+        let mut deferred_batches = deferred_batches.reverse_records().await?;
+        while let Some(record) = deferred_batches.pop_record().await? {
+            let result = self.import_record(&record).await;
+            if !is_lost_by_exporter(&result, is_chain_imported) {
+                result?;
+            }
+        }
         let record_count = result?;
         match skip_cause {
             Some(cause) => Err(BundleError::HistorySkipped {
@@ -232,6 +248,22 @@ impl Node {
             }
         }
     }
+}
+
+/// Whether `result` refuses entries after a gap, although this node has all that the exporter had confirmed. The exporter
+/// then lacked their predecessors too.
+fn is_lost_by_exporter(result: &Result<Reply, NodeError>, is_chain_imported: bool) -> bool {
+    let is_lost = is_chain_imported
+        && matches!(
+            result,
+            Err(NodeError::Request(RequestError::DetachedEntries(_)))
+        );
+    if is_lost {
+        tracing::warn!(
+            "the import skips entries that follow an entry which the bundle's exporter had lost"
+        );
+    }
+    is_lost
 }
 
 /// Reads the records of a bundle.

@@ -59,6 +59,7 @@ impl NodeError {
                     RequestError::PromotionPending { .. }
                         | RequestError::PromotionAbandoned { .. }
                         | RequestError::MirrorIncomplete
+                        | RequestError::EarlierAttemptPossible(_)
                 )
                 | Self::Receipt(_)
         )

@@ -238,6 +238,9 @@ impl Node {
             // A write with no operations saves nothing, and still answers a retry.
             Err(refusal) => save(Vec::new()).await.map_err(|error| match error {
                 NodeError::Request(RequestError::ItemCount(0)) => refusal.into(),
+                NodeError::Request(RequestError::EarlierAttemptPossible(_)) => {
+                    RequestError::EarlierAttemptPossible(Box::new(refusal)).into()
+                }
                 error => error,
             }),
         }

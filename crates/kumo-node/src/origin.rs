@@ -11,6 +11,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use kumo_platform::read_path_identity;
 
 use crate::SetupError;
+use crate::directory::sync_directory;
 use crate::marker::{create_recorded_file, describe_inode};
 
 /// Empty files in `data/`. They alternate, so that the record describes one of them after any crash.
@@ -26,7 +27,7 @@ const MAX_TIMESTAMP_SKEW: Duration = Duration::from_millis(20);
 
 /// Whether `data_path` is a copy of the files on which the last process ran. An image of the whole file
 /// system is not recognized.
-pub(crate) fn is_data_copied(data_path: &Path) -> bool {
+fn is_data_copied(data_path: &Path) -> bool {
     match find_origin(data_path).and_then(|path| read_path_identity(&path).ok()) {
         Some(origin) => APPENDED_FILES.iter().any(|(directory, extension)| {
             let entries = fs::read_dir(data_path.join(directory)).into_iter();
@@ -36,6 +37,17 @@ pub(crate) fn is_data_copied(data_path: &Path) -> bool {
         }),
         None => data_path.join(RECORD_FILE).exists(),
     }
+}
+
+/// Returns [`is_data_copied`], and makes a positive result last until [`record_data_origin`]. Call it before the storage
+/// is opened, since its recovery writes to the appended files, which resets their times.
+pub(crate) fn detect_data_copy(data_path: &Path) -> Result<bool, SetupError> {
+    let is_copied = is_data_copied(data_path);
+    if is_copied && let Some(path) = find_origin(data_path) {
+        fs::remove_file(&path).map_err(SetupError::for_file(&path))?;
+        sync_directory(data_path)?;
+    }
+    Ok(is_copied)
 }
 
 /// Makes the files in `data_path` the originals. Call it once the replica has recorded any data loss.
@@ -116,6 +128,42 @@ mod tests {
             let changed_at = read_path_identity(&path).unwrap().changed_at;
             assert_eq!(UNIX_EPOCH + changed_at, modified_at);
         }
+    }
+
+    /// Creates an active history file whose modification time is older than the origin file.
+    fn create_old_history_file(data_path: &Path, name: &str) -> fs::File {
+        fs::create_dir(data_path.join("history")).unwrap();
+        let file = fs::File::create(data_path.join("history").join(name)).unwrap();
+        file.set_modified(UNIX_EPOCH).unwrap();
+        replace_origin(data_path).unwrap();
+        // File times advance once per clock tick.
+        std::thread::sleep(2 * MAX_TIMESTAMP_SKEW);
+        file
+    }
+
+    #[test]
+    fn a_detected_copy_outlasts_the_writes_of_a_failed_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = create_old_history_file(directory.path(), "0.active");
+        assert!(!detect_data_copy(directory.path()).unwrap());
+        file.set_modified(UNIX_EPOCH).unwrap();
+        assert!(detect_data_copy(directory.path()).unwrap());
+        file.set_len(1).unwrap();
+        assert!(detect_data_copy(directory.path()).unwrap());
+        record_data_origin(directory.path());
+        assert!(!detect_data_copy(directory.path()).unwrap());
+    }
+
+    #[test]
+    fn a_file_that_the_storage_renames_is_no_copy() {
+        use kumo_store::fs::{DiskFileSystem, FileSystem};
+        let directory = tempfile::tempdir().unwrap();
+        create_old_history_file(directory.path(), "next.tmp");
+        let file_system = DiskFileSystem::open(directory.path()).unwrap();
+        file_system
+            .rename_file("history/next.tmp", "history/0.active")
+            .unwrap();
+        assert!(!is_data_copied(directory.path()));
     }
 
     #[test]

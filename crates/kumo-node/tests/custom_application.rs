@@ -378,3 +378,66 @@ async fn a_merge_of_two_chains_with_retired_logs_confirms_each_entry_once() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_batch_of_a_forgotten_log_does_not_keep_an_import_from_storing_later_checkpoints() {
+    let timeout = Duration::from_secs(60);
+    let (root, mut hub, _) = start_versioned_hub().await;
+    let [hub_directory, directory] = ["hub", "tablet"].map(|name| create_directory(&root, name));
+    confirm_change(&hub, Change::SetGenerationLogCount(1)).await;
+    let keypair = hub_directory.read_identity().unwrap().keypair;
+    let mut log = kumo_log::LogWriter::new(keypair, hub.database(), [1; 16]);
+    let run = kumo_sync::test_support::append_run(&mut log, &[], b"old");
+    let batch = kumo_log::batch::Batch::encode(vec![run]);
+    let old_bundle = kumo_node::encode_bundle(hub.database(), &batch).await;
+    hub.import_bundle(&old_bundle[..]).await.unwrap();
+    for _ in 0..4 {
+        hub.shutdown().await.unwrap();
+        drop(hub);
+        hub = start_and_write(&hub_directory, &mut Vec::new()).await;
+    }
+    // The device starts from a snapshot, which omits the retired log.
+    while hub.get_status().await.unwrap().snapshot_length == 0 {
+        let operations = (0..10_000).map(|_| kumo_node::generate_random_bytes::<16>().to_vec());
+        let saved = hub
+            .write_operations(operations.collect(), Default::default())
+            .await;
+        hub.wait_for_confirmation(saved.unwrap().last(), timeout)
+            .await
+            .unwrap();
+    }
+    let invitation = hub
+        .create_invitation("tablet", [Role::Writer].into(), timeout)
+        .unwrap();
+    invitation
+        .join_database(&directory, create_settings())
+        .await
+        .unwrap();
+    download_first_view(&directory, VersionedApplication(2))
+        .await
+        .unwrap();
+    let saved = hub
+        .write_operations(vec![b"new".to_vec()], Default::default())
+        .await;
+    let new_id = saved.unwrap().first;
+    hub.wait_for_confirmation(new_id, timeout).await.unwrap();
+
+    let paths = ["old.kumo", "new.kumo"].map(|name| root.path().join(name));
+    let (mut new_bundle, mut backup) = (Vec::new(), Vec::new());
+    hub.export_bundle(None, &mut new_bundle).await.unwrap();
+    hub.shutdown().await.unwrap();
+    std::fs::write(&paths[0], old_bundle).unwrap();
+    std::fs::write(&paths[1], new_bundle).unwrap();
+    Node::concatenate_bundles(&paths, &mut backup)
+        .await
+        .unwrap();
+    let device = Node::start(&directory, VersionedApplication(2), Default::default()).unwrap();
+    let error = device.import_bundle(&backup[..]).await.unwrap_err();
+    assert!(error.to_string().contains("only a hub knows"), "{error}");
+    let has_new_entry =
+        |view: &kumo_view::ViewReader| view.get_log_length(&new_id.log) > new_id.index;
+    let view = device
+        .wait_for_view(ViewKind::Confirmed, timeout, has_new_entry)
+        .await;
+    assert!(has_new_entry(&view.unwrap()));
+}

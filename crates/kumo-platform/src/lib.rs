@@ -26,7 +26,7 @@ pub use system::boot::{
 };
 pub use system::file::{
     drop_cached_pages, is_media_error, open_directory, read_exact_at, read_file_identity,
-    read_path_identity, write_all_at,
+    read_path_identity, update_file_times, write_all_at,
 };
 pub use system::permissions::{
     create_private_directory, create_private_file, find_foreign_owner, open_marker_file,

@@ -218,7 +218,10 @@ pub enum Request {
         /// The index of the first checkpoint to export. The default is the first one stored.
         first_checkpoint: Option<u64>,
     },
-    /// Reports that a bundle is about to be read. It is unfinished until [`Request::FinishImport`].
+    /// Reports an attempt to import a file, which may be no bundle. On a node that has lost data or has no view, it acts
+    /// as [`Request::BeginImport`].
+    AnnounceImport,
+    /// Reports that a bundle has a valid header. It is unfinished until [`Request::FinishImport`].
     BeginImport,
     /// Verifies and stores one record of a bundle. Answered with [`Reply::Imported`] once durable.
     ImportRecord(Bytes),
@@ -317,6 +320,11 @@ pub enum RequestError {
         /// The entries that may include that attempt.
         candidates: Vec<kumo_sync::replication::LogRange>,
     },
+    /// This attempt is refused for the given cause, but the node may have lost an earlier one with the same key.
+    #[error(
+        "{0}; this node has lost data, so an earlier attempt with this idempotency key may be saved: connect it to a hub, and retry with the same key"
+    )]
+    EarlierAttemptPossible(Box<RequestError>),
     /// The idempotency key was used with another body.
     #[error("the idempotency key was already used with another body")]
     IdempotencyMismatch,
@@ -477,6 +485,11 @@ pub enum RequestError {
         start = .0.start, last = .0.end - 1, end = .0.end
     )]
     HistoryMissing(std::ops::Range<u64>),
+    /// A confirmer that has lost data exports no backup.
+    #[error(
+        "this hub has lost data, so its backup may lack confirmed entries; export on another hub, or pass --from-checkpoint 0 to copy what it has"
+    )]
+    BackupIncomplete,
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),
@@ -506,6 +519,11 @@ pub enum RequestError {
         "a bundle is only partly imported; import the whole bundle, or restart this node to do without the rest"
     )]
     ImportUnfinished,
+    /// The disk cannot be trusted, because this linked confirmer has only part of a bundle.
+    #[error(
+        "hub {0:?} has imported only part of a bundle; import the whole bundle there, or restart that hub to do without the rest"
+    )]
+    PeerImportUnfinished(String),
     /// Trusting the disk would not remove this cause of a confirmer's fault.
     #[error("trusting the disk does not help: {0}")]
     TrustIneffective(String),

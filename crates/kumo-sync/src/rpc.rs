@@ -35,6 +35,8 @@ impl Method {
     pub const TRUST_DISK: Self = Self(10);
     pub const QUORUM_ROUTE: Self = Self(11);
     pub const RETIRED_LOGS: Self = Self(24);
+    pub const LOG_ENDS: Self = Self(28);
+    pub const IMPORT_NOTICE: Self = Self(29);
 }
 
 /// Who is to answer a request.

@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow};
 use futures_util::TryStreamExt;
 use indicatif::HumanBytes;
-use kumo_node::BundleError;
+use kumo_node::{BundleError, Node};
 use reqwest::{Body, Method};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tempfile::NamedTempFile;
 use tokio_util::io::ReaderStream;
 
-use crate::client::Client;
+use crate::client::{Client, ResponseError};
 use crate::output::{create_progress_bar, print_result};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -71,6 +71,12 @@ pub async fn run_bundle_command(
                 true => increments::import_increments(client, &file).await,
                 false => upload_bundle::<ImportSummary>(client, "/v1/bundle", &file).await,
             };
+            if import
+                .as_ref()
+                .is_err_and(|error| !error.is::<ResponseError>())
+            {
+                report_failed_import(client).await;
+            }
             let summary =
                 import.with_context(|| format!("cannot import the bundle {}", file.display()))?;
             let mut text = format!("Verified and imported {}.", file.display());
@@ -89,9 +95,50 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
     let path = std::path::absolute(path)?;
     let directory = path.parent().context("the path has no file name")?;
     let file = download_bundle(client, directory, from_checkpoint).await?;
+    check_replacement(&path, file.path()).await?;
     let byte_count = file.persist(&path)?.metadata()?.len();
     kumo_platform::sync_directory(directory)?;
     Ok(byte_count)
+}
+
+/// Fails if the bundle at `new_path` shows that its node lacks the last readable checkpoint of a bundle at `path`.
+async fn check_replacement(path: &Path, new_path: &Path) -> Result<()> {
+    if !path.is_file() {
+        return Ok(());
+    }
+    let mut last = None;
+    let file = tokio::fs::File::open(path).await?;
+    match Node::visit_bundle_checkpoints(file, |index, hash| last = Some((index, hash))).await {
+        Ok(())
+        | Err(BundleError::NotABundle | BundleError::Truncated | BundleError::Damaged(_)) => {}
+        Err(error) => {
+            return Err(error).context("cannot read the file that the export would replace");
+        }
+    }
+    let Some((last_index, last_hash)) = last else {
+        return Ok(());
+    };
+    // A bundle that starts after `last_index` cannot be compared, but its node is not behind.
+    let mut is_covered = None;
+    Node::visit_bundle_checkpoints(tokio::fs::File::open(new_path).await?, |index, hash| {
+        if index >= last_index {
+            is_covered.get_or_insert(index > last_index || hash == last_hash);
+        }
+    })
+    .await?;
+    anyhow::ensure!(
+        is_covered == Some(true),
+        "the node lacks checkpoint {last_index} of the bundle that this file has, so it is behind, or has another chain \
+         or database; import that bundle first, or export to another file"
+    );
+    Ok(())
+}
+
+/// Posts an empty bundle, which the node refuses. A hub that has lost data then waits for a whole one, although the
+/// failed import may have sent nothing.
+async fn report_failed_import(client: &Client) {
+    let request = client.build_request(Method::POST, "/v1/bundle").body("");
+    client.send_request(request).await.ok();
 }
 
 /// Writes a complete bundle to a synced temporary file in `directory`.
@@ -117,7 +164,7 @@ async fn download_bundle(
     file.as_file().sync_all()?;
     // A proxy can end a response early, or replace it, without an error.
     let content = tokio::fs::File::from_std(file.reopen()?);
-    kumo_node::Node::verify_bundle(content)
+    Node::verify_bundle(content)
         .await
         .map_err(|error| match error {
             BundleError::Truncated | BundleError::Damaged(_) => {
@@ -159,7 +206,7 @@ pub async fn upload_checkpoints<T: DeserializeOwned>(
     let file = tokio::fs::File::open(path).await?;
     let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
     let body = Body::wrap_stream(ReaderStream::with_capacity(reader, BUFFER_BYTES));
-    let copy = async { Ok(kumo_node::Node::copy_bundle_checkpoints(file, writer).await?) };
+    let copy = async { Ok(Node::copy_bundle_checkpoints(file, writer).await?) };
     let upload = client.fetch_json(client.build_request(Method::POST, route).body(body));
     Ok(tokio::try_join!(copy, upload)?.1)
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::support::*;
 
-fn find_newest_file(node: &TestNode, directory: &str, extension: &str) -> PathBuf {
+pub fn find_newest_file(node: &TestNode, directory: &str, extension: &str) -> PathBuf {
     let entries = fs::read_dir(node.data_directory().join("data").join(directory)).unwrap();
     let paths = entries.map(|entry| entry.unwrap().path());
     paths
@@ -16,7 +16,7 @@ fn find_newest_file(node: &TestNode, directory: &str, extension: &str) -> PathBu
         .unwrap()
 }
 
-fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+pub fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     edit(&mut bytes);
     fs::write(path, bytes).unwrap();

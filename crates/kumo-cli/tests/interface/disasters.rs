@@ -45,6 +45,8 @@ fn restart_node(node: &mut TestNode, site: &str, peers: &[&str]) {
 
 fn export_bundle(node: &TestNode) -> String {
     let path = node.get_path("lost.kumo").to_str().unwrap().to_owned();
+    // An export does not replace a bundle of another chain.
+    fs::remove_file(&path).ok();
     node.run_json(&["bundle", "export", &path]);
     path
 }

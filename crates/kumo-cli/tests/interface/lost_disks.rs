@@ -77,7 +77,7 @@ pub fn restore_backup(node: &TestNode, name: &str) {
     );
 }
 
-fn wipe_data(node: &TestNode) {
+pub fn wipe_data(node: &TestNode) {
     fs::remove_dir_all(node.data_directory().join("data")).unwrap();
 }
 

@@ -22,6 +22,7 @@ mod formats_2;
 mod formats_3;
 mod interruptions;
 mod invitations;
+mod known_losses;
 mod ledger_operations;
 mod lost_disks;
 mod member_guards;

@@ -13,26 +13,39 @@ impl Node {
     /// Checks `input` like [`verify_bundle`](Self::verify_bundle). Returns the index and the hash of its first and of
     /// its last checkpoint, if it has any.
     pub async fn find_bundle_checkpoints(
-        mut input: impl AsyncRead + Unpin,
+        input: impl AsyncRead + Unpin,
     ) -> Result<Option<[(u64, Hash); 2]>, BundleError> {
+        let (mut first, mut last) = (None, None);
+        Self::visit_bundle_checkpoints(input, |index, hash| {
+            last = Some((index, hash));
+            first = first.or(last);
+        })
+        .await?;
+        Ok(first.zip(last).map(<[_; 2]>::from))
+    }
+
+    /// Checks `input` like [`verify_bundle`](Self::verify_bundle), and passes the index and the hash of each checkpoint
+    /// before the first error to `visit`.
+    pub async fn visit_bundle_checkpoints(
+        mut input: impl AsyncRead + Unpin,
+        mut visit: impl FnMut(u64, Hash),
+    ) -> Result<(), BundleError> {
         read_header(&mut input).await?;
         let mut bundle = BundleReader {
             input,
             record_count: 0,
         };
-        let (mut first, mut last) = (None, None);
         while let Some(record) = bundle.read_record().await? {
             let message = Message::decode_within(&record, MemoryLimit::Unlimited);
             if let Message::Checkpoints(items) =
                 message.map_err(|_| BundleError::Damaged(bundle.record_count - 1))?
             {
-                for item in items.first().into_iter().chain(items.last()) {
-                    last = Some((item.checkpoint.index, item.checkpoint.compute_hash()));
-                    first = first.or(last);
+                for item in items {
+                    visit(item.checkpoint.index, item.checkpoint.compute_hash());
                 }
             }
         }
-        Ok(first.zip(last).map(<[_; 2]>::from))
+        Ok(())
     }
 
     /// Writes the bundles at `paths` to `output` as one, so that an import is complete only after the last.

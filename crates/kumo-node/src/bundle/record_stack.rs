@@ -40,6 +40,19 @@ impl<'a> RecordStack<'a> {
         write.await.map_err(convert_io_error)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty()
+    }
+
+    /// Returns a stack that pops the records in the order in which they were pushed here.
+    pub async fn reverse_records(mut self) -> Result<Self, NodeError> {
+        let mut reversed = Self::new(self.directory);
+        while let Some(record) = self.pop_record().await? {
+            reversed.push_record(&record).await?;
+        }
+        Ok(reversed)
+    }
+
     /// Removes the last record, and frees its disk space.
     pub async fn pop_record(&mut self) -> Result<Option<Bytes>, NodeError> {
         let Some((file, offset)) = self.file.as_mut().zip(self.offsets.pop()) else {

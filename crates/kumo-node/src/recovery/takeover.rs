@@ -102,6 +102,7 @@ impl DataDirectory {
     /// node's next start, so damaged storage is refused.
     pub(crate) fn open_storage(&self) -> Result<Storage, SetupError> {
         let path = self.prepare_data_path()?;
+        crate::origin::detect_data_copy(&path)?;
         let file_system = DiskFileSystem::open(&path).map_err(SetupError::for_file(&path))?;
         let storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
         match storage.has_unhandled_loss() {

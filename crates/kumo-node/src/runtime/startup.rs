@@ -23,7 +23,7 @@ use super::{
 };
 use crate::directory::{RunMode, sync_directory};
 use crate::marker::{has_unused_key_record, open_marker, record_key_use};
-use crate::origin::{is_data_copied, record_data_origin, renew_data_origin};
+use crate::origin::{detect_data_copy, record_data_origin, renew_data_origin};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
 };
@@ -57,6 +57,7 @@ pub(crate) fn start_runtime(
     let duplicate_key = (marker_lock.is_none() && !is_download).then(|| identity.public_key());
     locks.extend(marker_lock);
 
+    let is_data_copied = detect_data_copy(&data_path)?;
     let file_system = DiskFileSystem::open(&data_path).map_err(SetupError::for_file(&data_path))?;
     let mut storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
     check_application(identity, &storage, &*application)?;
@@ -86,7 +87,7 @@ pub(crate) fn start_runtime(
         genesis: identity.genesis.clone(),
         planned_confirmer_count: settings.planned_hubs.map(u8::from),
         accepted_takeovers: settings.accepted_takeovers.clone(),
-        is_data_copied: is_data_copied(&data_path),
+        is_data_copied,
         seed: generate_random_bytes(),
     };
     let mut replica = Replica::open(

@@ -51,6 +51,20 @@ pub fn read_path_identity(path: &Path) -> io::Result<FileIdentity> {
     fs::metadata(path).map(convert_metadata)
 }
 
+/// Sets the modification time and the change time of the file at `path` to the present, as a write does.
+pub fn update_file_times(path: &Path) -> io::Result<()> {
+    use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+    let now = Timespec {
+        tv_sec: 0,
+        tv_nsec: UTIME_NOW,
+    };
+    let times = Timestamps {
+        last_access: now,
+        last_modification: now,
+    };
+    Ok(utimensat(CWD, path, &times, AtFlags::empty())?)
+}
+
 pub fn open_lock_file(path: &Path) -> io::Result<File> {
     File::open(path)
 }

@@ -99,6 +99,12 @@ pub fn read_path_identity(path: &Path) -> io::Result<FileIdentity> {
     read_file_identity(&open_path(path, FILE_READ_ATTRIBUTES)?)
 }
 
+/// Sets the modification time and the change time of the file at `path` to the present, as a write does.
+pub fn update_file_times(path: &Path) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    file.set_modified(std::time::SystemTime::now())
+}
+
 /// The lock is on a separate file: Windows locks no directory, and a file's lock blocks its other handles.
 pub fn open_lock_file(path: &Path) -> io::Result<File> {
     let path = match path.metadata()?.is_dir() {

@@ -5,6 +5,7 @@ mod chain_proofs;
 pub(crate) mod disk_trust;
 pub(crate) mod envelopes;
 mod host;
+pub(crate) mod import_notices;
 pub mod operator_requests;
 pub(crate) mod pack_jobs;
 pub(crate) mod partition_merge;
@@ -565,9 +566,7 @@ impl ConfirmationDriver {
         if is_current && readiness.is_readable() {
             return Ok(());
         }
-        if readiness.is_import_unfinished() {
-            return Err(RequestError::ImportUnfinished);
-        }
+        import_notices::check_imports(&context.storage, readiness)?;
         if !self.has_quorum(context.env.now()) {
             self.check_longer_chains(
                 &context.storage,

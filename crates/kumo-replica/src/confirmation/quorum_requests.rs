@@ -10,7 +10,7 @@ use kumo_log::{Hash, PublicKey, codec};
 use kumo_sync::{replication::Peer, topology::LinkId};
 use serde::{Deserialize, Serialize};
 
-use super::ConfirmationDriver;
+use super::{ConfirmationDriver, import_notices::check_imports};
 use crate::{
     RequestError,
     context::{Context, environment::Environment, event::Event, storage::ChainStorage},
@@ -181,9 +181,9 @@ impl QuorumReports {
             ));
         }
         let is_current = confirmation.machine()?.is_current();
-        Some(match readiness.is_import_unfinished() && !is_current {
-            true => RequestError::ImportUnfinished.to_string(),
-            false => report.describe_wait(),
+        Some(match check_imports(storage, readiness) {
+            Err(error) if !is_current => error.to_string(),
+            _ => report.describe_wait(),
         })
     }
 

@@ -1,7 +1,7 @@
 //! Copies of operations that an admin has waived as destroyed. Their holder saves each as a conflict.
 
 use bytes::Bytes;
-use kumo_chain::{RangeWaiver, Role};
+use kumo_chain::{RangeWaiver, Role, set_birth_count};
 use kumo_log::{
     EntriesBuilder, Entry, EntryFields, EntryId, LogWriter, Payload, Request, Slice,
     batch::{Batch, read_directory},
@@ -122,10 +122,15 @@ impl ChainStorage {
                 });
             }
         }
-        let mut writer =
-            LogWriter::new(env.keypair().clone(), env.database(), env.random().random());
+        let nonce = set_birth_count(env.random().random(), self.chain().next_birth_count());
+        let mut writer = LogWriter::new(env.keypair().clone(), env.database(), nonce);
         let runs = writer.append_in_term(&builder.finish(), self.chain().last_term());
         self.append_recovered_runs(&runs)?;
+        let end = writer.head();
+        if self.graph().get_stored_length(&end.log) < end.length {
+            tracing::error!(log = %end.log, "the graph has refused the late copies, so their records are kept");
+            return Ok(());
+        }
         self.change_records(
             records
                 .iter()

@@ -1,19 +1,24 @@
 //! A loss of data that a start has found. Its record lasts until the node has caught up, whatever restarts in between.
 
-use kumo_log::codec;
+use std::time::Duration;
+
+use kumo_log::{EntryId, Head, Payload, codec};
 use kumo_store::{RecordChange, Storage};
-use kumo_view::{ViewHandle, ViewKind};
+use kumo_view::{ViewHandle, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    context::{Context, records::RecordKind},
-    local_log::readiness::Readiness,
+    context::{Context, records::RecordKind, storage::ChainStorage},
+    local_log::{peer_log_ends::PeerLogEnds, readiness::Readiness, writer::LocalWriter},
 };
+
+/// The delay before an empty entry that the disk refused is appended again.
+const BARRIER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// How a disk lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum LossKind {
-    /// The storage knows whether that took any of the node's own writes.
+    /// The storage knows whether that took checkpoints, or any of the node's unconfirmed writes.
     Damage,
     /// The disk is old or empty, so only a hub knows which of the node's own writes it lacks.
     Restore,
@@ -37,29 +42,108 @@ impl LossKind {
     }
 }
 
-/// Ends the pending loss once the node serves clients and, after a restore, its view has what a hub with a quorum reported.
-pub(crate) fn update_pending_loss(
-    context: &mut Context,
-    view: &ViewHandle,
-    readiness: &mut Readiness,
-) {
-    let Some(kind) = readiness.pending_loss.filter(|_| readiness.is_writable()) else {
-        return;
-    };
-    let has_hub_chain = || {
-        let view_count =
-            (view.read(ViewKind::Confirmed)).map(|view| view.chain().checkpoint_count());
-        context.peers.local_status().quorum_distance.is_some()
-            && readiness.hub_checkpoint_count.is_some()
-            && view_count >= readiness.hub_checkpoint_count
-    };
-    if kind == LossKind::Damage || has_hub_chain() {
-        readiness.pending_loss = None;
-        context.env.wake_now();
-        if let Err(error) = RecordKind::PendingLoss.set_present(&mut context.storage, false) {
-            tracing::warn!(
-                "cannot record the end of the catch-up, so the next start repeats it: {error}"
-            );
+/// Collects the evidence that ends a pending loss. No timeout does.
+#[derive(Debug)]
+pub(crate) struct LossRecovery {
+    pub peer_ends: PeerLogEnds,
+    /// The checkpoint count at which this process first had every checkpoint that damage took.
+    repaired_count: Option<u64>,
+    /// An empty entry of this process. Its checkpoint follows all that any hub had confirmed before the loss, whereas
+    /// a hub's own count may lag.
+    barrier: Option<EntryId>,
+    retry_at: Duration,
+}
+
+impl LossRecovery {
+    pub fn open(storage: &Storage) -> Self {
+        Self {
+            peer_ends: PeerLogEnds::read(storage),
+            repaired_count: None,
+            barrier: None,
+            retry_at: Duration::ZERO,
         }
     }
+
+    /// Ends the pending loss once the node serves clients, and its view has every earlier write of its member.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        view: &ViewHandle,
+        writer: &mut LocalWriter,
+        readiness: &mut Readiness,
+    ) {
+        let Some(kind) = readiness.pending_loss.filter(|_| readiness.is_writable()) else {
+            return;
+        };
+        let Some(reader) = view.read(ViewKind::Latest) else {
+            return;
+        };
+        let view_count = reader.chain().checkpoint_count();
+        let is_recovered = if kind == LossKind::Damage && !context.storage.lacks_lost_checkpoints()
+        {
+            view_count >= *(self.repaired_count).get_or_insert(context.storage.checkpoint_count())
+        } else {
+            context.peers.local_status().quorum_distance.is_some()
+                && self.peer_ends.poll_answers(context)
+                && self.poll_barrier(context, &reader, writer)
+                && (readiness.hub_checkpoint_count).is_some_and(|count| view_count >= count)
+                && self.peer_ends.find_missing_end(&reader).is_none()
+        };
+        if is_recovered {
+            readiness.pending_loss = None;
+            context.env.wake_now();
+            let deletions = vec![
+                RecordChange::delete(&RecordKind::PendingLoss.build_key(&[])),
+                PeerLogEnds::build_record_deletion(),
+            ];
+            if let Err(error) = context.storage.change_records(deletions) {
+                tracing::warn!(
+                    "cannot record the end of the catch-up, so the next start repeats it: {error}"
+                );
+            }
+        }
+    }
+
+    /// The status problem of a node that waits for own entries which a peer has reported.
+    pub fn describe_problem(&self, view: &ViewHandle, readiness: &Readiness) -> Option<String> {
+        readiness.pending_loss?;
+        let Head { log, length } =
+            (self.peer_ends).find_missing_end(&view.read(ViewKind::Latest)?)?;
+        Some(format!(
+            "this node's disk has lost its entry {log}:{}, which a peer stores; protected stock and guarantees wait until \
+             that peer has uploaded it. If that peer is destroyed, run `kumo storage acknowledge-loss`",
+            length - 1
+        ))
+    }
+
+    /// Returns whether `view` has the barrier as confirmed, and appends the barrier if the node stores none.
+    fn poll_barrier(
+        &mut self,
+        Context { storage, env, .. }: &mut Context,
+        view: &ViewReader,
+        writer: &mut LocalWriter,
+    ) -> bool {
+        match self.barrier {
+            Some(id) if view.chain().get_log_length(&id.log) > id.index => return true,
+            Some(id) if storage.graph().get_held_length(&id.log) > id.index => {}
+            _ if env.is_due(self.retry_at) => {
+                self.retry_at = env.now() + BARRIER_RETRY_DELAY;
+                env.wake_at(self.retry_at);
+                self.barrier = (writer.write_control_entry(storage, env, &[], Payload::Empty)).ok();
+            }
+            _ => {}
+        }
+        false
+    }
+}
+
+/// Whether the disk may lack a write that this node has saved, whatever the cause.
+pub(crate) fn may_lack_own_writes(
+    storage: &ChainStorage,
+    writer: &LocalWriter,
+    readiness: &Readiness,
+) -> bool {
+    readiness.pending_loss.is_some()
+        || !storage.list_losses().is_empty()
+        || writer.local_heads().has_staged_writes(storage)
 }

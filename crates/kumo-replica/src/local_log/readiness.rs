@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kumo_confirm::ChainSize;
+use kumo_log::PublicKey;
 
 use crate::local_log::{entry_restoration::EntryRestoration, pending_loss::LossKind};
 
@@ -38,7 +39,7 @@ enum Target {
     Unknown,
     /// What the ready members had when this node met them.
     Reported(u64),
-    /// What a new key, a whole bundle or the operator established.
+    /// What a new key or the operator established.
     Fixed(u64),
 }
 
@@ -102,7 +103,11 @@ pub(crate) struct Readiness {
     pub hub_checkpoint_count: Option<u64>,
     /// The loss after which the node has yet to catch up.
     pub pending_loss: Option<LossKind>,
+    /// A linked confirmer that has lost data, and has imported only part of a bundle.
+    pub importing_hub: Option<PublicKey>,
     state: State,
+    /// The checkpoint count after the last whole bundle, and the time from which that stands in for a peer's report.
+    imported_chain: Option<(u64, Duration)>,
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
     import_state: ImportState,
@@ -124,6 +129,8 @@ impl Readiness {
             import_state: ImportState::Finished,
             hub_checkpoint_count: None,
             pending_loss: None,
+            importing_hub: None,
+            imported_chain: None,
             entries: EntryRestoration::Complete,
             started_at: now,
             chain_changed_at: now,
@@ -205,7 +212,16 @@ impl Readiness {
     /// Reports the end of that bundle, after which the chain has `checkpoint_count` checkpoints.
     pub fn finish_import(&mut self, checkpoint_count: u64) {
         self.import_state = ImportState::Finished;
-        self.fix_target(checkpoint_count);
+        self.imported_chain = Some((checkpoint_count, Duration::ZERO));
+    }
+
+    /// Reports that an earlier process finished such an import. This one first looks for a peer that is ahead.
+    pub fn resume_import(&mut self, checkpoint_count: u64) {
+        self.imported_chain = Some((checkpoint_count, self.search_deadline()));
+    }
+
+    pub fn has_imported_chain(&self) -> bool {
+        self.imported_chain.is_some()
     }
 
     /// Continues from the stored chain of `size`, on the operator's word.
@@ -237,13 +253,18 @@ impl Readiness {
         let is_restoration_over = self
             .get_restoration_deadline()
             .is_some_and(|deadline| now >= deadline);
+        // A bundle may be older than the peers' chain, so it never lowers the target.
+        let imported_count = (self.imported_chain)
+            .and_then(|(count, valid_from)| (now >= valid_from).then_some(count));
         let (state, transition) = match &mut self.state {
             State::CatchingUp(target) => {
-                let target_count = target.update_count(
-                    observation
-                        .ready_peer_checkpoint_count
-                        .or(self.hub_checkpoint_count),
-                )?;
+                let target_count = target
+                    .update_count(
+                        observation
+                            .ready_peer_checkpoint_count
+                            .or(self.hub_checkpoint_count),
+                    )
+                    .max(imported_count)?;
                 (observation.is_member && size.checkpoint_count >= target_count)
                     .then_some((State::Writable, Transition::BecameWritable))?
             }
@@ -251,7 +272,7 @@ impl Readiness {
                 // A device may lag behind what this node lost, so its report does not end the search.
                 let reported_count = (observation.ready_peer_checkpoint_count)
                     .filter(|_| observation.has_ready_confirmer || is_search_over);
-                let is_restored = match target.update_count(reported_count) {
+                let is_restored = match target.update_count(reported_count).max(imported_count) {
                     Some(count) => {
                         size.checkpoint_count >= count
                             && (size.confirmed_length >= self.previous_confirmed_length
@@ -303,6 +324,7 @@ impl Readiness {
             (reports.member_checkpoint_count.unwrap_or(0)).max(reports.non_member_checkpoint_count);
         let requires_proof = now >= self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
         !self.is_import_unfinished()
+            && self.importing_hub.is_none()
             && now >= self.started_at + search_timeout
             && size.confirmed_length >= self.previous_confirmed_length
             && size.checkpoint_count >= reports.proven_checkpoint_count
@@ -389,6 +411,40 @@ mod tests {
         assert_eq!(
             collect_transitions(&mut readiness, observe_hub(4, None)),
             [BecameWritable, BecameReady]
+        );
+    }
+
+    #[test]
+    fn an_older_bundle_does_not_lower_the_target() {
+        for (origin, loss) in [
+            (Origin::NoView, None),
+            (Origin::View, Some(LossKind::Restore)),
+        ] {
+            let mut readiness = Readiness::new(DAY, origin, 0).with_pending_loss(loss);
+            readiness.begin_import();
+            readiness.finish_import(5);
+            assert_eq!(
+                collect_transitions(&mut readiness, observe_hub(5, Some(9))),
+                []
+            );
+            assert_eq!(
+                collect_transitions(&mut readiness, observe_hub(9, Some(12))),
+                [BecameWritable, BecameReady]
+            );
+        }
+    }
+
+    #[test]
+    fn a_restart_after_an_import_looks_for_peers_first() {
+        let mut readiness = Readiness::new(DAY, Origin::NoView, 0);
+        readiness.resume_import(5);
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(5, None)),
+            []
+        );
+        assert_eq!(
+            readiness.poll_transition(readiness.search_deadline(), &observe_hub(5, None), |_| true),
+            Some(BecameWritable)
         );
     }
 

@@ -233,10 +233,12 @@ pub(crate) fn advance_readiness(
     if let Some(deadline) = readiness.get_restoration_deadline() {
         context.env.is_due(deadline);
     }
+    let has_chosen_chain =
+        context.storage.chosen_checkpoint.is_some() || readiness.has_imported_chain();
     let iter_ready_members = || {
         iter_peers().filter(|peer| {
             peer.access == Access::Member
-                && !(peer.is_diverged() && context.storage.chosen_checkpoint.is_some())
+                && !(peer.is_diverged() && has_chosen_chain)
                 && peer.status.is_some_and(|status| !status.is_catching_up)
         })
     };

@@ -1,12 +1,17 @@
 //! Routes members' requests, and the responses to this node's, by their method.
 
-use kumo_sync::{rpc::RpcMessage, topology::LinkId};
+use kumo_log::codec;
+use kumo_sync::{
+    rpc::{OutgoingCall, RpcMessage},
+    topology::LinkId,
+};
 
 use super::Replica;
 use crate::{
     RequestId,
     confirmation::quorum_requests::answer_trust_request,
     context::calls::RpcCommand,
+    local_log::peer_log_ends::answer_log_ends_request,
     membership::{
         proofs::answer_attestation_request,
         revocations::{RevocationRequest, deliver_revocation},
@@ -43,6 +48,7 @@ impl Replica {
         match delivery {
             Some(Delivery::Request(call)) => self.route_call(call),
             Some(Delivery::Response(call)) => self.route_response(&call),
+            Some(Delivery::Failure(call)) => self.route_failure(&call),
             None => None,
         };
     }
@@ -93,12 +99,25 @@ impl Replica {
                 .answer_request(call.decode(env)?, context),
             Method::QUORUM_REPORT => self.quorum_reports.add_call(call.decode(env)?, env),
             Method::RETIRED_LOGS => self.retired_logs.answer_request(call.decode(env)?, context),
+            Method::LOG_ENDS => answer_log_ends_request(call.decode(env)?, context),
+            Method::IMPORT_NOTICE => self
+                .import_notices
+                .answer_request(call.decode(env)?, context),
             Method::TRUST_DISK => answer_trust_request(call.decode(env)?, context),
             Method::QUORUM_ROUTE => self.quorum_route.answer_request(call.decode(env)?, context),
             Method::OLD_MEMBERS => self
                 .fleet
                 .answer_old_members_request(call.decode(env)?, context),
             _ => call.send_failure(env),
+        }
+        Some(())
+    }
+
+    /// Returns `None` if the request does not decode.
+    fn route_failure(&mut self, call: &OutgoingCall) -> Option<()> {
+        if call.method == Method::LOG_ENDS {
+            let request = codec::decode("request", &call.body).ok()?;
+            self.loss_recovery.peer_ends.handle_failure(request);
         }
         Some(())
     }
@@ -148,6 +167,12 @@ impl Replica {
             Method::QUORUM_ROUTE => self
                 .quorum_route
                 .handle_response(call.decode()?, &context.peers),
+            Method::LOG_ENDS if self.readiness.pending_loss.is_some() => {
+                (self.loss_recovery.peer_ends).handle_response(call.decode()?, context)
+            }
+            Method::IMPORT_NOTICE => {
+                (self.import_notices).handle_response(call.decode()?, call.signer, &context.peers)
+            }
             _ => {}
         }
         Some(())

@@ -22,8 +22,8 @@ use kumo_view::ViewHandle;
 use crate::{
     Input, MessageJob, OpenError, Output, ReplicaConfig, RequestId, SnapshotConfig, Status, Time,
     confirmation::{
-        ConfirmationDriver, anchors::Anchoring, quorum_requests::QuorumReports,
-        quorum_route::QuorumRoute,
+        ConfirmationDriver, anchors::Anchoring, import_notices::ImportNotices,
+        quorum_requests::QuorumReports, quorum_route::QuorumRoute,
     },
     context::{
         Context, environment::Environment, event::Event, group_commit::GroupCommit,
@@ -35,6 +35,7 @@ use crate::{
         idempotency::reload::KeyReload,
         maintenance::StorageMaintenance,
         marker::MarkerState,
+        pending_loss::LossRecovery,
         readiness::{Origin, Readiness},
         startup::{check_database, inspect_disk, start_mirror, sync_record},
         writer::LocalWriter,
@@ -66,8 +67,10 @@ pub struct Replica {
     forks: Forks,
     group_commit: GroupCommit,
     history_repair: HistoryRepair,
+    import_notices: ImportNotices,
     lag: CheckpointLag,
     links: LinkMonitor,
+    loss_recovery: LossRecovery,
     maintenance: StorageMaintenance,
     member_updates: MemberUpdates,
     membership: MembershipChanges,
@@ -114,8 +117,10 @@ impl Replica {
             forks: Forks::read(&storage),
             group_commit: GroupCommit::default(),
             history_repair: HistoryRepair::default(),
+            import_notices: ImportNotices::default(),
             lag: CheckpointLag::default(),
             links: LinkMonitor::default(),
+            loss_recovery: LossRecovery::open(&storage),
             maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),
@@ -151,7 +156,7 @@ impl Replica {
             && !replica.context.storage.lacks_lost_checkpoints()
             && replica.context.storage.history().checkpoint_count() >= count
         {
-            replica.readiness.finish_import(count);
+            replica.readiness.resume_import(count);
         }
         match config.genesis {
             Some(genesis) => replica
@@ -346,6 +351,7 @@ impl Replica {
             history_repair: &self.history_repair,
             lag: &self.lag,
             links: &self.links,
+            loss_recovery: &self.loss_recovery,
             missing_logs: &self.missing_logs,
             readiness: &self.readiness,
             quorum_reports: &self.quorum_reports,
@@ -403,6 +409,7 @@ impl Replica {
         self.context.peers.remove(link);
         self.replicator.remove_link(link);
         self.divergence.remove_link(link);
+        self.import_notices.remove_link(link);
         self.rpc.remove_link(&mut self.context, link);
         self.revocations.remove_link(link);
         self.snapshots.remove_link(link);

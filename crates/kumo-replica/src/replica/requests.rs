@@ -5,8 +5,8 @@ use crate::context::calls::RpcCommand;
 use crate::{
     Reply, Request, RequestError, RequestId,
     confirmation::disk_trust::DiskTrust,
-    context::group_commit::Waiter,
-    local_log::writer::Write,
+    context::{group_commit::Waiter, records::RecordKind},
+    local_log::{refusals::qualify_refusal, writer::Write},
     membership::ChangeRequest,
     replication::{
         bundle::{
@@ -14,7 +14,6 @@ use crate::{
             import::{backfill_record, finish_import, import_record},
             to_invalid_record,
         },
-        lag::get_known_checkpoint_count,
         missing_logs::EntrySources,
     },
 };
@@ -39,6 +38,13 @@ impl Replica {
             Request::GetStatus => Reply::Status(Box::new(self.get_status())),
             Request::AcknowledgeLoss => {
                 context.storage.acknowledge_losses()?;
+                if self
+                    .loss_recovery
+                    .describe_problem(&self.view, &self.readiness)
+                    .is_some()
+                {
+                    self.loss_recovery.peer_ends.waive_ends(context);
+                }
                 return Ok(Some(Reply::Done));
             }
             Request::DiscardLegacyRows => {
@@ -56,6 +62,12 @@ impl Replica {
                 return Ok(None);
             }
             Request::ImportRecord(record) => return self.import_record(&record).map(Some),
+            Request::AnnounceImport => {
+                if !self.readiness.has_view() || RecordKind::DataLoss.is_present(&context.storage) {
+                    self.readiness.begin_import();
+                }
+                Reply::Done
+            }
             Request::BeginImport => {
                 self.readiness.begin_import();
                 Reply::Done
@@ -96,6 +108,10 @@ impl Replica {
                         &mut context.env,
                         write,
                     )
+                    .map_err(|error| {
+                        let write = (idempotency, operations.len());
+                        qualify_refusal(context, &mut self.writer, &self.readiness, write, error)
+                    })
                     .map(Some);
             }
             Request::IssueKey {
@@ -159,12 +175,10 @@ impl Replica {
                 first_checkpoint,
             } => {
                 if cursor.is_none() && !self.is_observer {
-                    let known_count = get_known_checkpoint_count(&context.storage, &context.peers);
                     check_export(
                         &context.storage,
                         &self.readiness,
                         &context.env.key(),
-                        known_count,
                         first_checkpoint,
                     )?;
                 }

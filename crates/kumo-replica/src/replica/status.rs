@@ -13,7 +13,7 @@ use crate::{
         Context, confirmers::has_confirmer_link, records::RecordKind, storage::ChainStorage,
     },
     fleet::{FleetMonitor, links::LinkMonitor, stall_report::StallMonitor},
-    local_log::{readiness::Readiness, writer::LocalWriter},
+    local_log::{pending_loss::LossRecovery, readiness::Readiness, writer::LocalWriter},
     replication::{
         Replicator,
         divergence::{ChainFault, DivergenceMonitor},
@@ -126,6 +126,7 @@ pub(crate) struct StatusSources<'a> {
     pub history_repair: &'a HistoryRepair,
     pub lag: &'a CheckpointLag,
     pub links: &'a LinkMonitor,
+    pub loss_recovery: &'a LossRecovery,
     pub missing_logs: &'a MissingLogs,
     pub readiness: &'a Readiness,
     pub quorum_reports: &'a QuorumReports,
@@ -439,6 +440,10 @@ impl StatusSources<'_> {
                 .describe_problem(self.context, self.snapshots.catalog()),
         );
         problems.extend(self.writer.local_heads().describe_staged_writes(storage));
+        problems.extend(
+            self.loss_recovery
+                .describe_problem(self.view, self.readiness),
+        );
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));
         problems.extend(self.links.describe_listener_problem());

@@ -8,6 +8,7 @@ pub(crate) enum Step {
     AdmitBatches,
     DisplaceLeader,
     PaceBacklog,
+    ExchangeImportNotices,
     RunConfirmer,
     SaveConfirmerState,
     RaiseProtocolVersion,
@@ -16,6 +17,7 @@ pub(crate) enum Step {
     SearchForks,
     ScanMissingLogs,
     ChangeMembership,
+    RecoverFromLoss,
     UpdateViewTarget,
     UpdateGuarantees,
     UpdateReadiness,
@@ -54,6 +56,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::AdmitBatches,
     Step::DisplaceLeader,
     Step::PaceBacklog,
+    Step::ExchangeImportNotices,
     Step::RunConfirmer,
     Step::SaveConfirmerState,
     // 2. Append control entries, which depend on the chain and the leader after step 1.
@@ -63,6 +66,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::SearchForks,
     Step::ScanMissingLogs,
     Step::ChangeMembership,
+    Step::RecoverFromLoss,
     // 3. Give the view all of those changes at once.
     Step::UpdateViewTarget,
     Step::UpdateGuarantees,

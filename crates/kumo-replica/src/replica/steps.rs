@@ -5,8 +5,8 @@ use kumo_confirm::Confirmer;
 use super::Replica;
 use crate::{
     confirmation::protocol_raise::request_protocol_raise, fleet::links::request_genesis,
-    local_log::pending_loss::update_pending_loss, local_log::startup::advance_readiness,
-    replica::step_order::Step, replication::missing_logs::EntrySources,
+    local_log::startup::advance_readiness, replica::step_order::Step,
+    replication::missing_logs::EntrySources,
 };
 
 impl Replica {
@@ -44,6 +44,8 @@ impl Replica {
             | Step::ScanMissingLogs
             | Step::ReportRecovery
             | Step::ChangeMembership
+            | Step::ExchangeImportNotices
+            | Step::RecoverFromLoss
                 if self.is_observer => {}
 
             Step::RestoreLocalHeads => {
@@ -123,13 +125,19 @@ impl Replica {
             Step::UpdateViewTarget => self
                 .writer
                 .update_view_target(&context.storage, &self.group_commit),
-            Step::UpdateGuarantees => {
-                update_pending_loss(context, &self.view, &mut self.readiness);
-                match self.readiness.pending_loss {
-                    Some(_) => self.view.set_guarantees_suspended(true),
-                    None => self.writer.update_guarantees(&context.storage),
-                }
+            Step::ExchangeImportNotices => {
+                self.import_notices.advance(context, &mut self.readiness)
             }
+            Step::RecoverFromLoss => (self.loss_recovery).advance(
+                context,
+                &self.view,
+                &mut self.writer,
+                &mut self.readiness,
+            ),
+            Step::UpdateGuarantees => match self.readiness.pending_loss {
+                Some(_) => self.view.set_guarantees_suspended(true),
+                None => self.writer.update_guarantees(&context.storage),
+            },
             Step::UpdateReadiness => {
                 let is_restored =
                     self.readiness.is_writable() && self.readiness.pending_loss.is_some();

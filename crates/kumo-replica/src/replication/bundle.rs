@@ -85,29 +85,31 @@ impl BundleRecord {
     }
 }
 
-/// Fails if the bundle of the node with `key` would lack data that its user expects. `known_count` is the
-/// greatest checkpoint count that the node knows of.
+/// Fails if the bundle of the node with `key` would lack data that its user expects.
 pub(crate) fn check_export(
     storage: &ChainStorage,
     readiness: &Readiness,
     key: &PublicKey,
-    known_count: u64,
     first_checkpoint: Option<u64>,
 ) -> Result<(), RequestError> {
     let is_backup = first_checkpoint.is_none() && storage.is_confirmer(key);
-    let is_behind = !readiness.is_readable()
-        || (RecordKind::DataLoss.is_present(storage) && known_count > storage.checkpoint_count());
-    if !readiness.has_view() || (is_backup && is_behind) {
+    if !readiness.has_view() || (is_backup && !readiness.is_readable()) {
         return Err(RequestError::CatchingUp);
     }
+    // The bundle of a halted confirmer is the input of a merge.
+    let has_lost_data =
+        RecordKind::DataLoss.is_present(storage) && !RecordKind::Conflict.is_present(storage);
     let history = storage.history();
     let default_index = if is_backup {
         0
     } else {
         history.get_first_index()
     };
-    let missing = history.find_missing_range(first_checkpoint.unwrap_or(default_index));
-    missing.map_or(Ok(()), |indexes| Err(RequestError::HistoryMissing(indexes)))
+    match history.find_missing_range(first_checkpoint.unwrap_or(default_index)) {
+        Some(indexes) => Err(RequestError::HistoryMissing(indexes)),
+        None if is_backup && has_lost_data => Err(RequestError::BackupIncomplete),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn export_records(

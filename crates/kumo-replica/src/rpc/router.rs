@@ -38,6 +38,8 @@ pub(crate) type MemberLocator<'a> = &'a dyn Fn(LinkId, &PublicKey) -> bool;
 pub(crate) enum Delivery {
     Request(IncomingCall),
     Response(CompletedCall),
+    /// The receiver or a relay has refused the request.
+    Failure(OutgoingCall),
 }
 
 struct PendingCall {
@@ -272,13 +274,14 @@ impl RpcRouter {
                 return None;
             }
         }
-        response.map(|response| {
-            Delivery::Response(CompletedCall {
+        Some(match response {
+            Some(response) => Delivery::Response(CompletedCall {
                 method: call.method,
                 signer: response.signer,
                 request: call.body,
                 response: response.body,
-            })
+            }),
+            None => Delivery::Failure(call),
         })
     }
 

@@ -248,6 +248,10 @@ impl Cluster {
                 WriteState::Unknown
             }
             (Err(error), previous) => {
+                let error = match error {
+                    RequestError::EarlierAttemptPossible(cause) => *cause,
+                    error => error,
+                };
                 // `finish_step` checks the cause of a stop.
                 let is_stopped = self
                     .get_process(node)

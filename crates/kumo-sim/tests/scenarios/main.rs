@@ -18,6 +18,7 @@ mod hub_changes;
 mod identity;
 mod interrupted_downloads;
 mod known_issues;
+mod known_losses;
 mod large_headers;
 mod ledger;
 mod log_gaps;

@@ -7,7 +7,7 @@ use kumo_ledger::query;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
 use kumo_view::{Outcome, Reason};
 
-use crate::support::*;
+use crate::{retired_logs, support::*};
 
 const DEVICE: NodeId = 3;
 const NEIGHBOURS: [NodeId; 2] = [4, 5];
@@ -27,7 +27,10 @@ const INTACT_QUANTITY: u64 = 0b01_0101;
 /// Has the offline device receive [`ITEMS`], lose three of those writes, and write again. Its neighbours have all six,
 /// and are stopped.
 fn destroy_writes(config: ClusterConfig) -> Result<(Cluster, Vec<WriteId>), Violation> {
-    let mut cluster = start_cluster_with(config)?;
+    destroy_writes_in(start_cluster_with(config)?)
+}
+
+fn destroy_writes_in(mut cluster: Cluster) -> Result<(Cluster, Vec<WriteId>), Violation> {
     cluster.isolate_nodes(&[DEVICE, NEIGHBOURS[0], NEIGHBOURS[1]]);
     run_seconds(&mut cluster, 30)?;
     let mut writes = Vec::new();
@@ -124,6 +127,24 @@ fn a_waiver_confirms_the_intact_writes_and_each_late_copy_is_one_conflict() -> T
         }
         assert_recovered(&mut cluster, &writes)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_neighbour_that_has_forgotten_retired_logs_saves_its_late_copies() -> TestResult {
+    let mut cluster = retired_logs::start_with_short_generations()?;
+    retired_logs::retire_logs(&mut cluster)?;
+    for node in NEIGHBOURS {
+        retired_logs::wipe_node(&mut cluster, node)?;
+    }
+    let (mut cluster, writes) = destroy_writes_in(cluster)?;
+    let waiver = get_needed_waiver(&cluster);
+    assert!(confirm_waiver(&mut cluster, waiver)?.is_applied());
+    wait_until_confirmed(&mut cluster, writes[ITEMS.len()])?;
+    finish_scenario(&mut cluster)?;
+    run_seconds(&mut cluster, 30)?;
+    let conflicts = query::list_conflicts(&read_view(&cluster, 0), None, None, FIRST_PAGE);
+    assert_eq!(conflicts.unwrap().items.len(), 3);
     Ok(())
 }
 

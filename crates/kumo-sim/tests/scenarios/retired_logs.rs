@@ -14,7 +14,7 @@ const LATE: NodeId = 4;
 const RELAY: NodeId = 5;
 const GENERATION_LOG_COUNT: u64 = 2;
 
-fn start_with_short_generations() -> Result<Cluster, Violation> {
+pub fn start_with_short_generations() -> Result<Cluster, Violation> {
     start_with_config(create_config(3))
 }
 
@@ -30,7 +30,7 @@ fn start_with_config(config: kumo_sim::ClusterConfig) -> Result<Cluster, Violati
 }
 
 /// Retires every log so far, and certifies a snapshot without them.
-fn retire_logs(cluster: &mut Cluster) -> TestResult {
+pub fn retire_logs(cluster: &mut Cluster) -> TestResult {
     let count = cluster.chain().checkpoint_count();
     while cluster.chain().horizon() <= count {
         restart_node(cluster, BUSY, false)?;
@@ -41,7 +41,7 @@ fn retire_logs(cluster: &mut Cluster) -> TestResult {
 }
 
 /// Gives `node` only the newest snapshot.
-fn wipe_node(cluster: &mut Cluster, node: NodeId) -> TestResult {
+pub fn wipe_node(cluster: &mut Cluster, node: NodeId) -> TestResult {
     cluster.wipe_disk(node);
     cluster.start_node(node)?;
     wait_until_readable(cluster, node)?;

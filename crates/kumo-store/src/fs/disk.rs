@@ -86,7 +86,12 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        // A rename sets only the change time, as a restore does. The first update covers a crash before the second.
+        let (from, to) = (self.root.join(from), self.root.join(to));
+        kumo_platform::update_file_times(&from).ok();
+        fs::rename(from, &to)?;
+        kumo_platform::update_file_times(&to).ok();
+        Ok(())
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {

@@ -1,0 +1,223 @@
+//! A node that knows that it lost data neither answers from the rest nor replaces a better copy.
+
+use std::{fs, time::SystemTime};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::damage::{edit_file, find_newest_file};
+use crate::lost_disks::{
+    add_two_hubs, back_up, get_status, power_off, restore_backup, wait_for_explanation, wipe_data,
+};
+use crate::support::{Response, TestNode, build_issue, build_receive, send_request, wait_until};
+
+const ACCEPT_LOSS: [&str; 3] = ["confirmer", "trust-disk", "--accept-data-loss"];
+
+fn format_path(node: &TestNode, name: &str) -> String {
+    node.get_path(name).to_str().unwrap().to_owned()
+}
+
+fn post_with_key(node: &TestNode, key: &str, operation: &Value) -> Response {
+    let request = node.build_request(Method::POST, "/v1/operations");
+    send_request(request.header("Idempotency-Key", key).json(operation))
+}
+
+fn receive_rice(node: &TestNode) {
+    node.write_confirmed(&[build_receive("north", "rice", 10)]);
+}
+
+/// Starts a hub and a device with a confirmed reservation. Returns them, and an issue that draws on it.
+fn start_with_reservation() -> (TestNode, TestNode, Value) {
+    let hub = TestNode::start_founder();
+    let device = hub.start_member("device", &["writer"]);
+    let mut issue = build_issue("north", "kits", 10);
+    issue["reservation"] = "r".into();
+    let mut reserve = issue.clone();
+    (reserve["type"], reserve["holder"]) = ("stock.reserve".into(), "device".into());
+    hub.write_confirmed(&[build_receive("north", "kits", 10), reserve]);
+    device.wait_for_same_view(&hub);
+    (hub, device, issue)
+}
+
+#[test]
+fn a_device_whose_history_is_damaged_guarantees_nothing_until_it_is_repaired() {
+    let (mut hub, mut device, issue) = start_with_reservation();
+    let history_path = find_newest_file(&device, "history", "active");
+    let checkpoint_offset = fs::read(&history_path).unwrap().len();
+    receive_rice(&hub);
+    device.wait_for_same_view(&hub);
+    hub.kill();
+    assert!(device.terminate());
+    edit_file(&history_path, |bytes| bytes[checkpoint_offset + 30] ^= 1);
+    device.start(&[]);
+    device.wait_until_ready();
+    assert_eq!(device.write(issue)["guaranteed"], false);
+}
+
+#[test]
+fn a_restore_that_keeps_only_modification_times_is_detected_before_recovery_writes() {
+    let (mut hub, mut device, issue) = start_with_reservation();
+    hub.kill();
+    power_off(&mut device);
+    // A copy of a running node has torn ends, which recovery truncates. `rsync -a` skips the unchanged origin file.
+    for (directory, extension) in [("wal", "wal"), ("history", "active")] {
+        let path = find_newest_file(&device, directory, extension);
+        edit_file(&path, |bytes| bytes.extend([1; 9]));
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
+    device.start(&[]);
+    device.wait_until_ready();
+    assert_eq!(device.write(issue)["guaranteed"], false);
+}
+
+#[test]
+fn a_restored_device_refuses_a_keyed_write_as_possibly_saved() {
+    let (hub, mut device, _) = start_with_reservation();
+    let issue = build_issue("north", "rice", 10);
+    let response = post_with_key(&device, "early", &issue);
+    response.assert_error(409, "insufficient_stock", "nothing was saved");
+    assert_ne!(response.body["error"]["possibly_saved"], true);
+    assert!(device.terminate());
+    back_up(&device, "node/data");
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    receive_rice(&device);
+    post_with_key(&device, "issue", &issue).expect_ok();
+    device.wait_for_same_view(&hub);
+    assert!(device.terminate());
+    restore_backup(&device, "node/data");
+    drop(hub);
+    device.start(&[]);
+    device.wait_until_ready();
+
+    let response = post_with_key(&device, "issue", &issue);
+    response.assert_error(409, "insufficient_stock", "may be saved");
+    assert_eq!(response.body["error"]["possibly_saved"], true);
+    let response = device.post("/v1/operations", &issue);
+    response.assert_error(409, "insufficient_stock", "nothing was saved");
+}
+
+#[test]
+fn a_restored_hub_replays_no_receipt_while_it_refuses_reads() {
+    let mut hub = TestNode::start_founder();
+    let operation = build_receive("north", "rice", 1);
+    post_with_key(&hub, "receive", &operation).expect_ok();
+    assert!(hub.terminate());
+    back_up(&hub, "node/data");
+    hub.start(&[]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+    assert!(hub.terminate());
+    restore_backup(&hub, "node/data");
+    hub.start(&[]);
+    wait_until("the hub accepts writes", || {
+        hub.post("/v1/operations", &operation).status == 200
+    });
+    let response = post_with_key(&hub, "receive", &operation);
+    response.assert_error(503, "catching_up", "is saved");
+    assert_eq!(response.body["error"]["possibly_saved"], true);
+}
+
+#[test]
+fn no_export_replaces_a_backup_that_has_more() {
+    let mut hub = TestNode::start_founder();
+    receive_rice(&hub);
+    assert!(hub.terminate());
+    back_up(&hub, "node/data");
+    hub.start(&[]);
+    hub.wait_until_ready();
+    (0..3).for_each(|_| receive_rice(&hub));
+    let [path, other_path] = ["backup.kumo", "other.kumo"].map(|name| format_path(&hub, name));
+    hub.run_json(&["bundle", "export", &path]);
+    let backup = fs::read(&path).unwrap();
+    power_off(&mut hub);
+    restore_backup(&hub, "node/data");
+    hub.start(&[]);
+    hub.wait_until_ready();
+
+    hub.assert_command_fails(&["bundle", "export", &other_path], b"", "has lost data");
+    hub.run_json(&["bundle", "export", &other_path, "--from-checkpoint", "0"]);
+    hub.run_json(&ACCEPT_LOSS);
+    // The second chain is first shorter than the backup's, and then longer.
+    for _ in 0..6 {
+        receive_rice(&hub);
+        hub.assert_command_fails(&["bundle", "export", &path], b"", "lacks checkpoint");
+        hub.run_json(&["bundle", "export", &other_path]);
+    }
+    assert!(fs::read(&path).unwrap() == backup);
+}
+
+#[test]
+fn an_import_that_cannot_open_its_files_keeps_a_wiped_hub_from_trusting_its_disk() {
+    let mut hub = TestNode::start_founder();
+    let [directory, missing_path] = ["backup", "missing.kumo"].map(|name| format_path(&hub, name));
+    fs::create_dir(&directory).unwrap();
+    let [first_increment, _] = [(); 2].map(|()| {
+        receive_rice(&hub);
+        hub.run_json(&["bundle", "export", &directory])["file"].take()
+    });
+    fs::remove_file(first_increment.as_str().unwrap()).unwrap();
+    for path in [&directory, &missing_path] {
+        power_off(&mut hub);
+        wipe_data(&hub);
+        hub.start(&[]);
+        hub.assert_command_fails(&["bundle", "import", path], b"", "cannot import");
+        hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    }
+}
+
+#[test]
+fn a_file_that_is_no_bundle_does_not_stop_a_rebooted_hub() {
+    let mut hub = TestNode::start_founder();
+    receive_rice(&hub);
+    power_off(&mut hub);
+    hub.start(&[]);
+    hub.wait_until_ready();
+    let path = format_path(&hub, "stock.csv");
+    fs::write(&path, "site,item,quantity\n").unwrap();
+    hub.assert_command_fails(&["bundle", "import", &path], b"", "invalid_bundle");
+    hub.run_json(&["confirmer", "trust-disk"]);
+    receive_rice(&hub);
+}
+
+#[test]
+fn hubs_that_have_copied_part_of_a_backup_wait_for_its_whole_import() {
+    let mut founder = TestNode::start_founder();
+    let mut hubs = add_two_hubs(&founder);
+    let directory = format_path(&founder, "backup");
+    fs::create_dir(&directory).unwrap();
+    let [_, last_increment] = [(); 2].map(|()| {
+        receive_rice(&founder);
+        founder.run_json(&["bundle", "export", &directory])["file"].take()
+    });
+    let expected_quantities = founder.get_quantities("");
+    for hub in hubs.iter_mut().chain([&mut founder]) {
+        power_off(hub);
+        wipe_data(hub);
+    }
+    founder.start(&[]);
+    for hub in &mut hubs {
+        hub.start(&["--peer", &founder.listen_address]);
+    }
+    let path = last_increment.as_str().unwrap();
+    let content = fs::read(path).unwrap();
+    fs::write(path, &content[..content.len() - 100]).unwrap();
+    founder.assert_command_fails(&["bundle", "import", &directory], b"", "truncated");
+    for hub in &hubs {
+        wait_for_explanation(hub, r#"hub "hub" has imported only part"#);
+        hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    }
+
+    fs::write(path, content).unwrap();
+    founder.run_json(&["bundle", "import", &directory]);
+    for hub in hubs.iter().chain([&founder]) {
+        wait_until("the hub has the whole backup, and trusts it", || {
+            hub.run_command(&ACCEPT_LOSS, b"").status.success()
+        });
+    }
+    wait_until("the hubs confirm", || {
+        get_status(&founder)["quorum"] == json!(true)
+    });
+    assert_eq!(founder.get_quantities(""), expected_quantities);
+}

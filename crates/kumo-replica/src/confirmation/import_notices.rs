@@ -1,0 +1,116 @@
+//! Tells the linked confirmers that this one has lost data, and has imported only part of a backup.
+//!
+//! They copy that part, and would otherwise elect a leader that confirms over the rest.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use kumo_log::PublicKey;
+use kumo_sync::{replication::Peers, topology::LinkId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    RequestError,
+    context::{Context, records::RecordKind, storage::ChainStorage},
+    local_log::readiness::Readiness,
+    rpc::{Call, Destination, Method, RpcRequest, send_request},
+};
+
+/// The time between two notices to a confirmer that has not acknowledged one.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Says whether the sender's import is unfinished. It is valid until the next notice, or until the link closes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ImportNotice(bool);
+
+impl RpcRequest for ImportNotice {
+    const METHOD: Method = Method::IMPORT_NOTICE;
+    type Response = ();
+}
+
+#[derive(Default)]
+pub(crate) struct ImportNotices {
+    /// The links whose peers know that this node's import is unfinished.
+    notified_links: BTreeSet<LinkId>,
+    /// The links whose peers have an unfinished import.
+    importing_links: BTreeSet<LinkId>,
+    send_at: Duration,
+}
+
+impl ImportNotices {
+    pub fn advance(&mut self, context: &mut Context, readiness: &mut Readiness) {
+        let Context {
+            storage,
+            peers,
+            env,
+        } = context;
+        readiness.importing_hub = (self.importing_links.iter())
+            .filter_map(|link| Some(peers.get(*link)?.key))
+            .find(|key| storage.is_confirmer(key));
+        // A failed import on an intact hub must not delay an election.
+        let is_unfinished = readiness.is_import_unfinished()
+            && RecordKind::DataLoss.is_present(storage)
+            && storage.is_confirmer(&env.key());
+        if !is_unfinished && self.notified_links.is_empty() {
+            return;
+        }
+        let outdated_peers = Vec::from_iter(peers.iter().filter(|(link, peer)| {
+            storage.is_confirmer(&peer.key) && self.notified_links.contains(link) != is_unfinished
+        }));
+        if !outdated_peers.is_empty() && env.is_due(self.send_at) {
+            self.send_at = env.now() + NOTICE_INTERVAL;
+            env.wake_at(self.send_at);
+            for (_, peer) in outdated_peers {
+                let destination = Destination::Member(peer.key);
+                send_request(env, destination, &ImportNotice(is_unfinished));
+            }
+        }
+    }
+
+    pub fn answer_request(&mut self, call: Call<ImportNotice>, context: &mut Context) {
+        let links = &mut self.importing_links;
+        let response = apply_notice(links, &context.peers, &call.sender, &call.request);
+        (call.responder).send_result(&mut context.env, response.as_ref());
+    }
+
+    pub fn handle_response(
+        &mut self,
+        (notice, ()): (ImportNotice, ()),
+        signer: PublicKey,
+        peers: &Peers,
+    ) {
+        apply_notice(&mut self.notified_links, peers, &signer, &notice);
+        self.send_at = Duration::ZERO;
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.notified_links.remove(&link);
+        self.importing_links.remove(&link);
+    }
+}
+
+/// Fails if this confirmer or a linked one has only part of a bundle.
+pub(super) fn check_imports(
+    storage: &ChainStorage,
+    readiness: &Readiness,
+) -> Result<(), RequestError> {
+    if readiness.is_import_unfinished() {
+        return Err(RequestError::ImportUnfinished);
+    }
+    let name = (readiness.importing_hub).and_then(|key| storage.find_name(&key));
+    name.map_or(Ok(()), |name| Err(RequestError::PeerImportUnfinished(name)))
+}
+
+/// Adds the link to `key` to `links`, or removes it. Returns `None` if there is no such link.
+fn apply_notice(
+    links: &mut BTreeSet<LinkId>,
+    peers: &Peers,
+    key: &PublicKey,
+    &ImportNotice(is_unfinished): &ImportNotice,
+) -> Option<()> {
+    let link = peers.find_link(key)?;
+    match is_unfinished {
+        true => links.insert(link),
+        false => links.remove(&link),
+    };
+    Some(())
+}

@@ -1,0 +1,42 @@
+//! The refusal of a keyed write by a node that may have lost an earlier attempt of it.
+
+use super::{
+    idempotency::IssuedKey,
+    pending_loss::may_lack_own_writes,
+    readiness::Readiness,
+    writer::{LocalWriter, OwnLog},
+};
+use crate::{Idempotency, RequestError, context::Context};
+
+/// Returns `error`, or [`RequestError::EarlierAttemptPossible`] if the write with `idempotency` may be saved although
+/// this attempt is refused.
+pub(crate) fn qualify_refusal(
+    Context { storage, env, .. }: &mut Context,
+    writer: &mut LocalWriter,
+    readiness: &Readiness,
+    (idempotency, operation_count): (Option<Idempotency>, usize),
+    error: RequestError,
+) -> RequestError {
+    // An earlier attempt was evaluated on another view. A write without operations looks up a key for a refused one.
+    let depends_on_view = matches!(
+        error,
+        RequestError::Rejected { .. }
+            | RequestError::NotWriter
+            | RequestError::RowsTooLarge { .. }
+            | RequestError::ItemCount(0)
+    );
+    let Some(Idempotency { key, body }) = idempotency.filter(|_| depends_on_view) else {
+        return error;
+    };
+    if !may_lack_own_writes(storage, writer, readiness) {
+        return error;
+    }
+    let log = (writer.get_appendable_writer(storage, env, OwnLog::Operations))
+        .head()
+        .log;
+    match IssuedKey::decode(&key, &env.key(), &body, operation_count) {
+        // This process has issued the key, and has a record of each write that it has saved.
+        Ok(Some(issued)) if issued.series == log.to_series() => error,
+        _ => RequestError::EarlierAttemptPossible(Box::new(error)),
+    }
+}
