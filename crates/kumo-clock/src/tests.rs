@@ -279,3 +279,19 @@ fn the_samples_of_a_hub_stop_growing() {
         "{byte_count}"
     );
 }
+
+#[test]
+fn a_sample_of_a_stepped_hub_clock_verifies_the_entries_since_the_last_sample() {
+    for has_written in [true, false] {
+        let (mut hub, mut device) = (Machine::new(1, 0), Machine::new(2, 0));
+        let mut map = ClockMap::new(&HubSamples::default());
+        device.contact_hub(&mut hub, 0);
+        let start = has_written.then(|| device.write_entry(&mut map, 1));
+        hub.wall_error_ms += 40_000;
+        let end = hub.write_entry(&mut map, 2);
+        device.contact_hub(&mut hub, 3);
+        assert_eq!(device.tracker.needs_evidence_entry(), has_written);
+        device.write_entry(&mut map, 3);
+        start.inspect(|&start| assert_difference(&map, start, end, 1));
+    }
+}

@@ -115,7 +115,12 @@ impl ClockTracker {
                 (current.is_contradicted, current.needs_evidence_entry) = (true, true);
             }
             Some(last) if !last.is_superseded_by(&sample) => {}
-            _ => current.sample = Some(sample),
+            last => {
+                // Entries that carry a sample of another hub clock may not be comparable with this one.
+                current.needs_evidence_entry |=
+                    has_writes && last.is_some_and(|last| last.hub.clock != sample.hub.clock);
+                current.sample = Some(sample);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A site's stocktake: the sheet to fill in, and the counts and variances of the filled one.
 
+mod lot_columns;
 mod spellings;
 mod stamp;
 
@@ -98,7 +99,7 @@ pub struct VarianceLine {
 pub struct StocktakeDraft {
     /// The site.
     pub site: String,
-    /// One `stock.count` per line, for one NDJSON write.
+    /// One `stock.count` per line, and then a `lot.set` for each new expiry date, for one NDJSON write.
     #[schema(value_type = Vec<Object>)]
     pub operations: Vec<Value>,
     /// The counted lots, by item and lot.
@@ -112,8 +113,32 @@ pub struct StocktakeDraft {
 /// The rows of a file with one item and lot.
 struct CountedLot<'a> {
     first_row: &'a Row,
+    other_rows: Vec<&'a Row>,
     counted: u64,
     stamp: Option<Stamp>,
+}
+
+impl<'a> CountedLot<'a> {
+    fn iter_rows(&self) -> impl Iterator<Item = &'a Row> {
+        [self.first_row]
+            .into_iter()
+            .chain(self.other_rows.iter().copied())
+    }
+
+    /// Fails if goods may have moved between the counts of two rows, whose sum was then never on the shelves.
+    fn check_row_times(&self) -> Result<()> {
+        let first_time = self.first_row.read_time("counted_at")?;
+        for row in &self.other_rows {
+            if let Some((first_time, time)) = first_time.zip(row.read_time("counted_at")?) {
+                ensure!(
+                    (time.as_second() - first_time.as_second()).abs() <= MAX_DELAY_SECONDS,
+                    "counted_at is {first_time}, but {time} in row {} of the same lot, which may have moved in between; give both rows a time at which the shelves had their sum",
+                    row.number
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 fn read_stock_row(rows: &dyn Rows, names: [&str; 3]) -> Result<StockRow> {
@@ -209,6 +234,7 @@ pub fn draft_stocktake(
         warnings: sheet.list_warnings(),
         ..StocktakeDraft::default()
     };
+    let expiry_operations = lot_columns::read_columns(rows, &lots, options, &mut draft.warnings)?;
     let mut skipped_items = Vec::new();
     for ((item, lot), count) in lots {
         if repeated_lots.contains(&(item.clone(), lot.clone())) {
@@ -221,6 +247,7 @@ pub fn draft_stocktake(
         (time.and_then(|time| draft.add_count(stock, &count, time, has_earlier_rules(rows))))
             .with_context(|| format!("row {}", count.first_row.number))?;
     }
+    draft.operations.extend(expiry_operations);
     draft.warnings.extend(skipped_items.first().map(|item| {
         format!("{} lots are skipped, because they have been counted since the sheet was made; the first is of {item:?}", skipped_items.len())
     }));
@@ -320,12 +347,14 @@ fn sum_counts<'a>(
                 Some(Entry::Vacant(entry)) => {
                     _ = entry.insert(CountedLot {
                         first_row: row,
+                        other_rows: Vec::new(),
                         counted,
                         stamp,
                     })
                 }
                 Some(Entry::Occupied(entry)) => {
                     let lot = entry.into_mut();
+                    lot.other_rows.push(row);
                     (lot.counted, lot.stamp) =
                         (lot.counted.saturating_add(counted), lot.stamp.or(stamp));
                 }
@@ -394,6 +423,9 @@ impl StocktakeDraft {
             !(has_moved && has_earlier_rules),
             "the lot has moved or been counted since the sheet was made, which needs rules version 5; count it on a new sheet"
         );
+        if has_moved || count.stamp.is_none() {
+            count.check_row_times()?;
+        }
         let mut operation = json!({"type": "stock.count", "site": site, "item": item, "lot": lot, "counted": counted, "observed_quantity": ledger});
         // Only an instance that was read before the count shows which movements it includes.
         let optional_fields = [

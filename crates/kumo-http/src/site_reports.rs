@@ -55,8 +55,11 @@ pub struct SiteReport {
     items: Vec<ReportLine>,
     /// An SVG chart of the items that run out first. It is null if nothing was issued.
     chart: Option<String>,
-    /// The writers that may change the site's stock, and that this node has not been in contact with since the period's end.
+    /// The writers of the site that this node has not been in contact with since the period's end, or whose announced
+    /// entries it lacks.
     unsynchronized_writers: Vec<FleetItem>,
+    /// The site's open conflicts with goods, which the totals omit.
+    open_conflict_count: usize,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -85,7 +88,7 @@ pub async fn get_site_report(
     State(state): State<ApiState>,
     Parameters { read, route, .. }: Parameters<SiteReportQuery>,
 ) -> ApiResult {
-    let (now, site) = (state.read_time(), clean_name(&route.site).into_owned());
+    let now = state.read_time();
     let end = route.to.map_or(now, |to| to.min(now));
     let start = route
         .from
@@ -98,6 +101,19 @@ pub async fn get_site_report(
     let times_ms = start.as_millisecond()..route.to.map_or(i64::MAX, |time| time.as_millisecond());
     let (reader, mut totals, mut cursor) =
         (read.open_view(&state).await?, Vec::new(), None::<String>);
+    let request = PageRequest {
+        after: None,
+        limit: 1,
+    };
+    // Release 0.1.0 stored names as they were sent.
+    let mut site = clean_name(&route.site).into_owned();
+    if site != route.site
+        && !query::list_stock(&reader, Some(&route.site), None, request)?
+            .items
+            .is_empty()
+    {
+        site = route.site.clone();
+    }
     loop {
         let request = PageRequest {
             after: cursor.as_deref(),
@@ -137,15 +153,26 @@ pub async fn get_site_report(
             let mut writers = Vec::from_iter(fleet.iter().filter(|state| {
                 let is_synchronized = (state.is_connected
                     || state.last_contact_ms >= Some(end.as_millisecond()))
-                    && !state.merge.is_active();
+                    && !state.merge.is_active()
+                    && state.missing_count == 0;
+                // A device that an admin has moved may have worked at the site until its last contact, and after it.
+                let may_have_site = !excluded_names.contains(&state.member.name)
+                    || state.profile.site.as_ref() == Some(&site);
                 state.member.roles.contains(Role::Writer)
                     && state.member.key != own_key
-                    && !excluded_names.contains(&state.member.name)
+                    && may_have_site
                     && !is_synchronized
             }));
             writers.sort_by_key(|state| state.profile.site.as_ref() != Some(&site));
             let chart = report::render_cover_chart(&items).map_err(ApiError::internal)?;
+            let conflicts = collect_items(|request| {
+                query::list_conflicts(&reader, None, Some(&site), request)
+            })?;
             Lengths::from(&reader).respond(SiteReport {
+                open_conflict_count: conflicts
+                    .iter()
+                    .filter(|conflict| !conflict.goods.is_empty())
+                    .count(),
                 items,
                 chart,
                 unsynchronized_writers: writers.into_iter().map(FleetItem::from).collect(),
@@ -162,36 +189,50 @@ pub async fn get_recall(
     Parameters { read, route, .. }: Parameters<RecallQuery>,
 ) -> ApiResult {
     let reader = read.open_view(&state).await?;
-    let names = [route.item, route.lot].map(|name| clean_name(&name).into_owned());
-    let ([item, lot], rows) = (names.clone(), reader.clone());
-    let recall = Cost::Heavy
-        .run(move || {
-            let [item, lot] = &names;
-            let mut stock =
-                collect_items(|request| query::list_stock(&rows, None, Some(item), request))?;
-            let mut in_transit =
-                collect_items(|request| query::filter_handoffs(&rows, None, Some(item), request))?;
-            stock.retain(|row| row.lot == *lot);
-            query::StockPolicies::new(&rows)?.add_all_fields(&mut stock)?;
-            in_transit.retain(|row| row.lot == *lot);
-            Ok(Recall {
-                stock,
-                in_transit,
-                ..Recall::default()
-            })
-        })
-        .await?;
-    let search = LotSearch { item, lot };
-    let outflows = match state.node.search_history(&reader, search.clone()).await {
-        Err(NodeError::View(ViewError::Pruned(_))) => {
-            state
-                .node
-                .scan_history(&reader, |context| search.build_output(None, context))
-                .await?
-        }
-        outflows => outflows?,
-    };
+    let rows = reader.clone();
+    let (recall, spellings) = Cost::Heavy.run(move || locate_lot(&rows, &route)).await?;
+    let mut results = Vec::new();
+    for (item, lot) in spellings {
+        let search = LotSearch { item, lot };
+        results.push(
+            match state.node.search_history(&reader, search.clone()).await {
+                Err(NodeError::View(ViewError::Pruned(_))) => {
+                    state
+                        .node
+                        .scan_history(&reader, |context| search.build_output(None, context))
+                        .await?
+                }
+                outflows => outflows?,
+            },
+        );
+    }
+    let outflows = LotOutflows::join_results(results);
     Lengths::from(&reader).respond(Recall { outflows, ..recall })
+}
+
+/// Returns a recall without outflows, and each spelling of its item and lot. Release 0.1.0 stored names as they were sent.
+fn locate_lot(
+    rows: &ViewReader,
+    route: &RecallQuery,
+) -> ApiResult<(Recall, BTreeSet<(String, String)>)> {
+    let (mut recall, mut spellings) = (Recall::default(), BTreeSet::new());
+    let (clean_item, clean_lot) = (clean_name(&route.item), clean_name(&route.lot));
+    for item in BTreeSet::from([&*route.item, &*clean_item]) {
+        let mut stock =
+            collect_items(|request| query::list_stock(rows, None, Some(item), request))?;
+        let mut in_transit =
+            collect_items(|request| query::filter_handoffs(rows, None, Some(item), request))?;
+        stock.retain(|row| clean_name(&row.lot) == clean_lot);
+        in_transit.retain(|row| clean_name(&row.lot) == clean_lot);
+        let lots = (stock.iter().map(|row| &*row.lot))
+            .chain(in_transit.iter().map(|row| &*row.lot))
+            .chain([&*route.lot, &*clean_lot]);
+        spellings.extend(lots.map(|lot| (item.to_owned(), lot.to_owned())));
+        recall.stock.extend(stock);
+        recall.in_transit.extend(in_transit);
+    }
+    query::StockPolicies::new(rows)?.add_all_fields(&mut recall.stock)?;
+    Ok((recall, spellings))
 }
 
 /// Lists the lines of every stock card of the confirmed view, by site and item.

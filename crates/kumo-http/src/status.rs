@@ -185,6 +185,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .into_iter()
             .chain(plan_notice)
             .chain(backlog_notice)
+            .chain(describe_wrong_clock(node))
             .collect(),
         warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
@@ -240,6 +241,20 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         status,
         reader.as_ref().map(Lengths::from).unwrap_or_default(),
     ))
+}
+
+/// Cards and reports date an entry by the wall clock of its writer.
+fn describe_wrong_clock(node: &Node) -> Option<String> {
+    let offset_seconds = node.read_clock_state().get_hub_offset_ms() / 1000;
+    let direction = if offset_seconds > 0 {
+        "behind"
+    } else {
+        "ahead of"
+    };
+    (offset_seconds.unsigned_abs() > kumo_ledger::MAX_CLOCK_DIFFERENCE_SECONDS).then(|| {
+        let duration = jiff::SignedDuration::from_secs(offset_seconds.abs());
+        format!("this device's clock is {duration:#} {direction} its hub's, so cards and reports show its entries at the wrong time; set the clock")
+    })
 }
 
 /// Names the members with an outdated backlog: all on a hub or an admin, and otherwise only the node's own.

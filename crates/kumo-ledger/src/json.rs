@@ -109,6 +109,7 @@ const RECONCILED_LINES: Field = define_lines(&[
     Field::new("flags", tag::COUNTER, AMOUNT),
     Field::new("needs_recount", tag::BOOLEAN, Kind::Boolean),
     define_optional("inferred", tag::BOOLEAN, Kind::Boolean),
+    OCCURRED_AT.with_name("counted_at"),
 ]);
 const NAME: Field = TITLE.with_name("name").into_optional();
 const UNIT: Field = Field::new_name("unit", tag::UNIT).into_optional();

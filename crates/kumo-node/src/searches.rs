@@ -14,6 +14,8 @@ use tokio::sync::Semaphore;
 
 use crate::{MAX_ANSWER_BYTES, Node, NodeError};
 
+/// The limit of an answer after its decompression. It has about 300,000 outflows of a recall.
+const MAX_DECOMPRESSED_BYTES: u64 = 4 * MAX_ANSWER_BYTES as u64;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout for a query that the local index has answered too.
 const FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -102,6 +104,10 @@ impl Node {
             result => return result,
         };
         let local_answer = local_answer.map_or(Err(pruned_error), |answer| Ok(answer?.bytes));
+        if reader.chain().confirmers().keys[..] == [self.public_key()] {
+            // No other hub has the history that this one lacks.
+            return local_answer;
+        }
         // A hub's answer is preferred, because the local index lacks old entries.
         let timeout = if local_answer.is_ok() {
             FALLBACK_TIMEOUT
@@ -110,8 +116,9 @@ impl Node {
         };
         match self.query_hub(request, timeout).await? {
             Some(answer) => {
-                self.scan_history(reader, move |_| decompress_answer(&answer))
-                    .await
+                let answer = self.scan_history(reader, move |_| decompress_answer(&answer));
+                // An answer that exceeds the limit is unusable.
+                answer.await.or(local_answer)
             }
             None if local_answer.is_err() && self.ping_hub(PING_TIMEOUT).await?.is_some() => {
                 Err(NodeError::HubBusy)
@@ -207,7 +214,11 @@ pub(crate) fn encode_request(end: u64, query: &[u8]) -> Bytes {
 }
 
 pub(crate) fn decompress_answer(answer: &[u8]) -> Result<Vec<u8>, ViewError> {
-    zstd::bulk::decompress(answer, MAX_ANSWER_BYTES).map_err(convert_codec_error)
+    let stated_bytes = zstd::zstd_safe::get_frame_content_size(answer)
+        .ok()
+        .flatten();
+    let capacity = stated_bytes.unwrap_or(u64::MAX).min(MAX_DECOMPRESSED_BYTES);
+    zstd::bulk::decompress(answer, capacity as usize).map_err(convert_codec_error)
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -234,4 +245,22 @@ fn get_service(reader: &ViewReader) -> Result<&dyn HistoryService, ViewError> {
 
 fn convert_codec_error(error: std::io::Error) -> ViewError {
     ViewError::Load(format!("invalid answer to a search: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_may_exceed_the_limit_of_a_message_after_its_decompression() {
+        let decompress_zeros = |byte_count| {
+            let answer = zstd::bulk::compress(&vec![0; byte_count], 1).unwrap();
+            decompress_answer(&answer).ok().map(|bytes| bytes.len())
+        };
+        assert_eq!(
+            decompress_zeros(2 * MAX_ANSWER_BYTES),
+            Some(2 * MAX_ANSWER_BYTES)
+        );
+        assert_eq!(decompress_zeros(MAX_DECOMPRESSED_BYTES as usize + 1), None);
+    }
 }

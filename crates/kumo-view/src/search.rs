@@ -72,6 +72,11 @@ pub trait HistoryService: Send + Sync {
         Ok(false)
     }
 
+    /// Deletes what [`extend_index`](Self::extend_index) has stored for the positions from `length` on.
+    fn truncate_index(&self, _length: u64, _data_directory: &Path) -> std::io::Result<()> {
+        Ok(())
+    }
+
     /// On a device, does one step of indexing what it must answer without a confirmer after pruning. The view of
     /// `context` is the confirmed one. `answer` belongs to the query of an earlier step.
     fn update_local_index(

@@ -87,6 +87,11 @@ pub async fn print_site_report(
             names.join(", ")
         );
     }
+    if let Some(count @ 1..) = report["open_conflict_count"].as_u64() {
+        eprintln!(
+            "warning: the report omits the goods of {count} open conflicts; `kumo conflicts` lists them"
+        );
+    }
     if let Some(path) = &arguments.chart {
         let chart = report["chart"]
             .as_str()

@@ -171,3 +171,15 @@ fn reports_of_non_members_about_hubs_and_above_the_limits_are_not_kept() {
     );
     wait_for_item(&hub, "hub", json!({"site": "hub", "unconfirmed_count": 0}));
 }
+
+#[test]
+fn a_report_names_a_connected_writer_whose_announced_entries_are_missing() {
+    let hub = TestNode::start_founder();
+    let tablet = enrol_identity(&hub, "tablet");
+    let member = MockPeer::connect(&tablet, &hub);
+    member.send_message(encode_reports(&[tablet.public_key()], "camp", 1));
+    let expected = json!({"connected": true, "unconfirmed_count": u64::MAX});
+    wait_for_item(&hub, "tablet", expected);
+    let report = hub.get("/v1/reports/site?site=camp").expect_ok();
+    assert_eq!(report["unsynchronized_writers"][0]["name"], "tablet");
+}

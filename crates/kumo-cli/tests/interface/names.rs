@@ -122,3 +122,19 @@ fn a_removed_member_with_an_unclean_stored_name_is_readmitted_by_either_spelling
         "no member is named",
     );
 }
+
+#[test]
+fn a_recall_includes_each_spelling_that_the_first_release_stored() {
+    let hub = start_with_first_rules("hub", &[]);
+    hub.write(with_lot(build_issue("east", "saline", 1), "A17 "));
+    for lot in ["A17", "A17%20"] {
+        let path = format!("/v1/reports/recall?item=saline&lot={lot}");
+        let recall = hub.get(&path).expect_ok();
+        let lots = crate::audit::list_fields(recall["stock"].as_array().unwrap(), "lot");
+        assert!(lots.as_array().unwrap().contains(&json!("A17 ")), "{lots}");
+        assert_eq!(
+            recall["outflows"].as_array().unwrap().last().unwrap()["change"],
+            -1
+        );
+    }
+}

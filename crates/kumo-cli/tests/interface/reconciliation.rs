@@ -19,6 +19,12 @@ pub fn wait_for_clock_sample(device: &TestNode) {
     });
 }
 
+pub fn advance_clocks(nodes: &[&TestNode], seconds: i64) {
+    for node in nodes {
+        put_clock(node, json!({"advance_seconds": seconds})).expect_ok();
+    }
+}
+
 /// A hub, its tablets, and the shelves of their camp.
 struct Camp {
     hub: TestNode,

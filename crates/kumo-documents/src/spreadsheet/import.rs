@@ -60,7 +60,7 @@ impl Schema {
 }
 
 /// One non-empty row below the header.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Row {
     /// The line of the file on which the row starts, from 1.
     pub number: u64,

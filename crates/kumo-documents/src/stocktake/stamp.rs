@@ -50,7 +50,7 @@ impl Stamp {
 
     /// Whether `row` has a count that the sheet's row lacked. Times decide only if the counters cannot.
     pub fn precedes_count(self, row: &StockRow) -> bool {
-        row.compute_instance() != self.instance
+        !row.has_instance(self.instance)
             && match self
                 .counts
                 .filter(|[period, _]| *period as i64 >= row.period - 1)

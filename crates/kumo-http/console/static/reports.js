@@ -77,6 +77,7 @@ export async function renderReport({ site, after, limit }) {
     ).catch(showPageFailure);
   const remarks = [
     writers.length > 0 && describeMissingWork(writers),
+    report.open_conflict_count > 0 && `The figures omit the goods of open conflicts: ${report.open_conflict_count}.`,
     report.length > report.confirmed_length && "The figures may include tentative entries.",
   ].filter(Boolean);
   const chart =

@@ -56,7 +56,7 @@ function openReview(draft, onSaved) {
     buildRequest: (values) => ({
       path: "/v1/operations",
       body: { entries: draft.operations.map((operation) => ({ ...values, ...operation })) },
-      description: `Count ${draft.operations.length} ${draft.operations.length === 1 ? "lot" : "lots"} at ${isolateName(draft.site)}`,
+      description: `Count ${draft.lines.length} ${draft.lines.length === 1 ? "lot" : "lots"} at ${isolateName(draft.site)}`,
     }),
     onSaved,
   });

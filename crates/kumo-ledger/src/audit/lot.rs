@@ -10,11 +10,11 @@ use super::card_lines::build_line;
 use super::card_page::format_time;
 use super::service::{Query, decode_answer, encode_message, select_postings};
 use super::{CardLine, LineOrigin};
-use crate::operation::{Action, decode_operations};
+use crate::operation::Action;
 use crate::postings::{
     PostingFlags, PostingIndex, SiteIndex, encode_key_range, read_batch_annotations,
 };
-use crate::query::convert_text;
+use crate::query::{convert_text, decode_amended_operations};
 use crate::tag;
 
 const OUTFLOW_TAGS: [u8; 4] = [
@@ -80,6 +80,19 @@ pub struct LotOutflows {
     outflows: Vec<RecallOutflow>,
     /// False if `outflows` lacks some, because this device has pruned its history and no hub answered.
     has_all_outflows: bool,
+}
+
+impl LotOutflows {
+    /// Joins the results for several spellings of one lot.
+    pub fn join_results(results: Vec<Self>) -> Self {
+        let has_all_outflows = results.iter().all(|result| result.has_all_outflows);
+        let mut outflows = Vec::from_iter(results.into_iter().flat_map(|result| result.outflows));
+        outflows.sort_by(|first, second| first.site.cmp(&second.site));
+        Self {
+            outflows,
+            has_all_outflows,
+        }
+    }
 }
 
 impl HistorySearch for LotSearch {
@@ -203,8 +216,13 @@ impl LotSearch {
         outflows: &mut Vec<RecallOutflow>,
     ) -> Result<(), ViewError> {
         let (mut ids, first_index) = (Vec::new(), outflows.len());
+        let mut failure = None;
         kumo_view::Conflict::scan(reader, None, |conflict| {
-            for operation in decode_operations(conflict.operation).unwrap_or_default() {
+            let operations = decode_amended_operations(reader, &conflict);
+            for operation in operations
+                .map_err(|error| failure = Some(error))
+                .unwrap_or_default()
+            {
                 if let Action::Move(movement) = &operation.action
                     && let Some(site) = movement
                         .source
@@ -212,6 +230,7 @@ impl LotSearch {
                 {
                     for line in movement.lines.iter().filter(|line| {
                         [line.item, line.lot] == [self.item.as_bytes(), self.lot.as_bytes()]
+                            && line.quantity > 0
                     }) {
                         let [note, operator] = read_batch_annotations(conflict.operation);
                         outflows.push(RecallOutflow {
@@ -238,6 +257,7 @@ impl LotSearch {
             }
             std::ops::ControlFlow::Continue(())
         })?;
+        failure.map_or(Ok(()), Err)?;
         for (id, outflow) in ids.into_iter().zip(&mut outflows[first_index..]) {
             outflow.origin.time = match reader.find_timestamp_ms(id) {
                 Err(ViewError::Pruned(_)) => String::new(),

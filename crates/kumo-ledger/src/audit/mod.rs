@@ -7,6 +7,7 @@ mod card;
 mod card_lines;
 mod card_page;
 mod competitors;
+mod dated_counts;
 mod earlier_writes;
 mod entry_json;
 mod forgotten_decisions;

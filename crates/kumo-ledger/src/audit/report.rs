@@ -14,6 +14,9 @@ use crate::postings::{PostingIndex, SiteIndex, Totals, encode_key_range, get_ite
 use crate::query::{Page, PageRequest, QueryError};
 use crate::rows::{Table, decode_key};
 
+/// A page has fewer items than its limit if the histories of their rows exceed this size.
+const MAX_ROW_HISTORY_BYTES: usize = 4 << 20;
+
 /// One item at one site. `closing` is `opening + imported + received - issued - lost - disposed + adjusted`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PeriodItem {
@@ -142,6 +145,15 @@ impl PeriodSearch {
             .has_tail
             .then(|| index.export_row_histories(&report.search.keys))
             .transpose()?;
+        let byte_count = report.row_histories.as_ref().map_or(0, String::len);
+        if byte_count > MAX_ROW_HISTORY_BYTES && report.items.len() > 1 {
+            let limit = report.items.len() / byte_count.div_ceil(MAX_ROW_HISTORY_BYTES);
+            return Self {
+                limit,
+                ..self.clone()
+            }
+            .read_postings(index);
+        }
         report.sent_items.extend(std::mem::take(&mut report.items));
         Ok(report)
     }

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, earlier_writes, forgotten_decisions,
-    stale_counts,
+    CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
+    forgotten_decisions, stale_counts,
 };
 use crate::postings::{ExtractQuery, IndexRequest, RunLengths};
 
@@ -62,6 +62,10 @@ impl HistoryService for LedgerHistory {
         crate::postings::extend_index(order, data_directory, RunLengths::default(), is_cancelled)
     }
 
+    fn truncate_index(&self, length: u64, data_directory: &Path) -> std::io::Result<()> {
+        crate::postings::truncate_index(length, data_directory)
+    }
+
     fn update_local_index(
         &self,
         owner: &LocalIndexOwner<'_>,
@@ -95,6 +99,7 @@ impl HistoryService for LedgerHistory {
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {
         earlier_writes::needs_check(operations, reader)
             || stale_counts::needs_check(operations, reader)
+            || dated_counts::needs_check(operations, reader)
             || forgotten_decisions::needs_check(operations, reader)
     }
 
@@ -116,6 +121,9 @@ impl HistoryService for LedgerHistory {
         now_ms: Option<i64>,
         reader: &ViewReader,
     ) -> Result<Option<(usize, Reason)>, ViewError> {
+        if now_ms.is_some() && dated_counts::needs_check(operations, reader) {
+            dated_counts::update_observed_quantities(operations, reader)?;
+        }
         if stale_counts::needs_check(operations, reader) {
             stale_counts::mark_stale_counts(operations, now_ms, reader)?;
         }

@@ -477,7 +477,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
     fn read_reconcile(&mut self) -> Result<Action<'a>, Malformed> {
         let period = self.read_period()?;
         let lines = read_lines(self, |reader| {
-            Ok(ReconcileLine {
+            let line = ReconcileLine {
                 stock: reader.read_stock_key()?,
                 delta: reader.read_delta()?,
                 counts: reader.read_integer(tag::COUNTS, 0, MAX_QUANTITY)?,
@@ -485,9 +485,22 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                 needs_recount: reader.read_integer(tag::BOOLEAN, 0, 1)? == 1,
                 is_inferred: reader.has_next(tag::BOOLEAN)
                     && reader.read_integer(tag::BOOLEAN, 0, 1)? == 1,
-            })
+            };
+            let time = (reader.has_next(tag::OCCURRED_AT))
+                .then(|| reader.read_integer(tag::OCCURRED_AT, 0, MAX_TIME));
+            Ok((time.transpose()?, line))
         })?;
-        Ok(Action::Reconcile { period, lines })
+        let variances = (lines.iter())
+            .filter_map(|&(time, line)| Some((time?, line)))
+            .collect();
+        let lines = (lines.into_iter())
+            .filter_map(|(time, line)| time.is_none().then_some(line))
+            .collect();
+        Ok(Action::Reconcile {
+            period,
+            lines,
+            variances,
+        })
     }
 
     fn read_policy(&mut self, type_tag: u8) -> Result<Policy<'a>, Malformed> {

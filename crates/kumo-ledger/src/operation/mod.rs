@@ -99,6 +99,8 @@ pub enum Action<'a> {
     Reconcile {
         period: i64,
         lines: Vec<ReconcileLine<'a>>,
+        /// The lines with `counted_at`, which change no row. Each gives the count of that time a part of its row's delta.
+        variances: Vec<(u64, ReconcileLine<'a>)>,
     },
     Decide(Decision<'a>),
     Reserve {

@@ -74,11 +74,11 @@ impl PostingIndex<'_> {
         batch.assign_slots(&mut rows);
         rows.prefetch_rows();
         let mut replay = Replay::new(self, &batch, rows);
-        replay.replay_batch()?;
-        if ends_at_raise {
+        let omitted_position = replay.replay_batch()?;
+        if ends_at_raise && omitted_position.is_none() {
             replay.migrate_rows(self, &last_entry)?;
         }
-        let positions = start..last_entry.position + 1;
+        let positions = start..omitted_position.unwrap_or(last_entry.position + 1);
         let mut writer = RunWriter::new(output, positions.clone())?;
         replay.write_records(&mut writer)?;
         writer.write_footer().map_err(convert_io_error)?;

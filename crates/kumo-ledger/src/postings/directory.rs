@@ -36,6 +36,13 @@ pub fn extend_index(
     )
 }
 
+/// Deletes each run in `data_directory` that has a position from `length` on.
+pub fn truncate_index(length: u64, data_directory: &Path) -> io::Result<()> {
+    iter_paths(&data_directory.join(DIRECTORY_NAME))
+        .filter(|path| parse_positions(path).is_some_and(|positions| positions.end > length))
+        .try_for_each(fs::remove_file)
+}
+
 /// Like [`extend_index`], for an index that has only the postings of the stock `keys`.
 pub(super) fn extend_selected_index(
     history: &dyn OrderedHistory,
@@ -133,16 +140,10 @@ pub(super) fn open_runs(data_directory: &Path) -> Vec<Run> {
 
 /// Returns the positions of the longest runs that follow each other from position 0.
 pub(super) fn list_runs(directory: &Path) -> Vec<Range<u64>> {
-    let parse_name = |path: PathBuf| {
-        let (start, end) = path
-            .file_name()?
-            .to_str()?
-            .strip_suffix(EXTENSION)?
-            .split_once('-')?;
-        Some(start.parse().ok()?..end.parse().ok()?)
-    };
     let (mut runs, mut length) = (
-        Vec::<Range<u64>>::from_iter(iter_paths(directory).filter_map(parse_name)),
+        Vec::<Range<u64>>::from_iter(
+            iter_paths(directory).filter_map(|path| parse_positions(&path)),
+        ),
         0,
     );
     runs.sort_unstable_by_key(|positions| (positions.start, Reverse(positions.end)));
@@ -152,6 +153,12 @@ pub(super) fn list_runs(directory: &Path) -> Vec<Range<u64>> {
         is_next
     });
     runs
+}
+
+fn parse_positions(path: &Path) -> Option<Range<u64>> {
+    let name = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?;
+    let (start, end) = name.split_once('-')?;
+    Some(start.parse().ok()?..end.parse().ok()?)
 }
 
 pub(super) fn iter_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {

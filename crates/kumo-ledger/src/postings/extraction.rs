@@ -10,7 +10,7 @@ use super::{Posting, PostingFlags};
 use crate::operation::{
     Action, Decision, DecisionKind, Operation, Target, decode_operations, visit_entry,
 };
-use crate::rows::{StockKey, Table, decode_key};
+use crate::rows::{RecountCauses, StockKey, Table, decode_key};
 use crate::{StockEffect, tag};
 
 /// The row of a posting, the change of its shelf, and that of its balance.
@@ -149,6 +149,8 @@ impl Replay<'_> {
         for effect in effects {
             let names: [String; 3] = decode_key(&effect.key)?;
             let [site, item, lot] = names.each_ref().map(String::as_bytes);
+            let earlier_sum =
+                self.add_earlier_variances(operation, posting, StockKey { site, item, lot })?;
             let decision = posting.decision.map(|details| DecisionDetails {
                 is_negation: effect.is_negation,
                 ..details
@@ -162,8 +164,8 @@ impl Replay<'_> {
                 },
                 (
                     StockKey { site, item, lot },
-                    effect.nominal_delta,
-                    effect.applied_delta,
+                    effect.nominal_delta.saturating_sub(earlier_sum),
+                    effect.applied_delta.saturating_sub(earlier_sum),
                 ),
                 conflict_id,
             )?;
@@ -187,6 +189,26 @@ impl Replay<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Adds a posting for each part of a reconcile's delta that belongs to an earlier count of `stock`. Returns their sum.
+    fn add_earlier_variances(
+        &mut self,
+        operation: &Operation<'_>,
+        mut posting: Posting<'_>,
+        stock: StockKey<'_>,
+    ) -> Result<i64, ViewError> {
+        let Action::Reconcile { variances, .. } = &operation.action else {
+            return Ok(0);
+        };
+        let mut sum = 0_i64;
+        posting.flags.insert(PostingFlags::HAS_DATE);
+        for (time, line) in variances.iter().filter(|(_, line)| line.stock == stock) {
+            posting.time_offset = *time as i64 - self.header.timestamp;
+            self.add_change(operation, posting, (stock, line.delta, line.delta), None)?;
+            sum = sum.saturating_add(line.delta);
+        }
+        Ok(sum)
     }
 
     fn add_change(
@@ -393,11 +415,19 @@ fn describe_change<'a>(
             );
             (posting.flags).set(PostingFlags::FOLLOWS_COUNTS, options.follows_counts());
         }
+        Action::Reconcile { .. } if posting.flags.contains(PostingFlags::HAS_DATE) => {
+            occurred_at = Some(timestamp + posting.time_offset)
+        }
         Action::EndHandoff(end) => posting.shipment = Some(end.name),
         Action::Count(count) => {
             (posting.counted, occurred_at) = (
                 Some(count.counted),
                 count.occurred_at.map(|time| timestamp.min(time as i64)),
+            );
+            posting.flags.set(
+                PostingFlags::ORDERED_BY_DATE,
+                occurred_at.is_some()
+                    && (operation.observed.recount_causes).contains(RecountCauses::CONCURRENT),
             );
             if posting.outcome == OutcomeCode::from_reason(crate::reason::CONCURRENT_COUNT) {
                 posting.flags.remove(PostingFlags::NO_EFFECT);

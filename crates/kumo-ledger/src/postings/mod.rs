@@ -13,6 +13,7 @@ mod replay;
 mod replay_rows;
 mod run;
 mod site;
+mod suffix;
 
 use std::ops::Range;
 use std::path::Path;
@@ -21,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kumo_view::{OrderedHistory, Rows, ViewError};
 
 pub(crate) use self::batch::visit_stock_keys;
-pub use self::directory::extend_index;
+pub use self::directory::{extend_index, truncate_index};
 pub(crate) use self::extraction::read_batch_annotations;
 pub(crate) use self::posting::IMPORT_REASON;
 pub(crate) use self::posting::MAX_RECENT_COUNTS;

@@ -79,6 +79,8 @@ bitflags::bitflags! {
         const EARLIER_RULES = 1 << 6;
         /// The client has given an empty `before_count`.
         const FOLLOWS_COUNTS = 1 << 7;
+        /// On a count, instead of `BEFORE_COUNT`: its writer may have seen entries that followed its date.
+        const ORDERED_BY_DATE = 1 << 2;
     }
 }
 
@@ -150,9 +152,11 @@ impl<'a> Posting<'a> {
         counts: &'b [T],
         get_time: impl Fn(&T) -> i64,
     ) -> Option<&'b T> {
+        let has_time =
+            self.type_tag != tag::STOCK_RECONCILE || self.flags.contains(PostingFlags::HAS_DATE);
         let later_counts = counts
             .iter()
-            .filter(|count| self.type_tag != tag::STOCK_RECONCILE && get_time(count) >= time);
+            .filter(|count| has_time && get_time(count) >= time);
         later_counts
             .min_by_key(|count| get_time(count))
             .or_else(|| counts.iter().max_by_key(|count| get_time(count)))

@@ -22,6 +22,9 @@ use crate::operation::{Action, Operation, visit_operations};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
 
+/// A batch ends after the entry that takes its postings past this size. Each line of an entry repeats its note.
+const MAX_POSTING_BYTES: usize = 16 << 20;
+
 pub(super) struct Replay<'a> {
     index: &'a PostingIndex<'a>,
     batch: &'a Batch,
@@ -69,11 +72,17 @@ impl<'a> Replay<'a> {
         }
     }
 
-    pub fn replay_batch(&mut self) -> Result<(), ViewError> {
+    /// Returns the position of the first entry that it omits because of [`MAX_POSTING_BYTES`], if any.
+    pub fn replay_batch(&mut self) -> Result<Option<u64>, ViewError> {
         let (batch, mut writers) = (self.batch, HashMap::<PublicKey, Writer>::default());
         let get_slots = |slots: &Range<u32>| &batch.slots[slots.start as usize..slots.end as usize];
         let mut later_items = batch.entries.iter().skip(PREFETCH_DISTANCE);
+        let mut omitted_position = None;
         for (item, operation) in batch.entries.iter().zip(batch.operations.iter()) {
+            if self.bodies.len() > MAX_POSTING_BYTES {
+                omitted_position = Some(item.entry.position);
+                break;
+            }
             if let Some(slots) = later_items.next().and_then(|item| item.slots.as_ref()) {
                 self.rows.prefetch_memory(get_slots(slots));
             }
@@ -95,7 +104,7 @@ impl<'a> Replay<'a> {
                 self.replay_entry(entry, &entry.build_context(writer))?;
             }
         }
-        self.rows.failure.take().map_or(Ok(()), Err)
+        self.rows.failure.take().map_or(Ok(omitted_position), Err)
     }
 
     /// Sets the header, and starts a source if `entry` has `evidence` or its log has no source.

@@ -5,12 +5,12 @@ use std::convert::Infallible;
 use kumo_view::Reason;
 
 use super::Preparer;
-use crate::MAX_RECORDING_DELAY_SECONDS;
 use crate::names::compute_import_marker;
 use crate::operation::{Count, Movement, Observed};
-use crate::reason::NOT_FOUND;
+use crate::reason::{CONCURRENT_COUNT, NOT_FOUND};
 use crate::rows::{RECORDING_MARGIN_SECONDS, RecountCauses, StockKey, StockRow, Table};
 use crate::rules::{describe_stock, quote_name};
+use crate::{MAX_CLOCK_DIFFERENCE_SECONDS, MAX_RECORDING_DELAY_SECONDS, tag};
 
 impl Preparer<'_> {
     /// Records the counts of each row of `movement`, and whether the last one includes it.
@@ -100,8 +100,9 @@ impl Preparer<'_> {
             .filter(|&quantity| quantity != row.quantity() as i64 && !is_resent);
         count.observed_balance = shown_quantity.or(Some(row.balance));
         observed.has_unconfirmed_clock = self.view.has_unconfirmed_clock;
-        let is_other_instance = match observed.client_instance.take() {
-            Some(instance) => instance != row.compute_instance(),
+        let instance = observed.client_instance.take();
+        let is_other_instance = match instance {
+            Some(instance) => !row.has_instance(instance),
             // The view may have a movement that followed the date.
             None => {
                 let is_late = (self
@@ -116,8 +117,56 @@ impl Preparer<'_> {
                         || (is_late && may_lack_reports))
             }
         };
-        if shown_quantity.is_some() || is_other_instance || is_resent {
+        if is_resent {
             observed.recount_causes |= RecountCauses::STALE_COUNT;
+        } else if shown_quantity.is_some()
+            || is_other_instance
+            || self.precedes_last_count(count, &row)
+        {
+            self.check_other_counts(count, &row, instance);
+            // The reconciler of earlier rules takes a count to include all that its writer had seen.
+            observed.recount_causes |=
+                match count.occurred_at.is_some() && self.executor.has_rules_6() {
+                    true => RecountCauses::CONCURRENT,
+                    false => RecountCauses::STALE_COUNT,
+                };
+        }
+    }
+
+    /// Returns the time of the last count of `row`, unless that is in the future.
+    fn get_last_count_time(&self, row: &StockRow) -> Option<u64> {
+        (row.counted_at()).filter(|&time| time <= self.now() + RECORDING_MARGIN_SECONDS)
+    }
+
+    fn precedes_last_count(&self, count: &Count<'_>, row: &StockRow) -> bool {
+        (count.occurred_at.zip(self.get_last_count_time(row)))
+            .is_some_and(|(time, last_time)| time + MAX_CLOCK_DIFFERENCE_SECONDS < last_time)
+    }
+
+    /// Keeps a stale `count` from adding a variance that another count of `row` has added since it had `instance`.
+    fn check_other_counts(&mut self, count: &mut Count<'_>, row: &StockRow, instance: Option<u64>) {
+        let has_missed_count = instance.is_some_and(|instance| row.has_count_after(instance));
+        let last_time = self.get_last_count_time(row);
+        // The counts of an import's batch are running totals with one date.
+        let may_be_repeat = has_missed_count || (instance.is_none() && self.bytes[0] != tag::BATCH);
+        match count.occurred_at {
+            Some(time)
+                if self.precedes_last_count(count, row)
+                    || (may_be_repeat && last_time >= Some(time)) =>
+            {
+                count.observed_balance = Some(count.counted as i64)
+            }
+            Some(_) if has_missed_count => count.observed_balance = Some(row.balance),
+            None if has_missed_count => {
+                count.observed_balance = Some(count.counted as i64);
+                self.executor.reject(CONCURRENT_COUNT, || {
+                    format!(
+                        "{} has been counted since `instance` was read; read it again, or give `occurred_at`",
+                        describe_stock(count.stock)
+                    )
+                });
+            }
+            _ => {}
         }
     }
 

@@ -9,8 +9,10 @@ use super::{
     ConflictItem, ConflictTaskItem, GoodsItem, NameFilter, Page, PageBuilder, PageRequest,
     QueryError, convert_text, frozen, has_earlier_rules,
 };
-use crate::operation::{Action, MovementKind, Operation, decode_operations};
-use crate::rows::{AcceptanceSources, Reservation, StockKey, Table, Task, decode_record};
+use crate::operation::{Action, MovementKind, Operation, Target, decode_operations};
+use crate::rows::{
+    AcceptanceSources, DecisionRow, Reservation, StockKey, Table, Task, decode_record,
+};
 use crate::{Ledger, format_operation};
 
 /// Lists unresolved conflicts by id. `site` matches any site that an operation names, also inside a batch.
@@ -97,6 +99,25 @@ fn get_sites<'a>(operation: &Operation<'a>) -> [Option<&'a [u8]>; 2] {
     }
 }
 
+/// Returns the operations of `conflict` with the figures that its correction would post.
+pub(crate) fn decode_amended_operations<'a>(
+    rows: &dyn Rows,
+    conflict: &Conflict<'a>,
+) -> Result<Vec<Operation<'a>>, ViewError> {
+    let mut operations = decode_operations(conflict.operation).unwrap_or_default();
+    if !has_earlier_rules(rows)
+        && let Some(value) = rows.get(&DecisionRow::encode_key(conflict.id))?
+    {
+        let mut target = Target::from_entry(conflict.operation);
+        target.apply_amendments(&decode_record::<DecisionRow>(&value)?.amended_lines);
+        let originals = (operations.iter_mut()).filter(|operation| operation.reports_goods());
+        for (original, amended) in originals.zip(target.operations) {
+            *original = amended;
+        }
+    }
+    Ok(operations)
+}
+
 pub(super) fn describe_conflict(
     rows: &dyn Rows,
     conflict: &Conflict<'_>,
@@ -116,7 +137,7 @@ pub(super) fn describe_conflict(
     let value = rows.get(&AcceptanceSources::encode_key(conflict.id))?;
     let sources: Option<AcceptanceSources> = value.as_deref().map(decode_record).transpose()?;
     let mut sources = sources.unwrap_or_default().sites.into_iter();
-    for operation in decode_operations(conflict.operation).unwrap_or_default() {
+    for operation in decode_amended_operations(rows, conflict)? {
         let mut goods = list_goods(rows, &operation)?;
         if let (Some(_), [goods]) = (operation.get_sourceless_destination(), &mut goods[..]) {
             goods.from = sources.next().flatten();

@@ -29,7 +29,7 @@ use kumo_view::{Rows, ViewError};
 use unicode_normalization::UnicodeNormalization;
 
 pub use self::conflicts::list_conflicts;
-pub(crate) use self::conflicts::list_resource_keys;
+pub(crate) use self::conflicts::{decode_amended_operations, list_resource_keys};
 pub use self::groups::{
     GroupRequest, build_group_operations, list_conflict_groups, list_group_conflicts,
 };

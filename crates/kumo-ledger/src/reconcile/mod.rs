@@ -7,6 +7,7 @@ mod evidence;
 mod plan;
 mod records;
 mod replay;
+mod variances;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
@@ -17,7 +18,7 @@ use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, ViewError};
 
 pub(crate) use self::evidence::{attach_evidence, build_clock_operation, read_evidence};
 use crate::operation::visit_operations;
-use crate::postings::{IndexRequest, RunLengths, encode_key_range, visit_stock_keys};
+use crate::postings::{IndexRequest, PostingIndex, RunLengths, encode_key_range, visit_stock_keys};
 use crate::rows::{RecountCauses, StockRow, Table};
 
 /// How long a row must get no new flag before it starts a plan.
@@ -28,6 +29,8 @@ const MAX_MERGE_DELAY: Duration = Duration::from_secs(120);
 const MIN_MERGE_RATE: u128 = 1000;
 /// A merge has ended after this time at a lower rate.
 const MERGE_END_INTERVAL: Duration = Duration::from_millis(1500);
+/// How long a row waits for history that its hub lacks, before it is replayed again.
+const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// After more new entries, reading the whole stock table is faster than reading their rows.
 const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
 
@@ -225,25 +228,35 @@ impl Reconciler for StockReconciler {
             end: history.order.length(),
             cancellation: &false.into(),
         };
-        let mut plan = request.read_index(|index| {
+        let max_posting_count = self.max_posting_count.unwrap_or(MAX_POSTING_COUNT);
+        let create_plan = |index: &PostingIndex<'_>, first_checkpoint| {
             plan::plan_reconciles(
                 history,
                 index,
+                first_checkpoint,
                 &rows,
                 clocks,
-                self.max_posting_count.unwrap_or(MAX_POSTING_COUNT),
+                max_posting_count,
             )
-        })?;
+        };
+        let mut plan = match request.read_index(|index| create_plan(index, None)) {
+            Err(ViewError::Pruned(_)) => {
+                let (index, first_checkpoint) = request.replay_after_gap()?;
+                create_plan(&index, Some(first_checkpoint))?
+            }
+            plan => plan?,
+        };
         for (key, row) in rows {
             // If the line has no effect, the row lacks this increment, and is replayed again.
             let mut version = RowVersion::new(&row, history.writer.periods.current());
             version.flags += u64::from(plan.reconciled_keys.contains(&key));
             let unverified_clocks = plan.unverified_clocks.remove(&key).unwrap_or_default();
+            let changed_at = (plan.deferred_keys.contains(&key)).then(|| now + GAP_RETRY_INTERVAL);
             self.rows.insert(
                 key,
                 WatchedRow {
                     version,
-                    changed_at: None,
+                    changed_at,
                     unverified_clocks,
                 },
             );

@@ -2,21 +2,24 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 use foldhash::HashMap;
 use kumo_clock::{ClockMap, WriterClock};
 use kumo_log::EntryId;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
-use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, ViewError};
+use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, OutcomeCode, ViewError};
 
 use super::RowVersion;
 use super::records::{PostingRecord, Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
-use crate::operation::{Action, decode_operations};
+use super::variances::divide_delta;
+use crate::operation::{Action, decode_operations, get_writer_period};
 use crate::postings::{PostingIndex, get_item_key};
+use crate::reason::CONCURRENT_COUNT;
 use crate::rows::{RecountCauses, StockRow, Table, WriterPeriod, decode_key};
-use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, tag};
+use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TIME, tag};
 
 /// The entries whose clock evidence is read: two default periods. An older entry is unverified.
 const EVIDENCE_ENTRY_COUNT: u64 = 1 << 25;
@@ -29,17 +32,23 @@ pub(super) struct Plan {
     pub reconciled_keys: BTreeSet<Vec<u8>>,
     /// For each row that further evidence may decide, the clocks whose evidence matters.
     pub unverified_clocks: BTreeMap<Vec<u8>, BTreeSet<WriterClock>>,
-    /// The encoded lines of the reconciles.
-    lines: Vec<Vec<u8>>,
-    /// The rows whose flag is cleared, and their concurrent counts.
+    /// The rows that need postings from before a gap in history.
+    pub deferred_keys: BTreeSet<Vec<u8>>,
+    /// The number of lines of each reconcile, and their bytes.
+    lines: Vec<(usize, Vec<u8>)>,
+    /// The rows whose flag is cleared, and the concurrent counts that their replays have read.
     certain_keys: BTreeSet<Vec<u8>>,
     count_ids: BTreeSet<EntryId>,
+    /// Whether a line may give a part of its delta to earlier counts.
+    divides_deltas: bool,
 }
 
-/// Replays the stock `rows`, which are those of `history` by ascending key.
+/// Replays the stock `rows`, which are those of `history` by ascending key. `first_checkpoint` is the first that `index`
+/// covers, if history has a gap.
 pub(super) fn plan_reconciles(
     history: &ConfirmedHistory<'_>,
     index: &PostingIndex<'_>,
+    first_checkpoint: Option<u64>,
     rows: &[(Vec<u8>, StockRow)],
     hub_clocks: &HubClocks,
     max_posting_count: usize,
@@ -56,7 +65,11 @@ pub(super) fn plan_reconciles(
         sources.insert(position, source);
     }
     let (mut plan, mut item_reader, mut source_reader) = (
-        Plan::default(),
+        Plan {
+            divides_deltas: first_checkpoint.is_none()
+                && history.writer.rules_version >= crate::RULES_VERSION_6,
+            ..Plan::default()
+        },
         index.create_item_reader(),
         index.create_source_reader(),
     );
@@ -91,7 +104,9 @@ pub(super) fn plan_reconciles(
             },
         )?;
         for ((key, row), records) in rows.iter().zip(records) {
-            if records.progress != Progress::Failed
+            if first_checkpoint.is_some_and(|index| !records.starts_after(index)) {
+                plan.deferred_keys.insert(key.clone());
+            } else if records.progress != Progress::Failed
                 && records
                     .find_start()
                     .is_none_or(|start| start >= history.writer.periods.rules_start())
@@ -119,12 +134,15 @@ impl Plan {
         mut records: RowRecords,
         mut timeline: Timeline<'_>,
     ) -> Result<(), ViewError> {
-        let mut changes = Vec::new();
+        let (mut changes, mut posted_changes) = (Vec::new(), Vec::new());
         for mut posting in std::mem::take(&mut records.postings) {
             posting.change.origin.follows_every_count =
                 !row.has_missed_count(posting.observed_counts, describe_period(history, &posting));
             if is_in_effect(history, row, &records, &posting)? {
                 changes.push(posting.change);
+                let is_posted = posting.outcome.is_applied()
+                    || records.corrected_ids.contains(&posting.change.origin.id);
+                posted_changes.extend(is_posted.then_some(posting.change));
             } else if is_open_conflict(history, posting.change.origin.id)? {
                 // Its correction will post it, so its order must be certain too.
                 changes.push(Change {
@@ -142,7 +160,9 @@ impl Plan {
                 is_certain: true,
             },
         };
+        let has_dated_order = (records.counts.iter()).any(|count| count.origin.is_ordered_by_date);
         let has_complete_history = row.causes == RecountCauses::CONCURRENT
+            && !has_dated_order
             && !(row.last_count.has_doubtful_history()
                 || records.has_undated_inflow
                 || records.has_duplicate);
@@ -156,8 +176,17 @@ impl Plan {
             };
         }
         estimate.is_certain &= !records.has_duplicate;
+        let unverified_clocks = std::mem::take(&mut timeline.unverified_clocks);
         self.unverified_clocks
-            .insert(key.to_vec(), timeline.unverified_clocks);
+            .insert(key.to_vec(), unverified_clocks);
+        // Hubs with different clock samples would replace each other's estimates forever. The writer of a count that is
+        // ordered by date knew which movements its form had shown.
+        let has_other_estimate = has_dated_order
+            || (records.last_writer)
+                .is_some_and(|(writer, is_reconcile)| is_reconcile && writer != history.writer.key);
+        if has_other_estimate && !estimate.is_certain {
+            return Ok(());
+        }
         if estimate.is_certain && row.causes == RecountCauses::CONCURRENT {
             self.certain_keys.insert(key.to_vec());
             // The correction of an outdated entry would flag its rows.
@@ -173,20 +202,49 @@ impl Plan {
             self.count_ids.extend(counts.map(|origin| origin.id));
         }
         if let Some((delta, needs_recount)) = choose_effect(row, estimate) {
-            self.lines.push(encode_line(
-                key,
-                RowVersion::new(row, history.writer.periods.current()),
-                delta,
-                needs_recount,
-                inferred_balance.is_some(),
-            )?);
+            let version = RowVersion::new(row, history.writer.periods.current());
+            let encode = |delta| {
+                encode_line(
+                    key,
+                    version,
+                    delta,
+                    needs_recount,
+                    inferred_balance.is_some(),
+                )
+            };
+            let (mut line_count, mut bytes) = (1, encode(delta)?);
+            if self.divides_deltas {
+                let (counts, variances) = (&records.counts, &records.variances);
+                for (time_ms, part) in divide_delta(
+                    &mut timeline,
+                    counts,
+                    &posted_changes,
+                    variances,
+                    row.balance,
+                ) {
+                    if part.abs() <= MAX_QUANTITY.into()
+                        && (0..=MAX_TIME as i64).contains(&(time_ms / 1000))
+                    {
+                        bytes.extend(encode(part as i64)?);
+                        write_integer(&mut bytes, tag::OCCURRED_AT, time_ms as u64 / 1000);
+                        line_count += 1;
+                    }
+                }
+            }
+            match self.lines.last_mut() {
+                Some(last) if last.0 + line_count <= MAX_LIST_LENGTH => {
+                    last.0 += line_count;
+                    last.1.extend(bytes);
+                }
+                _ => self.lines.push((line_count, bytes)),
+            }
             self.reconciled_keys.insert(key.to_vec());
         }
         Ok(())
     }
 
     fn encode_operations(&mut self, history: &ConfirmedHistory<'_>) -> Result<(), ViewError> {
-        for lines in self.lines.chunks(MAX_LIST_LENGTH) {
+        for (line_count, lines) in &self.lines {
             let mut operation = Vec::new();
             write_integer(&mut operation, tag::STOCK_RECONCILE, 0);
             write_integer(
@@ -194,9 +252,21 @@ impl Plan {
                 tag::PERIOD,
                 encode_zigzag(history.writer.periods.current()),
             );
-            write_integer(&mut operation, tag::LIST_LENGTH, lines.len() as u64);
-            operation.extend(lines.iter().flatten());
+            write_integer(&mut operation, tag::LIST_LENGTH, *line_count as u64);
+            operation.extend(lines);
             self.operations.push(operation);
+        }
+        if !self.certain_keys.is_empty() {
+            // A replay does not read the counts that a later one has superseded.
+            Conflict::scan(history.rows, None, |conflict| {
+                if conflict.outcome == OutcomeCode::from_reason(CONCURRENT_COUNT)
+                    && !(history.writer.periods)
+                        .is_period_outdated(get_writer_period(conflict.operation))
+                {
+                    self.count_ids.insert(conflict.id);
+                }
+                ControlFlow::Continue(())
+            })?;
         }
         for &id in &self.count_ids {
             self.operations
@@ -207,7 +277,7 @@ impl Plan {
 }
 
 /// Returns the operation that closes the conflict `id`, if that has only counts of the rows with `certain_keys`.
-/// Their replays have used those counts, so nothing is left for a clerk to decide.
+/// Their replays have used those counts or later ones, so nothing is left for a clerk to decide.
 fn build_count_correction(
     history: &ConfirmedHistory<'_>,
     id: EntryId,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_clock::WriterClock;
-use kumo_log::EntryId;
+use kumo_log::{EntryId, PublicKey};
 use kumo_view::{Outcome, Reason};
 
 use super::replay::{Change, Count, CountTime, Origin};
@@ -38,8 +38,14 @@ pub(super) struct RowRecords {
     pub progress: Progress,
     /// The counts that are not void, and that were applied or concurrent.
     pub counts: Vec<Count>,
-    /// The entries of those that were rejected.
+    /// The counts that were rejected as concurrent.
     pub concurrent_counts: Vec<Origin>,
+    /// The time of a count in milliseconds, and what one posting has added to its variance.
+    pub variances: Vec<(i64, i64)>,
+    /// The writer of the row's last posting, and whether that is a reconcile.
+    pub last_writer: Option<(PublicKey, bool)>,
+    /// The earliest date of the counts that are ordered by date, until a count that was recorded before it is read.
+    open_date_ms: Option<i64>,
     pub postings: Vec<PostingRecord>,
     /// Whether an entry may have two attempts. The attempt that counts may then have the time of the retry.
     pub has_duplicate: bool,
@@ -58,7 +64,7 @@ pub(super) struct RowRecords {
 impl RowRecords {
     /// The first checkpoint that the row needs, once it has a count.
     pub fn find_start(&self) -> Option<u64> {
-        let (min_seen, _) = self.seen_checkpoints?;
+        let (min_seen, _) = (self.seen_checkpoints).filter(|_| self.open_date_ms.is_none())?;
         Some(min_seen.min(self.first_attempt_index.unwrap_or(min_seen)))
     }
 
@@ -89,7 +95,9 @@ impl RowRecords {
                         .occurred_at_ms
                         .is_some_and(|time_ms| time_ms <= end_ms)
             };
-            if posting.counted.is_some() {
+            if self.open_date_ms.is_some_and(|date_ms| date_ms <= end_ms) {
+                self.progress = Progress::Failed;
+            } else if posting.counted.is_some() {
                 self.progress = if self.postings.iter().any(may_precede) {
                     Progress::Failed
                 } else {
@@ -102,6 +110,10 @@ impl RowRecords {
     }
 
     pub fn add_posting(&mut self, header: &Header, posting: &Posting<'_>, source: &Source) {
+        let is_reconcile = posting.type_tag == tag::STOCK_RECONCILE;
+        self.last_writer
+            .get_or_insert((source.writer, is_reconcile));
+        self.add_variance(header, posting);
         let occurred_at_ms = (posting.flags)
             .contains(PostingFlags::HAS_DATE)
             .then(|| header.compute_time_ms(posting.time_offset));
@@ -120,7 +132,7 @@ impl RowRecords {
             ids.insert(decision.target_id);
             return;
         }
-        if posting.type_tag == tag::STOCK_RECONCILE {
+        if is_reconcile {
             return;
         }
         let (origin, outcome, flags) = (
@@ -146,6 +158,18 @@ impl RowRecords {
         }
         match (posting.counted, outcome) {
             (Some(counted), Outcome::Applied | Outcome::Rejected(reason::CONCURRENT_COUNT)) => {
+                self.concurrent_counts
+                    .extend(outcome.reason().map(|_| origin));
+                // All that its writer had seen precedes the dates of the later counts.
+                let end_ms = header.compute_time_ms(RECORDING_MARGIN_SECONDS as i64);
+                if !flags.contains(PostingFlags::UNCONFIRMED_CLOCK)
+                    && self
+                        .open_date_ms
+                        .take_if(|date_ms| end_ms < *date_ms)
+                        .is_some()
+                {
+                    return self.add_seen_count(origin.checkpoint_count);
+                }
                 // Only a confirmed clock can be compared with a date.
                 let is_verifiable =
                     !flags.contains(PostingFlags::HAS_DATE | PostingFlags::UNCONFIRMED_CLOCK);
@@ -154,18 +178,15 @@ impl RowRecords {
                     clock: origin.clock.filter(|_| is_verifiable),
                     ..origin
                 };
-                self.add_count(
-                    Count {
-                        origin,
-                        counted: counted as i64,
-                        time: match occurred_at_ms {
-                            Some(_) => CountTime::Dated,
-                            None if posting.reason == Some(IMPORT_REASON) => CountTime::Imported,
-                            None => CountTime::Recorded,
-                        },
+                self.add_count(Count {
+                    origin,
+                    counted: counted as i64,
+                    time: match occurred_at_ms {
+                        Some(_) => CountTime::Dated,
+                        None if posting.reason == Some(IMPORT_REASON) => CountTime::Imported,
+                        None => CountTime::Recorded,
                     },
-                    outcome,
-                );
+                });
             }
             (Some(_), _) | (None, Outcome::Rejected(Reason::DUPLICATE)) => {}
             // Only a clerk's `before_count` is kept. The writer's node derived its own from two wall clocks.
@@ -188,16 +209,45 @@ impl RowRecords {
         }
     }
 
+    /// A movement with `before_count` cancels its own variance, and is no change either.
+    fn add_variance(&mut self, header: &Header, posting: &Posting<'_>) {
+        let (offset, variance) = match posting.counted {
+            _ if posting.flags.contains(PostingFlags::NO_EFFECT) => return,
+            Some(_) => (posting.time_offset, posting.nominal_delta),
+            None if posting.flags.contains(PostingFlags::BEFORE_COUNT) => return,
+            None => (posting.variance_time_offset, posting.variance()),
+        };
+        (self.variances)
+            .extend((variance != 0).then(|| (header.compute_time_ms(offset), variance)));
+    }
+
     /// Adds `count`, unless it is void or a later count's writer had seen it.
-    fn add_count(&mut self, count: Count, outcome: Outcome) {
-        let seen_count = count.origin.checkpoint_count;
-        let (min_seen, max_seen) = self.seen_checkpoints.unwrap_or((seen_count, seen_count));
-        if count.origin.checkpoint_index >= max_seen && !self.void_ids.contains(&count.origin.id) {
-            self.seen_checkpoints = Some((min_seen.min(seen_count), max_seen.max(seen_count)));
-            self.concurrent_counts
-                .extend(outcome.reason().map(|_| count.origin));
-            self.counts.push(count);
+    fn add_count(&mut self, count: Count) {
+        let origin = count.origin;
+        if (self.seen_checkpoints).is_some_and(|(_, max_seen)| origin.checkpoint_index < max_seen)
+            || self.void_ids.contains(&origin.id)
+        {
+            return;
         }
+        if origin.is_ordered_by_date {
+            let date_ms = self.open_date_ms.get_or_insert(origin.timestamp_ms);
+            *date_ms = origin.timestamp_ms.min(*date_ms);
+        } else {
+            self.add_seen_count(origin.checkpoint_count);
+        }
+        self.counts.push(count);
+    }
+
+    fn add_seen_count(&mut self, seen_count: u64) {
+        let (min_seen, max_seen) = self.seen_checkpoints.unwrap_or((seen_count, seen_count));
+        self.seen_checkpoints = Some((min_seen.min(seen_count), max_seen.max(seen_count)));
+    }
+
+    /// Whether the postings from the checkpoint `first_index` on are all that the row needs.
+    pub fn starts_after(&self, first_index: u64) -> bool {
+        self.progress == Progress::Complete
+            || (self.find_start().is_some_and(|start| start >= first_index)
+                && (self.counts.iter()).all(|count| count.time != CountTime::Dated))
     }
 }
 
@@ -225,5 +275,7 @@ fn build_origin(
             clock: evidence.clock,
         }),
         follows_every_count: false,
+        is_ordered_by_date: posting.counted.is_some()
+            && posting.flags.contains(PostingFlags::ORDERED_BY_DATE),
     }
 }

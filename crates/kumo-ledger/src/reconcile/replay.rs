@@ -26,12 +26,17 @@ pub(super) struct Origin {
 
     /// For a posting, whether the row's counters show that its writer had seen every count.
     pub follows_every_count: bool,
+    /// For a count, whether its writer may have seen entries that followed its `occurred_at`.
+    pub is_ordered_by_date: bool,
 }
 
 impl Origin {
     /// Whether the writer of `self` is known to have seen `other`. At least one of the two is a count.
     pub fn follows(&self, other: &Self) -> bool {
         let get_offset = |origin: &Self| (origin.id.index, origin.operation_index);
+        if self.is_ordered_by_date && self.id != other.id {
+            return false;
+        }
         self.follows_every_count
             || other.checkpoint_index < self.checkpoint_count
             || (self.id.log == other.id.log && get_offset(other) < get_offset(self))
@@ -63,6 +68,7 @@ pub(super) enum CountTime {
 }
 
 /// A change of the shelf.
+#[derive(Clone, Copy)]
 pub(super) struct Change {
     pub origin: Origin,
     pub delta: i64,
@@ -171,7 +177,13 @@ impl<'a> Timeline<'a> {
         Some((latest, alternatives.collect()))
     }
 
-    fn replay_changes(&mut self, count: &Count, changes: &[Change]) -> Estimate {
+    /// Whether `second` is estimated to have followed `first`.
+    pub fn is_later_count(&mut self, first: &Count, second: &Count) -> bool {
+        self.compare_entries(&first.origin, &second.origin).is_later
+    }
+
+    /// Returns what `count` found plus those of `changes` that followed it.
+    pub fn replay_changes(&mut self, count: &Count, changes: &[Change]) -> Estimate {
         let mut estimate = Estimate {
             balance: count.counted.into(),
             is_certain: true,

@@ -8,6 +8,9 @@ use super::LastCount;
 
 /// A row of period 0 has the `count_period` -2.
 const COUNT_PERIOD_OFFSET: i64 = 2;
+/// The layout of [`StockRow::compute_instance`].
+const INSTANCE_HASH_BITS: u32 = 28;
+const INSTANCE_CHECK_OFFSET: u32 = INSTANCE_HASH_BITS + u16::BITS;
 
 bitflags::bitflags! {
     /// Why a stock row needs a recount.
@@ -245,14 +248,42 @@ impl StockRow {
         self.last_count.time()
     }
 
-    /// Returns the API's `instance`. Every movement and count changes it, even a rejected one.
+    /// Returns the API's `instance`. Every movement and count changes it, even a rejected one. Above a hash, it has the
+    /// low bytes of the row's period and of its counts, and check bits.
     pub fn compute_instance(&self) -> u64 {
-        super::hash_instance(&(
+        let state = (
             self.balance,
             self.period,
             self.reports.current,
             self.reports.previous,
-        ))
+        );
+        let counters = u16::from_le_bytes([self.period as u8, self.counts.current as u8]);
+        add_check_bits(
+            u64::from(counters) << INSTANCE_HASH_BITS
+                | (super::hash_instance(&state) % (1 << INSTANCE_HASH_BITS)),
+        )
+    }
+
+    /// Whether `instance` is that of the row's present state. One of release 0.3.0 is a longer form of the same hash.
+    pub fn has_instance(&self, instance: u64) -> bool {
+        (instance ^ self.compute_instance()).trailing_zeros() >= INSTANCE_HASH_BITS
+    }
+
+    /// Whether the row is known to have a count that it lacked when it had `instance`.
+    pub fn has_count_after(&self, instance: u64) -> bool {
+        let [period, counts] = ((instance >> INSTANCE_HASH_BITS) as u16).to_le_bytes();
+        let is_valid =
+            instance != 0 && instance == add_check_bits(instance % (1 << INSTANCE_CHECK_OFFSET));
+        is_valid
+            && match (self.period as u8).wrapping_sub(period) as i8 {
+                ..0 => false,
+                age @ 0..=1 => {
+                    let present_counts =
+                        self.count_since(self.counts, self.period - i64::from(age));
+                    (present_counts as u8).wrapping_sub(counts) as i8 > 0
+                }
+                _ => self.counts != Counter::default(),
+            }
     }
 
     /// Returns the part of the row's `counter` that is in `first_period` or later.
@@ -336,6 +367,10 @@ impl StockRow {
             && self.reserved == 0
             && self.early_receipt_count == 0
     }
+}
+
+fn add_check_bits(instance: u64) -> u64 {
+    super::hash_instance(&instance) >> INSTANCE_CHECK_OFFSET << INSTANCE_CHECK_OFFSET | instance
 }
 
 #[cold]

@@ -253,7 +253,16 @@ impl<'a> Executor<'a> {
             Action::CreateTask { task, site, title } => self.create_task(task, site, title),
             Action::ChangeTask(task, change) => self.change_task(task, *change, observed),
             Action::JoinReceipt { shipment, receipt } => self.join_receipt(shipment, receipt),
-            Action::Reconcile { period, lines } => {
+            Action::Reconcile {
+                period,
+                lines,
+                variances,
+            } => {
+                if !variances.is_empty() && !self.has_rules_6() {
+                    self.reject(Reason::MALFORMED, || {
+                        "`counted_at` needs rules version 6".into()
+                    });
+                }
                 // The lines find their declared slots by key.
                 self.skip_slots(operation);
                 self.reconcile_stock(*period, lines)

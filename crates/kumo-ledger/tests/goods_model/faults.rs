@@ -70,7 +70,7 @@ struct FaultyLedger(Fault);
 
 /// Returns the reconcile `bytes` with the present counters of its rows.
 fn refresh_reconcile(bytes: &[u8], transaction: &mut dyn Transaction) -> Option<Vec<u8>> {
-    let Action::Reconcile { period, lines } = decode_operations(bytes).ok()?.remove(0).action
+    let Action::Reconcile { period, lines, .. } = decode_operations(bytes).ok()?.remove(0).action
     else {
         return None;
     };

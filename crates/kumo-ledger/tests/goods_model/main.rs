@@ -7,6 +7,7 @@
 mod camp;
 mod faults;
 mod fleet;
+mod index_batches;
 mod scenarios;
 mod world;
 

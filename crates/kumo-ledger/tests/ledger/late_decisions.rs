@@ -195,5 +195,5 @@ fn dated_count_of_an_idle_row_flags_it() {
         "ana",
         add_date(build_count(100), view.timestamp_ms - 500 * HOUR_MS),
     );
-    assert_eq!(view.get_state("north").1, RecountCauses::STALE_COUNT);
+    assert_eq!(view.get_state("north").1, RecountCauses::CONCURRENT);
 }

@@ -11,6 +11,20 @@ const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after a failure, such as a full disk or history that is still being fetched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Deletes the index of the positions that history has lost, since other entries may get those.
+pub(super) fn truncate_index(client: &BackgroundClient) -> std::io::Result<()> {
+    let (history, application) = (&client.shared.history, client.shared.view.application());
+    let length = match history.checkpoint_count().checked_sub(1) {
+        // A node whose history starts after a snapshot may lack the header.
+        Some(index) => (history.read_header(index)).map_or(0, |header| header.0.confirmed_length),
+        None => 0,
+    };
+    if let Some(service) = application.get_history_service() {
+        service.truncate_index(length, &client.directory.data_path())?;
+    }
+    Ok(())
+}
+
 pub(super) async fn run_indexer(client: &BackgroundClient) {
     let mut routes = client.shared.hub_route.subscribe();
     while routes

@@ -8,13 +8,13 @@ use std::time::Duration;
 use kumo_chain::Role;
 use kumo_clock::{Timestamp, WriterClock};
 use kumo_log::{EntryId, PublicKey};
-use kumo_replica::{Reply, Request};
+use kumo_replica::{Reply, Request, RequestError};
 use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, ViewKind, ViewReader, Writer};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::clock_sampler::{run_sampler, sample_other_hubs};
-use super::indexer::{run_indexer, update_index};
+use super::indexer::{run_indexer, truncate_index, update_index};
 use super::{LocalWork, Priority, RunState, Runtime, Shared, spawn_thread};
 use crate::recovery::UnmergedWrites;
 use crate::{DataDirectory, NodeError, SetupError, is_confirmed};
@@ -26,6 +26,8 @@ const IDLE_RATIO: u32 = 4;
 const WRITE_BYTES: usize = 128 << 10;
 /// The pause after a failure. The next attempt reads the whole view again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// While the leader lacks the writer role, each confirmer with that role waits this much longer than the one before it.
+const RANK_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) fn start_thread(
     runtime: &Runtime,
@@ -39,6 +41,9 @@ pub(super) fn start_thread(
         site,
         directory: directory.clone(),
     };
+    if let Err(error) = truncate_index(&client) {
+        tracing::warn!(%error, "cannot delete the index of entries that history lacks");
+    }
     let thread = spawn_thread(
         &runtime.shared,
         "kumo-reconcile",
@@ -106,17 +111,42 @@ impl BackgroundClient {
         }
     }
 
+    /// Saves those of `operations` that the precheck accepts, and returns the id of the last entry, if there is one.
+    async fn save_accepted_operations(
+        &self,
+        mut operations: Vec<Vec<u8>>,
+    ) -> Result<Option<EntryId>, NodeError> {
+        while !operations.is_empty() {
+            match self.save_operations(operations.clone()).await {
+                Err(NodeError::Request(error @ RequestError::Rejected { index, .. })) => {
+                    tracing::warn!(%error, "omitted an operation of a reconciliation");
+                    operations.remove(index);
+                }
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the confirmed history if this node must reconcile. That is the job of the leader or, if the leader
-    /// lacks the writer role, of the first confirmer that has it.
+    /// lacks the writer role, of every confirmer that has it, since any of them may be down.
     fn open_history(&self) -> Option<StoredHistory> {
         let leader = self.shared.hub_route.borrow().leader?;
         let reader = self.shared.view.read(ViewKind::Confirmed)?;
         let chain = reader.chain();
-        let mut candidates = std::iter::once(&leader).chain(chain.confirmers().keys.iter());
-        let key =
-            *candidates.find(|key| chain.membership().get_roles(key).contains(Role::Writer))?;
-        let writer = Writer::from_chain(chain, key, chain.checkpoint_count());
-        (key == self.key && writer.is_confirmer).then(|| StoredHistory { reader, writer })
+        let is_writer = |key: &&PublicKey| chain.membership().get_roles(key).contains(Role::Writer);
+        let rank = match is_writer(&&leader) {
+            true => (leader == self.key).then_some(0),
+            false => {
+                (chain.confirmers().keys.iter().filter(is_writer)).position(|key| *key == self.key)
+            }
+        }?;
+        let writer = Writer::from_chain(chain, self.key, chain.checkpoint_count());
+        writer.is_confirmer.then(|| StoredHistory {
+            reader,
+            writer,
+            delay: RANK_DELAY * rank as u32,
+        })
     }
 }
 
@@ -173,7 +203,7 @@ async fn drive_reconciler(
         let due_at = reconciler.observe_history(&history, now)?;
         let idle_duration = POLL_INTERVAL.max(IDLE_RATIO * (clock.read_monotonic() - now));
         let mut operations = Vec::new();
-        if due_at.is_some_and(|due_at| due_at <= now) {
+        if due_at.is_some_and(|due_at| due_at + stored.delay <= now) {
             sample_other_hubs(client).await;
             update_index(client, &stored.reader).await;
             operations = reconciler.plan_operations(&history, &read_hub_clocks(client), now)?;
@@ -183,7 +213,9 @@ async fn drive_reconciler(
         drop(stored);
         super::allocator::release_thread_memory();
         for operations in group_operations(operations) {
-            let id = client.save_operations(operations).await?;
+            let Some(id) = client.save_accepted_operations(operations).await? else {
+                continue;
+            };
             while open_history().is_some_and(|history| !is_confirmed(&history.reader, id)) {
                 // The loss of the leadership publishes no view.
                 let _ = timeout(POLL_INTERVAL, changes.changed()).await;
@@ -230,4 +262,6 @@ fn read_hub_clocks(client: &BackgroundClient) -> HubClocks {
 struct StoredHistory {
     reader: ViewReader,
     writer: Writer,
+    /// The time that confirmers of a lower rank get to reconcile a row first.
+    delay: Duration,
 }

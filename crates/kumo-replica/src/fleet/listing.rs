@@ -52,6 +52,8 @@ pub struct FleetMember {
     pub last_contact_ms: Option<i64>,
     /// Its unconfirmed entries that are stored here or were reported.
     pub unconfirmed_count: Option<u64>,
+    /// Those of them that are not stored here.
+    pub missing_count: u64,
     /// The merge on its uplink.
     pub merge: MergeProgress,
 }
@@ -96,15 +98,14 @@ impl FleetMonitor {
                 .backlog
                 .iter()
                 .filter(|head| !is_log_closed(storage, &head.log));
-            let count = heads
+            let missing_count = heads
                 .map(|head| {
                     head.length
                         .saturating_sub(storage.graph().get_stored_length(&head.log))
                 })
-                .fold(
-                    stored_counts.get(&member.key).copied().unwrap_or(0),
-                    u64::saturating_add,
-                );
+                .fold(0, u64::saturating_add);
+            let count =
+                missing_count.saturating_add(stored_counts.get(&member.key).copied().unwrap_or(0));
             let contact_age_ms = record.get_age_ms(now_ms);
             FleetMember {
                 member: member.clone(),
@@ -115,6 +116,7 @@ impl FleetMonitor {
                 last_contact_ms: contact_age_ms
                     .map(|age_ms| env.time().wall_clock_ms.saturating_sub_unsigned(age_ms)),
                 unconfirmed_count: (count > 0 || contact_age_ms.is_some()).then_some(count),
+                missing_count,
                 merge,
             }
         };

@@ -1,0 +1,97 @@
+//! Reports and recalls that lack entries, or whose entries have unusual figures, names or times.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::reconciling_hubs::start_offline_tablets;
+use crate::support::{
+    TestNode, build_issue, build_receive, copy_directory, send_request, wait_until,
+};
+
+#[test]
+fn a_recall_and_a_conflict_have_the_amended_quantity() {
+    let hub = TestNode::start_founder();
+    let add_lot = |mut operation: Value| {
+        operation["lot"] = "A".into();
+        operation
+    };
+    hub.write_confirmed(&[add_lot(build_receive("camp", "rice", 100))]);
+    let [mut tablet, _] = start_offline_tablets(&hub);
+    let id = tablet.write(add_lot(build_issue("camp", "rice", 4)))["id"].clone();
+    tablet.write(add_lot(
+        json!({"type": "entry.amend", "id": id, "item": "rice", "quantity": 40}),
+    ));
+    hub.write_confirmed(&[add_lot(
+        json!({"type": "lot.hold", "hold": "recall", "item": "rice"}),
+    )]);
+    tablet.reconnect(&hub);
+    assert_eq!(
+        hub.get_items("/v1/conflicts")[0]["goods"][0]["quantity"],
+        40
+    );
+    let recall = hub.get("/v1/reports/recall?item=rice&lot=A").expect_ok();
+    assert_eq!(recall["outflows"][0]["change"], -40);
+}
+
+#[test]
+fn a_report_names_a_moved_device_and_then_its_conflict() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("first", "rice", 100)]);
+    let [mut tablet, _] = start_offline_tablets(&hub);
+    tablet.write(build_issue("first", "rice", 30));
+    hub.write_confirmed(
+        &["first", "second"]
+            .map(|name| json!({"type": "member.set_sites", "member": name, "sites": ["other"]})),
+    );
+    let get_report = || hub.get("/v1/reports/site?site=first").expect_ok();
+    wait_until("the report names only the tablet of its site", || {
+        crate::audit::list_fields(
+            get_report()["unsynchronized_writers"].as_array().unwrap(),
+            "name",
+        ) == json!(["first"])
+    });
+    tablet.reconnect(&hub);
+    wait_until("the report has the conflict", || {
+        get_report()["open_conflict_count"] == 1
+    });
+}
+
+#[test]
+fn the_status_names_a_wrong_clock() {
+    let hub = TestNode::start_founder();
+    let tablet = hub.start_member("tablet", &["writer"]);
+    let get_notices = || tablet.get("/v1/status").body["notices"].to_string();
+    assert!(!get_notices().contains("clock"));
+    send_request(
+        tablet
+            .build_request(Method::PUT, "/v1/clock")
+            .json(&json!({"offset_seconds": -7200})),
+    )
+    .expect_ok();
+    wait_until("the status names the clock", || {
+        get_notices().contains("behind its hub's")
+    });
+}
+
+#[test]
+fn a_hub_deletes_the_index_of_entries_that_its_history_lacks() {
+    let (mut hub, mut other) = (TestNode::start_founder(), TestNode::start_founder());
+    other.write_confirmed(&vec![build_receive("camp", "rice", 1); 1500]);
+    let get_path = |node: &TestNode| node.data_directory().join("data/posting-index");
+    wait_until("the receipts are indexed", || {
+        let mut files = std::fs::read_dir(get_path(&other))
+            .into_iter()
+            .flatten()
+            .flatten();
+        files.any(|file| file.path().extension().is_some())
+    });
+    assert!(hub.terminate() && other.terminate());
+    copy_directory(&get_path(&other), &get_path(&hub));
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    hub.write_confirmed(&vec![build_receive("camp", "beans", 1); 2000]);
+    assert_eq!(
+        hub.get_items("/v1/stock-card?site=camp&item=rice"),
+        json!([])
+    );
+}

@@ -1,0 +1,36 @@
+//! Divides a reconcile's delta among a row's counts, so that each has the variance that it found.
+
+use super::replay::{Change, Count, Timeline};
+use crate::postings::MAX_RECENT_COUNTS;
+
+/// Returns the `timestamp_ms` of each count before the last, and the part of the delta that belongs to it, unless that is 0.
+///
+/// `balance` is the row's present one. It includes `changes`, and the `variances` that counts have by their times.
+pub(super) fn divide_delta(
+    timeline: &mut Timeline<'_>,
+    counts: &[Count],
+    changes: &[Change],
+    variances: &[(i64, i64)],
+    balance: i64,
+) -> Vec<(i64, i128)> {
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|count| count.origin.timestamp_ms);
+    counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS));
+    let (mut parts, mut previous_sum) = (Vec::new(), 0);
+    for (count, next) in counts.iter().zip(counts.iter().skip(1)) {
+        let time_ms = count.origin.timestamp_ms;
+        // A card finds a count by its timestamp, and orders its lines by theirs.
+        if time_ms == next.origin.timestamp_ms || !timeline.is_later_count(count, next) {
+            return Vec::new();
+        }
+        let later_variances = (variances.iter())
+            .filter(|&&(variance_time_ms, _)| variance_time_ms > time_ms)
+            .map(|&(_, variance)| i128::from(variance));
+        // The parts up to this count make the balance at its time equal to what it found.
+        let sum = timeline.replay_changes(count, changes).balance + later_variances.sum::<i128>()
+            - i128::from(balance);
+        parts.extend((sum != previous_sum).then_some((time_ms, sum - previous_sum)));
+        previous_sum = sum;
+    }
+    parts
+}

@@ -1,0 +1,3 @@
+# browser10: two saves of one count added its variance twice
+
+A model tester found it on 2dee6307. It has the cause, the fix and the tests of [connectors3](connectors3.md).

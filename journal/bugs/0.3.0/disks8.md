@@ -1,0 +1,9 @@
+# disks8: cards kept the movements of lost checkpoints
+
+A model tester found it on 2dee6307.
+
+- **How it showed.** 1,510 lines instead of 10 after `trust-disk --accept-data-loss`.
+- **Cause.** A run is identified by its positions alone.
+- **Fix.** At its start, a node deletes the runs that end after its history.
+- **Tests.** `report_gaps.rs`: `a_hub_deletes_the_index_of_entries_that_its_history_lacks`.
+- **Cost and limits.** An index that 0.3.0 has already extended past such a loss must be deleted by hand. Site indexes are not checked.
