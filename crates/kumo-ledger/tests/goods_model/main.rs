@@ -5,6 +5,7 @@
 //! `docs/testing.md` says how to run more histories, and how to print a minimal counterexample.
 
 mod camp;
+mod dated_counts;
 mod faults;
 mod fleet;
 mod index_batches;
