@@ -24,20 +24,65 @@ pub(crate) fn check_format_version(version: u64) -> Result<(), String> {
 /// Durably raises the version in the identity file at `path`, if that exists. It must precede every other change of
 /// the directory: after a crash, the data is then either untouched or refused by older programs.
 pub(crate) fn raise_format_version(path: &Path) -> Result<(), SetupError> {
+    let Some((text, mut identity)) = read_outdated_identity(path)? else {
+        return Ok(());
+    };
+    identity["version"] = FORMAT_VERSION.into();
+    // The file may be a symbolic link to another volume, where the key must stay.
+    let target = fs::canonicalize(path).map_err(SetupError::for_file(path))?;
+    match write_private_file(&target, &format!("{identity:#}\n")) {
+        Err(error) if error.is_disk_full() => {
+            overwrite_version(&target, &text, &identity).map_err(|_| error)?
+        }
+        result => result?,
+    }
+    tracing::info!("raised the data format version to {FORMAT_VERSION}");
+    Ok(())
+}
+
+/// Turns `text`, the content of the file at `path`, into `identity` by overwriting one digit, which needs no disk space.
+fn overwrite_version(path: &Path, text: &str, identity: &Value) -> io::Result<()> {
+    let digit = FORMAT_VERSION.to_string();
+    let mut offsets = text.match_indices('1').map(|(offset, _)| offset);
+    let offset = offsets.find(|&offset| {
+        let new_text = [&text[..offset], &digit, &text[offset + 1..]].concat();
+        serde_json::from_str::<Value>(&new_text).is_ok_and(|value| value == *identity)
+    });
+    let offset = offset.ok_or(io::ErrorKind::InvalidData)?;
+    let file = fs::File::options().write(true).open(path)?;
+    kumo_platform::write_all_at(&file, digit.as_bytes(), offset as u64)?;
+    file.sync_all()
+}
+
+/// The text and the value of the identity file at `path`, if it exists and has an earlier version.
+pub(crate) fn read_outdated_identity(path: &Path) -> Result<Option<(String, Value)>, SetupError> {
     let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.map_err(SetupError::for_file(path))?,
     };
-    let mut identity: Value =
+    let identity: Value =
         serde_json::from_str(&text).map_err(|cause| SetupError::invalid_file(path, cause))?;
     let version = identity["version"].as_u64().unwrap_or(0);
     check_format_version(version).map_err(|cause| SetupError::invalid_file(path, cause))?;
-    if version < FORMAT_VERSION {
-        identity["version"] = FORMAT_VERSION.into();
-        // The file may be a symbolic link to another volume, where the key must stay.
-        let target = fs::canonicalize(path).map_err(SetupError::for_file(path))?;
-        write_private_file(&target, &format!("{identity:#}\n"))?;
-        tracing::info!("raised the data format version from {version} to {FORMAT_VERSION}");
+    Ok((version < FORMAT_VERSION).then_some((text, identity)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overwriting_the_version_changes_one_byte() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let old_text = r#"{"key": "1a1", "genesis": {"version": 1}, "version": 1}"#;
+        let expected = r#"{"key": "1a1", "genesis": {"version": 1}, "version": 2}"#;
+        fs::write(file.path(), old_text).unwrap();
+        overwrite_version(
+            file.path(),
+            old_text,
+            &serde_json::from_str(expected).unwrap(),
+        )
+        .unwrap();
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), expected);
     }
-    Ok(())
 }

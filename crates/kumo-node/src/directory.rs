@@ -258,6 +258,11 @@ impl DataDirectory {
         marker::prepare_marker_path(&self.runtime_directory, identity)
     }
 
+    /// Whether opening the directory migrates it, after which the release that wrote it refuses it.
+    pub fn needs_migration(&self) -> Result<bool, SetupError> {
+        Ok(crate::data_format::read_outdated_identity(&self.path.join(IDENTITY_FILE))?.is_some())
+    }
+
     /// Locks the directory, and raises its format version so that this release may change it.
     pub(crate) fn lock(&self) -> Result<File, SetupError> {
         let lock = self.acquire_lock()?;

@@ -145,6 +145,12 @@ impl SetupError {
         }
     }
 
+    /// Whether the cause is a full disk or an exceeded quota.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::File { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+
     pub(crate) fn invalid_file(path: &Path, cause: impl ToString) -> Self {
         Self::InvalidFile {
             path: path.to_owned(),

@@ -42,6 +42,7 @@
 
 mod automatic_writes;
 mod bundle;
+mod damaged_inodes;
 mod data_format;
 mod directory;
 mod erasure;

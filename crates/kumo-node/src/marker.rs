@@ -180,9 +180,7 @@ pub(crate) fn open_marker(
         tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
         return Ok((Box::new(MemoryBootMarker::new()), None));
     };
-    let mut marker = FileBootMarker::new(path)
-        .with_growth_record(find_growth_path(identity))
-        .with_choice_record(find_choice_path(identity));
+    let mut marker = build_marker(path, identity);
     let is_used = marker
         .read_marker()
         .is_some_and(|content| !content.is_empty());
@@ -214,6 +212,13 @@ pub(crate) fn open_marker(
         }
     }
     Ok((Box::new(marker), Some(lock)))
+}
+
+/// The marker at `path`, with the records that survive a reboot. Its first write creates the file.
+pub(crate) fn build_marker(path: &Path, identity: &Identity) -> FileBootMarker {
+    FileBootMarker::new(path)
+        .with_growth_record(find_growth_path(identity))
+        .with_choice_record(find_choice_path(identity))
 }
 
 /// The growth record is outside the node's directory, so that a restore of that or of its volume leaves it.

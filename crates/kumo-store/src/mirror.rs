@@ -56,6 +56,8 @@ pub(crate) struct MirrorOutcome {
     /// The file offset after the last frame, unless the mirror lacks a write.
     pub end: Option<u64>,
     pub is_replacement_refused: bool,
+    /// The size of the file of the last attempted replacement.
+    pub replacement_bytes: u64,
 }
 
 impl MirrorContent {
@@ -127,6 +129,8 @@ pub(crate) struct MirrorScan {
     pub records: BTreeMap<Bytes, (WalPosition, Option<Bytes>)>,
     /// The offset after the last intact frame.
     pub end: u64,
+    /// The offset after the last frame that no invalid bytes precede.
+    pub consecutive_end: u64,
     /// Whether bytes before `end` are invalid, or any sector is unreadable.
     pub is_damaged: bool,
 }
@@ -135,6 +139,7 @@ impl MirrorScan {
     pub fn read(file: &FrameFile) -> Result<Self, StoreError> {
         let mut scan = Self {
             end: MIRROR_START,
+            consecutive_end: MIRROR_START,
             ..Self::default()
         };
         let mut scanner = FrameScanner::new(file)?.with_offset(MIRROR_START);
@@ -146,6 +151,9 @@ impl MirrorScan {
             {
                 scan.is_damaged |= header.offset != scan.end;
                 scan.end = header.get_end();
+                if !scan.is_damaged {
+                    scan.consecutive_end = scan.end;
+                }
             }
         }
         scan.is_damaged |= scanner.get_unreadable_end().is_some();

@@ -63,6 +63,10 @@ pub(crate) struct SyncedEndFile {
     has_flag: bool,
     /// Whether the next write first creates [`FIRST_RELEASE_FLAG_PATH`].
     needs_first_release_flag: bool,
+    /// The size of the file of the last attempted replacement.
+    replacement_bytes: u64,
+    /// The offset of the first invalid or missing frame that an earlier process had synced.
+    pub mirror_damage_offset: Option<u64>,
     pub previous_release: PreviousRelease,
 }
 
@@ -96,7 +100,17 @@ impl SyncedEndFile {
             (true, _) if open_file(PREVIEW_FLAG_PATH)?.is_none() => PreviousRelease::Later,
             _ => PreviousRelease::Preview,
         };
+        // Frames share an fsync with the newer slots, so a power loss can tear those that the older slots do not cover.
+        let synced_mirror_end = [first.1, second.1]
+            .into_iter()
+            .flatten()
+            .map(|slot| slot.1)
+            .min();
         let synced_end = Self {
+            replacement_bytes: 0,
+            mirror_damage_offset: Some(scan.consecutive_end).filter(|end| {
+                first.1.is_some() && second.1.is_some() && Some(*end) < synced_mirror_end
+            }),
             file,
             slot: first.1.max(second.1).unwrap_or_default(),
             mirror_end: scan.end.max(MIRROR_START),
@@ -168,6 +182,7 @@ impl SyncedEndFile {
         let mut outcome = MirrorOutcome {
             end: None,
             is_replacement_refused: update.replacement.is_some(),
+            replacement_bytes: 0,
         };
         self.reserved_bytes -= update.reserved_bytes;
         if self.needs_first_release_flag {
@@ -181,6 +196,7 @@ impl SyncedEndFile {
             None => false,
         };
         outcome.is_replacement_refused &= !is_replaced;
+        outcome.replacement_bytes = self.replacement_bytes;
         if is_replaced || is_accepted(self.update_file(file_system, end, &update))? {
             outcome.end = Some(self.slot.1).filter(|end| *end > 0);
             is_accepted(self.create_flags(file_system))?;
@@ -208,6 +224,7 @@ impl SyncedEndFile {
     ) -> Result<(), StoreError> {
         let frames = mirror::encode_writes(MIRROR_START, &content.into_writes())?;
         let (slot, temporary_path) = ((end, frames.get_end()), format!("{PATH}{TEMPORARY_SUFFIX}"));
+        self.replacement_bytes = slot.1 + self.reserved_bytes;
         let file = create_file(file_system, &temporary_path)?;
         let file = (SLOT_OFFSETS.iter())
             .try_for_each(|offsets| write_slots(&file, offsets, slot))

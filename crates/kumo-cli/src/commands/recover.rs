@@ -126,6 +126,11 @@ pub async fn run_recover_command(arguments: RecoverArguments, is_json: bool) -> 
             follow_chain(&get_directory()?, &peer, merge_later).await?
         }
         RecoverCommand::Takeover { confirmers, admins } => {
+            if get_directory()?.needs_migration()? {
+                require_confirmation(
+                    "migrates this directory from an earlier release, and then changes the confirmers; to list the changes first, start and stop the node with this release",
+                )?;
+            }
             let takeover = Takeover::prepare(&get_directory()?, &confirmers, &admins)?;
             let changes = String::from_iter(takeover.changes().iter().map(describe_change));
             require_confirmation(&format!(

@@ -100,3 +100,11 @@ fn killed_nodes_of_release_0_2_0_open_whole_and_merge_by_link_and_by_bundle() {
         }
     }
 }
+
+#[test]
+fn a_takeover_without_confirmation_does_not_migrate_the_directory() {
+    let node = copy_old_tablet();
+    let arguments = ["recover", "takeover", "--confirmer", "tablet"];
+    node.assert_command_fails(&arguments, b"", "nothing was changed");
+    assert_eq!(read_identity(&node)["version"], 1);
+}

@@ -34,7 +34,12 @@ fn start_fixture(name: &str) -> TestNode {
     let digests: Value =
         serde_json::from_slice(&fs::read(get_path("digests.json")).unwrap()).unwrap();
     assert_eq!(get_hashes(&node, "latest")[1], digests[name]["view_hash"]);
-    assert_eq!(get_status(&node)["problems"], json!([]));
+    // The copy of a fixture is a restore, which a device reports.
+    let mut problems: Vec<String> =
+        serde_json::from_value(get_status(&node)["problems"].take()).unwrap();
+    problems
+        .retain(|problem| !problem.starts_with("this node's disk was wiped, restored or damaged"));
+    assert_eq!(problems, [""; 0]);
     node
 }
 

@@ -26,15 +26,21 @@ fn receive_rice(node: &TestNode) {
     node.write_confirmed(&[build_receive("north", "rice", 10)]);
 }
 
-/// Starts a hub and a device with a confirmed reservation. Returns them, and an issue that draws on it.
-fn start_with_reservation() -> (TestNode, TestNode, Value) {
-    let hub = TestNode::start_founder();
-    let device = hub.start_member("device", &["writer"]);
+/// Confirms a reservation of the member `device`, and returns an issue that draws on it.
+fn reserve_kits(hub: &TestNode) -> Value {
     let mut issue = build_issue("north", "kits", 10);
     issue["reservation"] = "r".into();
     let mut reserve = issue.clone();
     (reserve["type"], reserve["holder"]) = ("stock.reserve".into(), "device".into());
     hub.write_confirmed(&[build_receive("north", "kits", 10), reserve]);
+    issue
+}
+
+/// Starts a hub and a device with a confirmed reservation. Returns them, and an issue that draws on it.
+fn start_with_reservation() -> (TestNode, TestNode, Value) {
+    let hub = TestNode::start_founder();
+    let device = hub.start_member("device", &["writer"]);
+    let issue = reserve_kits(&hub);
     device.wait_for_same_view(&hub);
     (hub, device, issue)
 }
@@ -52,6 +58,11 @@ fn a_device_whose_history_is_damaged_guarantees_nothing_until_it_is_repaired() {
     device.start(&[]);
     device.wait_until_ready();
     assert_eq!(device.write(issue)["guaranteed"], false);
+    assert!(
+        get_status(&device)["problems"]
+            .to_string()
+            .contains("gives no guarantee")
+    );
 }
 
 #[test]
@@ -220,4 +231,22 @@ fn hubs_that_have_copied_part_of_a_backup_wait_for_its_whole_import() {
         get_status(&founder)["quorum"] == json!(true)
     });
     assert_eq!(founder.get_quantities(""), expected_quantities);
+}
+
+#[test]
+fn a_device_that_reboots_before_its_first_start_has_lost_nothing() {
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.initialize_peer();
+    let member =
+        json!({"name": "device", "public_key": device.identity["public_key"], "roles": ["writer"]});
+    hub.post("/v1/members", &member).expect_ok();
+    let issue = reserve_kits(&hub);
+    let path = format_path(&hub, "camp.kumo");
+    hub.run_json(&["bundle", "export", &path]);
+    hub.kill();
+    fs::remove_dir_all(device.get_path(device.runtime_name)).unwrap();
+    device.start(&[]);
+    device.run_json(&["bundle", "import", &path]);
+    device.wait_until_ready();
+    assert_eq!(device.write(issue)["guaranteed"], true);
 }

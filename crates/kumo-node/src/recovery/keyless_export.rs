@@ -44,6 +44,8 @@ pub async fn export_without_key(
         result
     }
     .await;
-    remove_copy().map_err(SetupError::for_file(copy.path()))?;
-    result
+    let removal = remove_copy().map_err(SetupError::for_file(copy.path()));
+    let record_count = result?;
+    removal?;
+    Ok(record_count)
 }

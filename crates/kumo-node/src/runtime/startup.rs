@@ -21,8 +21,9 @@ use super::disk_watchdog::watch_disk;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
+use crate::damaged_inodes::isolate_damaged_inodes;
 use crate::directory::{RunMode, sync_directory};
-use crate::marker::{has_unused_key_record, open_marker, record_key_use};
+use crate::marker::{build_marker, has_unused_key_record, open_marker, record_key_use};
 use crate::origin::{detect_data_copy, record_data_origin, renew_data_origin};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
@@ -45,23 +46,32 @@ pub(crate) fn start_runtime(
     sync_directory(directory.path())?;
 
     let is_download = directory.run_mode == RunMode::Download;
-    let (marker, marker_lock) = match is_download {
-        true => (Box::new(MemoryBootMarker::new()) as _, None),
-        false => open_marker(
-            &directory.prepare_marker_path(identity)?,
-            &data_path,
-            identity,
-            settings.durable_marker_directory.as_deref(),
-        )?,
+    let durable_directory = settings.durable_marker_directory.as_deref();
+    let marker_path = directory.get_marker_path(identity);
+    let opened_marker = match is_download {
+        true => Ok((Box::new(MemoryBootMarker::new()) as _, None)),
+        false => (directory.prepare_marker_path(identity))
+            .and_then(|path| open_marker(&path, &data_path, identity, durable_directory)),
     };
-    let duplicate_key = (marker_lock.is_none() && !is_download).then(|| identity.public_key());
+    let (marker, marker_lock) = match opened_marker {
+        Err(error)
+            if error.is_disk_full() && durable_directory.is_none() && !marker_path.exists() =>
+        {
+            tracing::warn!("cannot create the boot marker yet: {error}");
+            (Box::new(build_marker(&marker_path, identity)) as _, None)
+        }
+        result => result?,
+    };
+    let is_duplicate = marker_lock.is_none() && !is_download && marker_path.exists();
+    let duplicate_key = is_duplicate.then(|| identity.public_key());
     locks.extend(marker_lock);
 
     let is_data_copied = detect_data_copy(&data_path)?;
+    isolate_damaged_inodes(&data_path)?;
     let file_system = DiskFileSystem::open(&data_path).map_err(SetupError::for_file(&data_path))?;
     let mut storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
     check_application(identity, &storage, &*application)?;
-    if identity.genesis.is_some() && duplicate_key.is_none() && has_unused_key_record(&data_path) {
+    if duplicate_key.is_none() && has_unused_key_record(&data_path) {
         Replica::record_first_disk(&mut storage);
     }
     let members = storage.chain().map(collect_members).unwrap_or_default();

@@ -120,7 +120,15 @@ impl MarkerState {
             stamp: unmatched.map_or(actual, |expected| expected.stamp),
             next_nonce: Some(storage_nonce),
         });
-        self.write_votes(votes)?;
+        // An absent marker vouches for nothing, so the node may start without it. A hub then does not vote.
+        if let Err(error) = self.write_votes(votes) {
+            use io::ErrorKind::{QuotaExceeded, StorageFull};
+            if !matches!(error.kind(), StorageFull | QuotaExceeded)
+                || self.marker.read_marker().is_some()
+            {
+                return Err(error);
+            }
+        }
         self.unsaved_nonce = Some((storage_nonce, changes));
         self.save_nonce(storage);
         Ok(())
@@ -217,5 +225,40 @@ impl MarkerState {
         }
         self.confirmed_length = confirmed_length;
         self.write_votes(self.votes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kumo_store::{MemoryFileSystem, StorageConfig};
+
+    use super::*;
+
+    /// A marker with this content on a full disk.
+    #[derive(Debug)]
+    struct UnwritableMarker(Option<Vec<u8>>);
+
+    impl BootMarker for UnwritableMarker {
+        fn read_marker(&self) -> Option<Vec<u8>> {
+            self.0.clone()
+        }
+
+        fn write_marker(&mut self, _: &[u8]) -> io::Result<()> {
+            Err(io::ErrorKind::StorageFull.into())
+        }
+    }
+
+    #[test]
+    fn a_full_disk_prevents_a_start_only_if_it_would_leave_an_outdated_marker() {
+        for content in [None, Some(Vec::new())] {
+            let file_system = Arc::new(MemoryFileSystem::new());
+            let mut storage = Storage::open(file_system, StorageConfig::default()).unwrap();
+            let mut state = MarkerState::read(Box::new(UnwritableMarker(content.clone())));
+            let result = state.start_process(&mut storage, None, 1, Vec::new());
+            assert_eq!(result.is_ok(), content.is_none());
+            assert!(state.describe_problem().is_some());
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! The refusal of a keyed write by a node that may have lost an earlier attempt of it.
 
+use kumo_view::ViewKind;
+
 use super::{
-    idempotency::IssuedKey,
+    idempotency::{IssuedKey, records::count_known_requests},
     pending_loss::may_lack_own_writes,
     readiness::Readiness,
     writer::{LocalWriter, OwnLog},
@@ -28,7 +30,13 @@ pub(crate) fn qualify_refusal(
     let Some(Idempotency { key, body }) = idempotency.filter(|_| depends_on_view) else {
         return error;
     };
-    if !may_lack_own_writes(storage, writer, readiness) {
+    // After a loss, the records of client keys return later than the entries.
+    let lacks_keys = || {
+        let count = (writer.view().read(ViewKind::Latest))
+            .and_then(|view| view.count_requests(&env.key()).ok());
+        !Idempotency::is_issued_key(&key) && count > Some(count_known_requests(storage))
+    };
+    if !may_lack_own_writes(storage, writer, readiness) && !lacks_keys() {
         return error;
     }
     let log = (writer.get_appendable_writer(storage, env, OwnLog::Operations))

@@ -109,11 +109,8 @@ pub(crate) fn inspect_disk(
     let is_first_disk = stored_length.is_none()
         && RecordKind::FirstDisk.is_present(storage)
         && !(has_lost_data || RecordKind::DataLoss.is_present(storage));
-    // An image of a founder's first disk names no member that could report the checkpoints that it lacks.
-    let may_be_image = is_first_disk
-        && config.genesis.is_some()
-        && !marker.is_unused_key()
-        && marker.votes().is_none();
+    // An image of a first disk lacks the votes that its key has cast since.
+    let may_be_image = is_first_disk && !marker.is_unused_key() && marker.votes().is_none();
     if may_be_image {
         sync_record(storage, RecordKind::DataLoss);
     }

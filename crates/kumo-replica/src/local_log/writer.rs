@@ -96,6 +96,10 @@ impl LocalWriter {
         }
     }
 
+    pub fn view(&self) -> &ViewHandle {
+        &self.view
+    }
+
     pub fn local_heads(&self) -> &LocalHeads {
         &self.local_heads
     }
@@ -150,6 +154,9 @@ impl LocalWriter {
             return Ok(reply);
         }
         check_write(readiness, write.operations.len())?;
+        if let Some(problem) = storage.describe_mirror_shortage() {
+            return Err(RequestError::Storage(problem));
+        }
         let writer = self.get_appendable_writer(storage, env, OwnLog::Operations);
         let (header, head) = (writer.header(), writer.head());
         let view = self.view.clone();

@@ -389,6 +389,7 @@ impl StatusSources<'_> {
         if storage.lacks_lost_checkpoints() {
             problems.extend(storage.recovery_report().describe_lost_checkpoints());
         }
+        problems.extend(storage.describe_mirror_shortage());
         problems.extend(storage.download_backoff().describe_problem());
         problems.extend(
             storage
@@ -444,6 +445,13 @@ impl StatusSources<'_> {
             self.loss_recovery
                 .describe_problem(self.view, self.readiness),
         );
+        if self.readiness.pending_loss.is_some()
+            && self.readiness.is_writable()
+            && !self.has_quorum
+            && !storage.is_confirmer(&self.context.env.key())
+        {
+            problems.push("this node's disk was wiped, restored or damaged, so it gives no guarantee and spends no protected stock until it has caught up; connect it to a hub".to_owned());
+        }
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));
         problems.extend(self.links.describe_listener_problem());

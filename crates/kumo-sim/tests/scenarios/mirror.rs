@@ -90,11 +90,22 @@ fn a_retry_is_not_acknowledged_while_a_full_disk_keeps_its_write_out_of_the_mirr
     cluster.crash_after_calls(DEVICE, 2, false);
     let write = cluster.write_operations(DEVICE, &[PUT], true)?;
     assert_eq!(wait_for_reply(&mut cluster, write)?, WriteState::Unknown);
+    // An intact mirror has space for that write, and a damaged one must be replaced.
+    assert!(cluster.damage_bytes(DEVICE, "integrity/", b"node-0"));
     cluster.set_free_bytes(DEVICE, Some(500));
     restart_node(&mut cluster, DEVICE, false)?;
     assert_eq!(get_status(&cluster, DEVICE).own_unconfirmed_count, 2);
     cluster.retry_write(write)?;
     assert_eq!(wait_for_reply(&mut cluster, write)?, WriteState::Unknown);
+    let new_write = cluster.write_operations(DEVICE, &[PUT], true)?;
+    let state = wait_for_reply(&mut cluster, new_write)?;
+    assert!(
+        matches!(state, WriteState::Refused(RequestError::Storage(_))),
+        "{state:?}"
+    );
+    let status = get_status(&cluster, DEVICE);
+    assert_eq!(status.own_unconfirmed_count, 2);
+    assert!(status.problems.concat().contains("free bytes to repair"));
 
     cluster.set_free_bytes(DEVICE, None);
     cluster.retry_write(write)?;

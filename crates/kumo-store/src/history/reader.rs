@@ -47,6 +47,8 @@ pub(super) struct Catalog {
     /// The number of finished compactions.
     pub compaction_count: u64,
     pub log_archives: LogArchives,
+    /// The state before the first checkpoint, which replaces a damaged stored one.
+    pub genesis_state: Option<ChainState>,
     /// The last chain state that was read within a segment that stores none. A replay reads ascending ones.
     replayed_state: Option<ChainState>,
 }
@@ -294,8 +296,11 @@ impl HistoryReader {
         if self.catalog.lock().compaction_count != compaction_count {
             return self.read_stored_state(checkpoint_count);
         }
+        let has_first_checkpoint = segments.iter().any(|info| info.indexes.start == 0);
+        let genesis_state = self.catalog.lock().genesis_state.clone();
         let index = checkpoint_count.saturating_sub(1);
-        Err(StoreError::MissingCheckpoint { index })
+        (genesis_state.filter(|_| has_first_checkpoint))
+            .ok_or(StoreError::MissingCheckpoint { index })
     }
 
     fn read_with<T>(

@@ -58,6 +58,8 @@ impl History {
         let (mut catalog, chain) = (recovery.catalog, recovery.chain);
         log_archives.remove_unused(&*file_system, chain.as_ref())?;
         catalog.log_archives = log_archives;
+        catalog.genesis_state =
+            (chain.as_ref()).and_then(|chain| ChainState::new(chain.genesis().clone()).ok());
         catalog.checkpoint_count = checkpoint_count;
         catalog.durable_checkpoint_count = checkpoint_count;
         catalog.segments.sort_by_key(SegmentInfo::get_sort_key);

@@ -71,7 +71,7 @@ impl Storage {
         &self.losses.descriptions
     }
 
-    /// Describes each unacknowledged damage to the WAL that took none of this node's own writes.
+    /// Describes each unacknowledged damage to the WAL or the mirror that took none of this node's own writes.
     pub fn list_repairs(&self) -> &[String] {
         &self.losses.repairs
     }
@@ -212,6 +212,16 @@ impl Storage {
                 false => add_description(&mut losses.descriptions, damage),
             }
         }
+        let mirror_damage_offset =
+            (self.synced_end.lock().mirror_damage_offset).filter(|_| !self.report.has_lost_state());
+        if let Some(offset) = mirror_damage_offset {
+            add_description(
+                &mut losses.repairs,
+                format!(
+                    "{SYNCED_END_PATH} is damaged at offset {offset}: this node's own writes are complete, since the WAL has them"
+                ),
+            );
+        }
         if self.report.is_synced_end_lost {
             add_description(
                 &mut losses.descriptions,
@@ -225,7 +235,7 @@ impl Storage {
         losses.checkpoint_count = losses.checkpoint_count.max(previous_count);
         // The sync of this record also ends the report of the same damage at each start.
         losses.is_unhandled = self.report.has_lost_state();
-        self.has_unsaved_losses = losses.is_unhandled;
+        self.has_unsaved_losses = losses.is_unhandled || mirror_damage_offset.is_some();
         if let Err(error) = self.save_losses() {
             tracing::warn!("cannot record the loss yet: {error}");
         }

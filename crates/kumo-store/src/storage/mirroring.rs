@@ -1,10 +1,11 @@
 //! Decides what the mirror holds, and restores from it what the WAL has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use kumo_log::batch::Batch;
-use kumo_log::{LogId, PublicKey};
+use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_order::Graph;
 
 use super::Storage;
@@ -17,6 +18,8 @@ use crate::wal::RecordChange;
 
 /// The mirror grows in steps of this fraction of a WAL segment, so that most fsyncs write no metadata.
 const ALLOCATIONS_PER_SEGMENT: u64 = 16;
+/// A complete mirror is not replaced while its unconfirmed part exceeds this many WAL segments, which would be loaded.
+const MAX_COPIED_SEGMENTS: u64 = 16;
 /// The most syncs between two attempts to replace the mirror.
 const MAX_RETRY_INTERVAL: u32 = 256;
 
@@ -55,6 +58,8 @@ pub(super) struct MirrorState {
     /// After a failed replacement, the syncs between attempts and those left until the next.
     retry_interval: u32,
     syncs_until_retry: u32,
+    /// The size of the last replacement, if the disk refused it.
+    refused_bytes: u64,
 }
 
 /// The own runs of a batch that is about to be stored.
@@ -82,11 +87,12 @@ impl MirrorState {
         self.is_complete = outcome.end.is_some();
         self.byte_count = (outcome.end).map_or(self.byte_count, |end| end - MIRROR_START);
         if outcome.is_replacement_refused {
+            self.refused_bytes = outcome.replacement_bytes;
             self.is_replacement_due = true;
             self.retry_interval = (2 * self.retry_interval).clamp(1, MAX_RETRY_INTERVAL);
             self.syncs_until_retry = self.retry_interval;
         } else if self.syncs_until_retry == 0 {
-            self.retry_interval = 0;
+            (self.retry_interval, self.refused_bytes) = (0, 0);
         }
     }
 
@@ -105,7 +111,13 @@ impl MirrorState {
         !self.is_complete
             || self.is_replacement_due
             || (self.byte_count > self.min_replaced_bytes + 2 * self.record_bytes
-                && self.entry_count > 2 * self.count_unconfirmed_entries(graph))
+                && self.is_mostly_confirmed(self.count_unconfirmed_entries(graph)))
+    }
+
+    fn is_mostly_confirmed(&self, unconfirmed_count: u64) -> bool {
+        self.entry_count > 2 * unconfirmed_count
+            && self.byte_count / self.entry_count * unconfirmed_count
+                <= MAX_COPIED_SEGMENTS * self.min_replaced_bytes
     }
 }
 
@@ -113,15 +125,63 @@ impl Storage {
     /// Mirrors what `filter` selects, from the next sync on. Call it before any run is stored.
     pub fn start_mirror(&mut self, filter: MirrorFilter) {
         let scan = std::mem::take(&mut self.mirror.scan);
-        let had_all_records = self.iter_mirrored_records(filter).all(|(key, value)| {
-            (scan.records.get(key)).is_some_and(|(_, mirrored)| mirrored.as_ref() == Some(value))
+        let missing_records = self.iter_mirrored_records(filter).filter(|(key, value)| {
+            (scan.records.get(*key)).is_none_or(|(_, mirrored)| mirrored.as_ref() != Some(*value))
         });
-        self.mirror.had_all_records = had_all_records;
-        self.mirror.is_complete &= had_all_records && self.has_mirrored_runs(&scan, filter);
+        let missing_records = Vec::from_iter(
+            missing_records.map(|(key, value)| RecordChange::put(key, value.clone())),
+        );
+        self.mirror.had_all_records = missing_records.is_empty();
         self.mirror.filter = Some(filter);
         self.mirror.record_bytes = self.count_record_bytes(filter);
-        // A crash between the two fsyncs leaves a write in the WAL only.
+        // A crash between the two fsyncs leaves a write in the WAL only. A replacement would need space for all others.
+        self.mirror.is_complete = self.mirror.is_complete
+            && self
+                .list_missing_ranges(&scan, filter)
+                .is_some_and(|ranges| {
+                    (self.queue_missing_writes(ranges, &missing_records))
+                        .inspect_err(|error| tracing::warn!("cannot extend the mirror: {error}"))
+                        .is_ok()
+                });
         self.request_mirror_repair();
+    }
+
+    /// Has the next sync append the runs in `ranges` and `records` to the mirror.
+    fn queue_missing_writes(
+        &mut self,
+        ranges: BTreeMap<LogId, Range<u64>>,
+        records: &[RecordChange],
+    ) -> Result<(), StoreError> {
+        for (log, Range { mut start, end }) in ranges {
+            while start < end {
+                let graph = self.graph().ok_or(StoreError::NoGenesis)?;
+                let run = graph.load_run(EntryId { log, index: start })?;
+                let run = run.expect("the range is stored and unconfirmed");
+                start = run.slice.end();
+                let own_runs = self.reserve_own_runs(&Batch::encode(vec![run]), &[])?;
+                self.queue_own_runs(own_runs.expect("the filter selects the run"));
+                self.sequence += 1;
+            }
+        }
+        for records in records.chunks(MAX_FRAME_RECORDS) {
+            let byte_count = mirror::compute_max_frame_length(records, &[]);
+            self.reserve_mirror_space(byte_count)?;
+            self.queue_mirror_write(records.to_vec(), Bytes::new(), byte_count);
+            self.sequence += 1;
+        }
+        Ok(())
+    }
+
+    /// Says how much disk space the repair of the mirror needs, if that is more than is free. A write would then be
+    /// saved with only one copy.
+    pub fn describe_mirror_shortage(&self) -> Option<String> {
+        let byte_count = Some(self.mirror.refused_bytes).filter(|_| !self.mirror.is_complete)?;
+        (self.file_system.get_free_bytes().ok()? < byte_count).then(|| {
+            format!(
+                "the disk needs {byte_count} free bytes to repair the second copy of this node's unconfirmed writes, \
+                 and new writes are refused until then"
+            )
+        })
     }
 
     /// Requires a sync that tries to complete the mirror, unless it is complete.
@@ -154,12 +214,13 @@ impl Storage {
         self.report.is_mirror_intact && self.mirror.had_all_records
     }
 
-    /// Whether `scan` has every run that `filter` selects.
-    fn has_mirrored_runs(&self, scan: &MirrorScan, filter: MirrorFilter) -> bool {
-        let Some(graph) = self.graph() else {
-            return false;
-        };
-        let mut missing_ranges: BTreeMap<_, _> = (graph.iter_logs())
+    /// For each log that `filter` selects, its unconfirmed entries from the first one that `scan` lacks.
+    fn list_missing_ranges(
+        &self,
+        scan: &MirrorScan,
+        filter: MirrorFilter,
+    ) -> Option<BTreeMap<LogId, Range<u64>>> {
+        let mut missing_ranges: BTreeMap<_, _> = (self.graph()?.iter_logs())
             .filter(|(_, header, _)| header.writer == filter.writer)
             .map(|(log, _, lengths)| (log, lengths.confirmed..lengths.stored))
             .collect();
@@ -170,7 +231,7 @@ impl Storage {
                 range.start = run.end;
             }
         }
-        missing_ranges.values().all(|range| range.is_empty())
+        Some(missing_ranges)
     }
 
     fn iter_mirrored_records(

@@ -127,3 +127,16 @@ fn records_that_do_not_link_to_the_chain_are_refused() {
     assert!(storage.backfill_history(&records).is_err_and(is_invalid));
     assert_eq!(storage.history().find_missing_range(0), Some(0..4));
 }
+
+#[test]
+fn the_genesis_record_replaces_a_damaged_first_chain_state() {
+    let (disk, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..40);
+    let (path, _) = list_paths(&disk, "history/").remove(0);
+    assert!(disk.flip_bit(&path, 40 * 8));
+    let storage = open_storage(&disk);
+    for index in 0..40 {
+        let chain = storage.history().read_chain_state(index).unwrap();
+        assert_eq!(chain, FIXTURE.chains[index as usize]);
+    }
+}

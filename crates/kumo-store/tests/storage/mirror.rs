@@ -247,3 +247,66 @@ fn a_damaged_mirror_on_a_full_disk_is_completed_once_there_is_space() {
     delete_wal(&disk);
     assert_stored(&open_storage(&disk), 0..6, 0);
 }
+
+#[test]
+fn a_write_that_only_the_wal_has_is_mirrored_without_space_for_a_second_mirror() {
+    let (disk, mut storage) = create_mirrored_storage();
+    save_entries(&mut storage, 0..60);
+    let change = RecordChange::put(&[b'k', 60], vec![60]);
+    storage
+        .append_batch(encode_batch(60), vec![change])
+        .unwrap();
+    storage.sync_files().unwrap();
+    disk.restart_process();
+    let (_, mirror_length) = list_paths(&disk, MIRROR_PATH).remove(0);
+    disk.set_free_bytes(Some(mirror_length / 4));
+    let storage = restart_storage(&disk);
+    assert!(storage.is_mirror_complete());
+    disk.set_free_bytes(None);
+    delete_wal(&disk);
+    assert_stored(&open_storage(&disk), 0..61, 0);
+}
+
+#[test]
+fn damage_to_the_frames_of_the_mirror_is_reported_with_the_space_that_its_repair_needs() {
+    let (disk, mut storage) = create_mirrored_storage();
+    save_entries(&mut storage, 0..60);
+    assert!(disk.flip_bit(MIRROR_PATH, 4200 * 8));
+    disk.set_free_bytes(Some(4096));
+    let mut storage = restart_storage(&disk);
+    assert_eq!(storage.list_losses(), [""; 0]);
+    assert!(storage.list_repairs()[0].contains("integrity/synced-end is damaged at offset"));
+    assert!(
+        storage
+            .describe_mirror_shortage()
+            .unwrap()
+            .contains("free bytes")
+    );
+    disk.set_free_bytes(None);
+    assert_eq!(storage.describe_mirror_shortage(), None);
+    storage.request_mirror_repair();
+    storage.sync_now().unwrap();
+    assert!(storage.is_mirror_complete());
+    assert_eq!(restart_storage(&disk).list_repairs().len(), 1);
+}
+
+#[test]
+fn no_power_loss_is_reported_as_damage_to_the_mirror() {
+    for seed in 0..400 {
+        let (disk, mut storage) = create_mirrored_storage();
+        save_entries(&mut storage, 0..5);
+        for index in 5..9 {
+            storage
+                .append_batch(encode_batch(index), Vec::new())
+                .unwrap();
+        }
+        disk.crash_after_calls(seed % 12);
+        drop(storage.sync_now());
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(
+            restart_storage(&disk).list_repairs(),
+            [""; 0],
+            "seed {seed}"
+        );
+    }
+}

@@ -237,7 +237,7 @@ fn build_reloaded_prefix(fingerprint: Fingerprint) -> Vec<u8> {
 }
 
 /// The number of this member's tagged requests that this disk has, or has had, a record of.
-pub(super) fn count_known_requests(storage: &Storage) -> u64 {
+pub(crate) fn count_known_requests(storage: &Storage) -> u64 {
     RecordKind::KnownRequestCount
         .read(storage, &[])
         .unwrap_or(0)
