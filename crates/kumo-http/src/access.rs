@@ -38,10 +38,13 @@ pub async fn admit_request(
         request.method().clone(),
         request.uri().clone(),
     );
+    let headers = request.headers().clone();
     let mut response = next.run(request).await;
     // A write has taken effect, so its receipts are never replaced by an error.
     let is_read = !crate::is_write(&method, uri.path());
     if is_read {
+        // A read may have waited beyond the end of its account or session.
+        find_account(&headers, &state)?;
         let refuse = |error| ([(header::CONNECTION, "close")], error).into_response();
         response = state
             .responses
@@ -58,6 +61,13 @@ pub async fn admit_request(
 }
 
 impl ApiState {
+    /// The owner's token in the links of `kumo console`, which a browser's history keeps.
+    pub fn derive_link_token(&self) -> String {
+        let generation = self.accounts.lock().link_generation.to_le_bytes();
+        kumo_log::Hash::compute("kumo link token 1", &[&generation, self.token.as_bytes()])
+            .to_string()
+    }
+
     /// Counts a request or an event stream against the limit, until the permit is dropped.
     pub fn acquire_permit(&self) -> ApiResult<OwnedSemaphorePermit> {
         Arc::clone(&self.request_permits)
@@ -89,13 +99,17 @@ fn check_origin(headers: &HeaderMap) -> ApiResult<()> {
     }
 }
 
-fn find_account(headers: &HeaderMap, state: &ApiState) -> ApiResult<Account> {
+pub fn find_account(headers: &HeaderMap, state: &ApiState) -> ApiResult<Account> {
     let token = (headers.get(header::AUTHORIZATION))
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, token)| token.trim());
     let message = match token {
-        Some(token) if token.as_bytes().ct_eq(state.token.as_bytes()).into() => {
+        Some(token)
+            if (token.as_bytes().ct_eq(state.token.as_bytes())
+                | token.as_bytes().ct_eq(state.derive_link_token().as_bytes()))
+            .into() =>
+        {
             return Ok(Account {
                 name: String::new(),
                 scope: Scope::Owner,

@@ -84,10 +84,14 @@ pub enum Credential {
     Pin(PinHash),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct AccountsFile {
     version: u32,
     accounts: BTreeMap<String, Credential>,
+    #[serde(default)]
+    link_generation: u64,
+    #[serde(default)]
+    attempt_counts: BTreeMap<String, u32>,
 }
 
 struct Session {
@@ -100,6 +104,8 @@ struct Session {
 pub struct Accounts {
     directory: PathBuf,
     credentials: BTreeMap<String, Credential>,
+    /// The number of shared tokens that were added. Each ends the earlier links of `kumo console`.
+    pub link_generation: u64,
     sessions: Vec<Session>,
     /// The number of each clerk's attempts since the last success, and the time of the last one.
     attempts: HashMap<String, (u32, Duration)>,
@@ -121,7 +127,9 @@ impl Accounts {
         let path = directory.join(FILE_NAME);
         let read_file = || {
             let file: AccountsFile = match std::fs::read(&path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    return Ok(AccountsFile::default());
+                }
                 bytes => serde_json::from_slice(&bytes?)?,
             };
             ensure!(
@@ -129,20 +137,25 @@ impl Accounts {
                 "it has version {}; expected {FILE_VERSION}",
                 file.version
             );
-            Ok(file.accounts)
+            Ok(file)
         };
-        let credentials = read_file().unwrap_or_else(|error| {
+        let file = read_file().unwrap_or_else(|error| {
             tracing::error!(
                 "cannot read {}, so add the tokens and clerks again: {error}",
                 path.display()
             );
-            BTreeMap::new()
+            AccountsFile::default()
         });
+        // A lockout starts again with the process.
+        let now = kumo_platform::read_boot_clock();
         Self {
             directory,
-            credentials,
+            credentials: file.accounts,
+            link_generation: file.link_generation,
             sessions: Vec::new(),
-            attempts: HashMap::new(),
+            attempts: (file.attempt_counts.into_iter())
+                .map(|(name, count)| (name, (count, now)))
+                .collect(),
         }
     }
 
@@ -182,26 +195,53 @@ impl Accounts {
 
     /// Replaces or removes the account `name` durably, and ends its sessions. Returns whether it existed.
     pub fn set_credential(&mut self, name: &str, credential: Option<Credential>) -> Result<bool> {
-        let mut file = AccountsFile {
-            version: FILE_VERSION,
-            accounts: self.credentials.clone(),
-        };
+        let mut file = self.build_file();
+        file.link_generation += u64::from(matches!(
+            credential,
+            Some(Credential::Token {
+                scope: Scope::Shared,
+                ..
+            })
+        ));
+        file.attempt_counts.remove(name);
         let has_existed = file.accounts.remove(name).is_some();
         file.accounts
             .extend(credential.map(|credential| (name.to_owned(), credential)));
+        self.write_file(&file)?;
+        (self.credentials, self.link_generation) = (file.accounts, file.link_generation);
+        self.sessions.retain(|session| session.clerk != name);
+        self.attempts.remove(name);
+        Ok(has_existed)
+    }
+
+    fn build_file(&self) -> AccountsFile {
+        AccountsFile {
+            version: FILE_VERSION,
+            accounts: self.credentials.clone(),
+            link_generation: self.link_generation,
+            attempt_counts: (self.attempts.iter())
+                .map(|(name, (count, _))| (name.clone(), *count))
+                .collect(),
+        }
+    }
+
+    fn write_file(&self, file: &AccountsFile) -> Result<()> {
         let write_file = || {
             let mut temporary_file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            temporary_file.write_all(&serde_json::to_vec(&file)?)?;
+            temporary_file.write_all(&serde_json::to_vec(file)?)?;
             temporary_file.as_file().sync_all()?;
             temporary_file.persist(self.directory.join(FILE_NAME))?;
             kumo_platform::sync_directory(&self.directory)
         };
         write_file()
-            .with_context(|| format!("cannot write {FILE_NAME} in {}", self.directory.display()))?;
-        self.credentials = file.accounts;
-        self.sessions.retain(|session| session.clerk != name);
-        self.attempts.remove(name);
-        Ok(has_existed)
+            .with_context(|| format!("cannot write {FILE_NAME} in {}", self.directory.display()))
+    }
+
+    /// A full disk must not keep clerks from signing in.
+    fn store_attempts(&self) {
+        if let Err(error) = self.write_file(&self.build_file()) {
+            tracing::warn!("cannot store the number of wrong PINs: {error:#}");
+        }
     }
 
     /// Counts an attempt to sign in as `clerk`, and returns the hash to check. An error has the remaining lockout.
@@ -221,6 +261,7 @@ impl Accounts {
             }
         }
         (*count, *last_time) = (*count + 1, now);
+        self.store_attempts();
         Ok(Some(hash.clone()))
     }
 
@@ -235,6 +276,7 @@ impl Accounts {
             .get(clerk)
             .filter(|credential| **credential == Credential::Pin(checked_hash))?;
         self.attempts.remove(clerk);
+        self.store_attempts();
         self.sessions
             .drain(..(self.sessions.len() + 1).saturating_sub(MAX_SESSION_COUNT));
         let (token, token_hash) = generate_token();
@@ -273,6 +315,12 @@ mod tests {
         assert_eq!(
             accounts.start_attempt("clerk", FIRST_LOCKOUT).err(),
             Some(2 * FIRST_LOCKOUT)
+        );
+        let mut restarted = Accounts::load(directory.path().into());
+        assert!(
+            restarted
+                .start_attempt("clerk", kumo_platform::read_boot_clock())
+                .is_err()
         );
         let token = accounts
             .open_session("clerk", hash, Duration::ZERO)

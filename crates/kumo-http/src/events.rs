@@ -19,6 +19,7 @@ use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
+use super::access::find_account;
 use super::entry_schema::HistoryItem;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
@@ -35,6 +36,8 @@ const MAX_STEP_EVENT_COUNT: usize = 64;
 const MAX_INLINE_ENTRY_COUNT: u64 = 100;
 /// How long a resumed stream waits for the view to reach the confirmed length of its cursor.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often an idle stream checks its token.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The data of an event. `type` is also the event's name.
 #[derive(Serialize, ToSchema)]
@@ -127,6 +130,8 @@ impl FromStr for Cursor {
 
 struct Subscription {
     state: ApiState,
+    /// Those of the request, whose token must stay valid.
+    headers: HeaderMap,
     cursor: Cursor,
     _permit: OwnedSemaphorePermit,
     /// The size of the items in the last step's events.
@@ -136,7 +141,7 @@ struct Subscription {
 }
 
 impl Subscription {
-    /// Waits for the next events. Returns `None` once the node stops.
+    /// Waits for the next events. Returns `None` once the node stops, or the token is no longer valid.
     async fn wait_for_events(mut self) -> Option<(Vec<sse::Event>, Self)> {
         // The connection asks for more events only once it has nearly sent the previous ones.
         (self.step_bytes, self.step_permit) = (0, None);
@@ -151,7 +156,12 @@ impl Subscription {
                 .flatten()
                 .filter(|(_, reader)| reader.confirmed_length() >= self.cursor.confirmed_length)
         };
-        let (end_sequence, reader) = node.wait_until(Duration::MAX, probe).await?;
+        let news = tokio::select! {
+            news = node.wait_until(Duration::MAX, probe) => news,
+            () = wait_until_unauthorized(&self.headers, &self.state) => None,
+        };
+        let (end_sequence, reader) =
+            news.filter(|_| find_account(&self.headers, &self.state).is_ok())?;
         let step = move || {
             let limit = end_sequence
                 .saturating_sub(self.cursor.next_sequence)
@@ -289,6 +299,12 @@ impl Subscription {
     }
 }
 
+async fn wait_until_unauthorized(headers: &HeaderMap, state: &ApiState) {
+    while find_account(headers, state).is_ok() {
+        tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
+    }
+}
+
 /// A view that lacks the client's confirmed prefix may have other entries at its positions.
 async fn wait_for_confirmed_prefix(state: &ApiState, expected_length: u64) -> ApiResult<()> {
     let has_prefix = |reader: &ViewReader| reader.confirmed_length() >= expected_length;
@@ -358,6 +374,7 @@ pub async fn stream_events(
     let subscription = Subscription {
         _permit: state.acquire_permit()?,
         state,
+        headers,
         cursor,
         step_bytes: 0,
         step_permit: None,

@@ -6,7 +6,9 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use kumo_chain::Role;
-use kumo_node::{InvitationError, MAX_SITE_BYTES};
+use kumo_ledger::rows::Table;
+use kumo_node::{InvitationError, MAX_SITE_BYTES, Node, RequestError};
+use kumo_view::{Refusal, Rows, ViewKind, Writer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,6 +17,7 @@ use super::limits::MAX_JSON_BYTES;
 use super::names::resolve_member_name;
 use super::request::{Parameters, parse_json};
 use super::state::ApiState;
+use super::work::Cost;
 
 /// The terms of a new invitation.
 #[derive(Deserialize, ToSchema)]
@@ -25,7 +28,7 @@ pub struct InvitationRequest {
     /// Any of `admin`, `writer` and `reader`.
     #[schema(value_type = Vec<String>, min_items = 1)]
     roles: Vec<Role>,
-    /// The sites whose stock the member may change. The node saves a `member.set_sites` for its name at once.
+    /// The sites whose stock the member may change. The node saves a `member.set_sites` with the enrolment.
     sites: Option<Vec<String>>,
     /// The site of the new device's LAN, which `link` proposes to the Android app. At most 128 bytes.
     device_site: Option<String>,
@@ -73,16 +76,14 @@ pub async fn post_invitation(
     }
     let roles = request.roles.into_iter().collect();
     let lifetime = Duration::from_secs(request.lifetime_seconds);
-    let result = state.node.create_invitation(&name, roles, lifetime);
-    if let (Ok(_), Some(sites)) = (&result, request.sites) {
-        let json = serde_json::json!({"type": "member.set_sites", "member": name, "sites": sites});
-        let mut operation = kumo_ledger::parse_operation(json.to_string().as_bytes())?;
-        super::operations::adapt_to_view(&state.node, &mut operation)?;
-        state
-            .node
-            .write_operations(vec![operation], kumo_node::WriteOptions::default())
-            .await?;
-    }
+    let node = state.node.clone();
+    let (name, result) = Cost::Write
+        .run(move || {
+            let operations = Vec::from_iter(build_limit(&node, &name, request.sites)?);
+            let result = node.create_invitation_with(&name, roles, lifetime, operations);
+            Ok((name, result))
+        })
+        .await?;
     match result {
         Ok(invitation) => {
             let site = String::from_iter(form_urlencoded::byte_serialize(device_site.as_bytes()));
@@ -102,5 +103,41 @@ pub async fn post_invitation(
         }
         Err(InvitationError::Node(error)) => Err(error.into()),
         Err(error) => Err(ApiError::bad_request(error)),
+    }
+}
+
+/// Returns the `member.set_sites` that gives the member `name` exactly `sites`, and not those of a removed namesake.
+fn build_limit(node: &Node, name: &str, sites: Option<Vec<String>>) -> ApiResult<Option<Vec<u8>>> {
+    let reader = node.read_view(ViewKind::Latest)?;
+    let (chain, mut json) = (
+        reader.chain(),
+        serde_json::json!({"type": "member.set_sites", "member": name}),
+    );
+    let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
+    let has_inherited_limit = chain.membership().count_keys_named(name) > 0
+        && !kumo_ledger::has_earlier_rules(&reader)
+        && reader
+            .get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?
+            .is_some();
+    match sites {
+        // The invitation itself is refused.
+        _ if !writer.is_admin => return Ok(None),
+        Some(sites) => json["sites"] = sites.into(),
+        None if has_inherited_limit => {}
+        None => return Ok(None),
+    }
+    if writer.is_revoked {
+        return Err(RequestError::NotWriter.into());
+    }
+    let mut operation = kumo_ledger::parse_operation(json.to_string().as_bytes())?;
+    super::operations::adapt_to_view(node, &mut operation)?;
+    match kumo_ledger::precheck_policy(&reader, &writer, &operation)? {
+        Some(Refusal { reason, message }) => Err(RequestError::Rejected {
+            index: 0,
+            reason,
+            message: Some(message),
+        }
+        .into()),
+        None => Ok(Some(operation)),
     }
 }

@@ -2,12 +2,16 @@
 
 use axum::extract::Request;
 use axum::http::StatusCode;
+use kumo_node::{Node, RequestError};
+use kumo_view::{ViewKind, Writer};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use crate::DRAFTS_PATH;
 use crate::accounts::{Account, Scope};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_NDJSON_BYTES;
+use crate::names::resolve_operation_names;
 use crate::state::ApiState;
 use crate::work::Cost;
 
@@ -57,8 +61,9 @@ pub async fn check_scope(
                 state.bodies.read_body(body, MAX_NDJSON_BYTES).await?,
                 account.name.clone(),
             );
+            let node = state.node.clone();
             let bytes = Cost::Write
-                .run(move || check_attribution(&bytes, &clerk).map(|()| bytes))
+                .run(move || check_attribution(&bytes, &clerk, &node).map(|()| bytes))
                 .await?;
             request = Request::from_parts(parts, bytes.into());
         }
@@ -78,17 +83,29 @@ pub async fn check_scope(
     Ok(request)
 }
 
-/// A batch's operations may name other operators, as those of an amendment do. The entry names the clerk.
-fn check_attribution(body: &[u8], clerk: &str) -> ApiResult<()> {
+/// Each entry must name `clerk` and no other operator, and need no role but that of a writer.
+fn check_attribution(body: &[u8], clerk: &str, node: &Node) -> ApiResult<()> {
     let body = body
         .strip_prefix("\u{feff}".as_bytes())
         .unwrap_or(body)
         .trim_ascii();
     let entries = serde_json::Deserializer::from_slice(if body.is_empty() { b"{}" } else { body });
-    for entry in entries.into_iter::<Attribution>() {
-        let entry =
-            entry.map_err(|error| ApiError::bad_request(format!("invalid body: {error}")))?;
-        if entry.operator.as_deref() != Some(clerk) {
+    let convert_error = |error| ApiError::bad_request(format!("invalid body: {error}"));
+    let mut operations = Vec::new();
+    for json in entries.into_iter::<&RawValue>() {
+        let json = json.map_err(convert_error)?.get();
+        let entry: Attribution = serde_json::from_str(json).map_err(convert_error)?;
+        // The route reports an invalid operation.
+        if let Ok(mut operation) = kumo_ledger::parse_operation(json.as_bytes())
+            && resolve_operation_names(node, &mut operation).is_ok()
+        {
+            operations.push(operation);
+        }
+        let mut inner_operators = entry
+            .operations
+            .iter()
+            .filter_map(|operation| operation.operator.as_deref());
+        if entry.operator.as_deref() != Some(clerk) || inner_operators.any(|name| name != clerk) {
             return Err(create_scope_error(format!(
                 "field `operator` must be {clerk:?}, the clerk who is signed in"
             )));
@@ -108,5 +125,26 @@ fn check_attribution(body: &[u8], clerk: &str) -> ApiResult<()> {
             )));
         }
     }
-    Ok(())
+    check_roles(&operations, node)
+}
+
+fn check_roles(operations: &[Vec<u8>], node: &Node) -> ApiResult<()> {
+    let reader = node
+        .read_stored_view(ViewKind::Latest)
+        .ok_or(RequestError::CatchingUp)?;
+    let writer = Writer::from_chain(
+        reader.chain(),
+        node.public_key(),
+        reader.chain().checkpoint_count(),
+    );
+    if !(writer.is_admin || writer.is_confirmer) || kumo_ledger::has_earlier_rules(&reader) {
+        return Ok(());
+    }
+    match kumo_ledger::find_privileged_operation(&reader, &writer, operations)? {
+        Some(refusal) => Err(create_scope_error(format!(
+            "{}; a clerk does not have this node's roles",
+            refusal.message
+        ))),
+        None => Ok(()),
+    }
 }

@@ -30,6 +30,9 @@ pub struct AccountList {
     next: Option<String>,
     /// The account of the request's token.
     current: Account,
+    /// For the owner, a token with its rights that is valid until the next `shared` token is added.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    link_token: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -74,6 +77,7 @@ pub async fn list_accounts(
         .respond(AccountList {
             items,
             next: None,
+            link_token: (current.scope == Scope::Owner).then(|| state.derive_link_token()),
             current,
         })
 }
@@ -89,6 +93,19 @@ pub async fn add_account(State(state): State<ApiState>, body: Body) -> ApiResult
             "field `name` has {} bytes; expected 1 to {MAX_NAME_BYTES}",
             name.len()
         )));
+    }
+    let accounts = state.accounts.lock().list_accounts();
+    if (accounts.iter()).any(|account| {
+        account.name == name && (account.scope == Scope::Clerk) != (scope == Scope::Clerk)
+    }) {
+        let message = format!(
+            "{name:?} is the name of another kind of account; remove that first, or choose another name"
+        );
+        return Err(ApiError::new(
+            StatusCode::CONFLICT,
+            "already_exists",
+            message,
+        ));
     }
     let is_valid = |pin: &str| {
         PIN_LENGTHS.contains(&pin.len()) && pin.bytes().all(|byte| byte.is_ascii_digit())
@@ -158,10 +175,15 @@ pub async fn open_session(State(state): State<ApiState>, body: Body) -> ApiResul
     let SessionRequest { name, pin } =
         parse_json(&state.bodies.read_body(body, MAX_BODY_BYTES).await?)?;
     let name = normalize_name(&name);
-    let hash = state
-        .accounts
-        .lock()
-        .start_attempt(&name, read_boot_clock())
+    let (accounts_state, clerk) = (state.clone(), name.clone());
+    let hash = Cost::Write
+        .run(move || {
+            Ok(accounts_state
+                .accounts
+                .lock()
+                .start_attempt(&clerk, read_boot_clock()))
+        })
+        .await?
         .map_err(|lockout| {
             let message = format!(
                 "{name:?} had too many wrong PINs; retry in {} s, or have the PIN replaced",

@@ -31,6 +31,7 @@ pub mod rows;
 mod rules;
 mod shipment_code;
 pub mod tag;
+mod trial;
 mod view_hash;
 
 pub use application::{
@@ -47,6 +48,7 @@ pub use kumo_schema::limits::*;
 pub use outdated::list_outdated_writers;
 pub use rules::{Executor, StockEffect};
 pub use shipment_code::ShipmentCodeGenerator;
+pub use trial::{find_privileged_operation, precheck_policy};
 pub use view_hash::{format_order_hash, format_view_hash};
 
 /// The largest row of the lines that are in transit under one name.

@@ -1,8 +1,10 @@
 //! Invitations: expiring, single-use tokens with which a new device enrols itself.
 //!
-//! The inviter stores nothing. A token carries its terms and an authenticator that only the
+//! The inviter stores only the operations that accompany an enrolment. A token carries its terms and an authenticator that only the
 //! inviter's secret key can compute. It is single-use because it names the member, and counts how
 //! many keys have had that name: the confirmed membership, which no restore rolls back, decides.
+
+mod operations;
 
 use std::fmt;
 use std::str::FromStr;
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::operations::StoredOperations;
 use crate::{DataDirectory, Identity, Node, NodeError, RequestError, Settings, SetupError};
 
 /// The longest lifetime of an invitation.
@@ -61,6 +64,9 @@ pub enum InvitationError {
     /// The enrolled node's disk is full or has failed.
     #[error("cannot store the download: {0}")]
     Download(String),
+    /// The invitation's operations could not be stored.
+    #[error("cannot store the invitation: {0}")]
+    Storage(std::io::Error),
     /// This node cannot invite now.
     #[error(transparent)]
     Node(#[from] NodeError),
@@ -105,8 +111,18 @@ enum Response {
 }
 
 impl Terms {
-    fn compute_authenticator(&self, inviter: &Keypair, database: &DatabaseId) -> [u8; 16] {
-        let parts = [&inviter.seed()[..], &database.0, &codec::encode(self)];
+    fn compute_authenticator(
+        &self,
+        inviter: &Keypair,
+        database: &DatabaseId,
+        operations: &[Vec<u8>],
+    ) -> [u8; 16] {
+        let parts = [
+            &inviter.seed()[..],
+            &database.0,
+            &codec::encode(self),
+            &operations.concat(),
+        ];
         let hash = Hash::compute("kumo invitation 1", &parts);
         std::array::from_fn(|index| hash.0[index])
     }
@@ -235,6 +251,18 @@ impl Node {
         roles: Roles,
         lifetime: Duration,
     ) -> Result<Invitation, InvitationError> {
+        self.create_invitation_with(name, roles, lifetime, Vec::new())
+    }
+
+    /// As [`Self::create_invitation`]. This node saves `operations` once it has enrolled the member, and before it
+    /// answers that device.
+    pub fn create_invitation_with(
+        &self,
+        name: &str,
+        roles: Roles,
+        lifetime: Duration,
+        operations: Vec<Vec<u8>>,
+    ) -> Result<Invitation, InvitationError> {
         if lifetime.is_zero() || lifetime > MAX_INVITATION_LIFETIME {
             return Err(InvitationError::Lifetime(lifetime));
         }
@@ -264,7 +292,18 @@ impl Node {
             .map_err(|error| NodeError::from(RequestError::from(error)))?;
         let mut addresses = self.transport().list_addresses();
         addresses.truncate(MAX_ADDRESSES);
-        let authenticator = terms.compute_authenticator(self.keypair(), &self.database());
+        let authenticator =
+            terms.compute_authenticator(self.keypair(), &self.database(), &operations);
+        if !operations.is_empty() {
+            self.store_invitation_operations(
+                &authenticator,
+                &StoredOperations {
+                    operations,
+                    is_saved: false,
+                },
+            )
+            .map_err(InvitationError::Storage)?;
+        }
         Ok(Invitation {
             database: self.database(),
             inviter: self.public_key(),
@@ -294,16 +333,26 @@ impl Node {
     }
 
     async fn redeem_invitation(&self, key: PublicKey, request: &[u8]) -> Result<(), String> {
-        let is_authentic = |credential: &Credential| {
-            let expected = credential
-                .terms
-                .compute_authenticator(self.keypair(), &self.database());
-            expected.ct_eq(&credential.authenticator).into()
-        };
-        let credential = codec::decode("credential", request)
-            .ok()
-            .filter(is_authentic);
-        let terms = credential.ok_or("this node did not issue the token")?.terms;
+        const UNKNOWN_TOKEN: &str = "this node did not issue the token, or has lost its terms";
+        let Credential {
+            terms,
+            authenticator,
+        } = codec::decode("credential", request).map_err(|_| UNKNOWN_TOKEN)?;
+        // The authenticator covers the operations, so their loss invalidates the token.
+        let stored = self
+            .load_invitation_operations(&authenticator)
+            .unwrap_or_default();
+        let expected =
+            terms.compute_authenticator(self.keypair(), &self.database(), &stored.operations);
+        if !bool::from(expected.ct_eq(&authenticator)) {
+            return Err(UNKNOWN_TOKEN.to_owned());
+        }
+        self.enrol_member(key, terms).await?;
+        self.save_invitation_operations(&authenticator, stored)
+            .await
+    }
+
+    async fn enrol_member(&self, key: PublicKey, terms: Terms) -> Result<(), String> {
         let name = &terms.name;
         let describe_failure = |error: NodeError| format!("{error}; repeat the command later");
 

@@ -18,7 +18,7 @@ use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params_from_i
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use self::changes::{CardKey, Changes};
+use self::changes::{CardKey, Changes, Entry, Object};
 use self::row::Row;
 use crate::client::{Client, ResponseError};
 use crate::output::print_result;
@@ -207,7 +207,13 @@ async fn copy_list(view: &ConfirmedView<'_>, database: &Connection, table: &str)
 
 /// Gives each column of `table` the field of the same name.
 fn insert_rows(database: &Connection, table: &str, rows: &[Row]) -> Result<()> {
-    let selection = database.prepare_cached(&format!("SELECT * FROM {table}"))?;
+    // SQLite rolls back by itself on a full disk, while another table's copy may still run.
+    ensure!(
+        !database.is_autocommit(),
+        "cannot write the file; is its disk full?"
+    );
+    // A cached statement would lack a column that the user has added since.
+    let selection = database.prepare(&format!("SELECT * FROM {table}"))?;
     let columns = Vec::from_iter(selection.column_names());
     let mut insertion = database.prepare_cached(&format!(
         "INSERT INTO {table} VALUES ({})",
@@ -269,8 +275,8 @@ impl ConfirmedView<'_> {
     }
 
     /// Visits the entries from position `start` on. Returns false if the node has pruned them.
-    async fn visit_history(&self, start: i64, mut visit: impl FnMut(&Value)) -> Result<bool> {
-        let visit_page = async |entries: Vec<Value>| {
+    async fn visit_history(&self, start: i64, mut visit: impl FnMut(&Entry)) -> Result<bool> {
+        let visit_page = async |entries: Vec<Entry>| {
             entries.iter().for_each(&mut visit);
             Ok(())
         };
@@ -292,7 +298,7 @@ impl ConfirmedView<'_> {
     async fn find_last_entry_id(&self) -> Result<Option<String>> {
         let mut id = None;
         self.visit_history(self.pinned.confirmed_length - 1, |entry| {
-            id = entry["id"].as_str().map(str::to_owned)
+            id = Some(entry.id.clone())
         })
         .await?;
         Ok(id)
@@ -302,15 +308,17 @@ impl ConfirmedView<'_> {
     /// chain whose prefix does not end with `last_entry_id`.
     async fn list_changes(&self, length: i64, last_entry_id: Option<String>) -> Result<Changes> {
         let (mut changes, mut has_same_prefix) = (Changes::default(), true);
-        let add_entry = |entry: &Value| match entry["position"] == length - 1 {
-            true => has_same_prefix = entry["id"].as_str() == last_entry_id.as_deref(),
-            false => changes.add_object(&entry["operation"], &[]),
+        let add_entry = |entry: &Entry| match entry.position == length - 1 {
+            true => has_same_prefix = Some(&entry.id) == last_entry_id.as_ref(),
+            false => {
+                (entry.operation.iter()).for_each(|operation| changes.add_object(operation, &[]))
+            }
         };
         if !self.visit_history(length - 1, add_entry).await? || !has_same_prefix {
             return Ok(Changes::everything());
         }
         // An entry can flag the rows of other early receipts that have its shipment's name.
-        let add_receipts = async |receipts: Vec<Value>| {
+        let add_receipts = async |receipts: Vec<Object>| {
             receipts
                 .iter()
                 .for_each(|receipt| changes.add_object(receipt, &[]));
@@ -333,6 +341,8 @@ impl ConfirmedView<'_> {
         };
         self.visit_pages(path, json!({"site": site, "item": item}), add_page)
             .await?;
+        // The node also tries the clean spelling of a filter.
+        lines.retain(|line| line.site.is_null() || (line.site == *site && line.item == *item));
         for line in &mut lines {
             (line.site, line.item) = (json!(site), json!(item));
         }

@@ -52,7 +52,7 @@ pub enum Command {
     Status(Connected<status::StatusArguments>),
     /// List each member's site, version, last contact and known unconfirmed entries. Run it on a hub.
     Fleet(Connected<ListArguments<list::FleetFilter>>),
-    /// Print the link to the node's web console. It contains the API token.
+    /// Print the link to the node's web console. It contains a token with the owner's rights.
     Console(ConnectionArguments),
     /// Save operations.
     Write(Connected<write::WriteArguments>),
@@ -209,9 +209,10 @@ impl Command {
                 command.arguments,
                 is_json,
             )),
-            Self::Console(connection) => {
-                print_console_link(&Client::from_arguments(&connection)?, is_json)
-            }
+            Self::Console(connection) => block_on(print_console_link(
+                &Client::from_arguments(&connection)?,
+                is_json,
+            )),
             Self::Write(command) => command.call(is_json, write::write_operations),
             Self::Receipt(command) => command.call(is_json, write::print_receipt),
             Self::Fleet(command) => command.print(&list::FLEET, is_json),
@@ -258,11 +259,13 @@ impl Command {
     }
 }
 
-fn print_console_link(client: &Client, is_json: bool) -> Result<()> {
+async fn print_console_link(client: &Client, is_json: bool) -> Result<()> {
+    let accounts: serde_json::Value = client.get_json("/v1/accounts").await?;
+    let token = accounts["link_token"].as_str().unwrap_or(client.token());
     let url = format!(
         "{}/#token={}",
         client.api_url(),
-        crate::client::encode_path_segment(client.token())
+        crate::client::encode_path_segment(token)
     );
     Ok(print_result(is_json, &json!({"url": url}), &url)?)
 }

@@ -1,5 +1,7 @@
 //! Read-only tokens, and clerks who sign in with a PIN.
 
+mod clerk_rights;
+
 use reqwest::Method;
 use serde_json::{Value, json};
 

@@ -137,3 +137,26 @@ fn another_database_file_is_left_unchanged() {
     );
     assert_eq!(std::fs::read(&path).unwrap(), bytes);
 }
+
+#[test]
+fn stored_values_do_not_affect_an_update() {
+    let hub = TestNode::start_founder();
+    let path = hub.get_path("updated.db");
+    let export = || hub.run_json(&["export", "sqlite", path.to_str().unwrap()]);
+    hub.write_confirmed(&[
+        build_receive("north", "rice", 40),
+        build_receive("south", "rice", 40),
+    ]);
+    export();
+    for value in [r#"[{"site": "", "item": "rice"}]"#, "1e400"] {
+        let body = format!(r#"{{"type": "kv.put", "key": "k", "value": {value}}}"#);
+        let request = hub.build_request(reqwest::Method::POST, "/v1/operations");
+        crate::support::send_request(request.body(body)).expect_ok();
+    }
+    hub.write_confirmed(&[build_issue("north", "rice", 10)]);
+    export();
+    assert_eq!(
+        query_rows(&path, "SELECT count(*), sum(quantity) FROM stock"),
+        [[SqlValue::Integer(2), SqlValue::Integer(70)]]
+    );
+}

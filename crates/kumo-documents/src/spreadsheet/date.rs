@@ -10,7 +10,7 @@ use super::Row;
 /// A year with two digits is in this century.
 const CENTURY: i16 = 2000;
 
-/// The order of day, month and year in a date without a month's name.
+/// The order of day, month and year in a date.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum DateOrder {
@@ -32,6 +32,9 @@ pub fn parse_dates(
         vec![DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd],
         |order| vec![order],
     );
+    // Without the option, a month's name follows its day.
+    let starts_with_year = order == Some(DateOrder::Ymd);
+    let parse_date = |text, order| parse_date(text, order, starts_with_year);
     let cells = || rows.iter().map(|row| (row.number, row.get_cell(column)));
     for (number, text) in
         cells().filter(|(_, text)| !["", "-", "n/a"].contains(&&*text.to_lowercase()))
@@ -56,7 +59,7 @@ pub fn parse_dates(
 }
 
 /// A month without a day means its last day, as on a package of medicine.
-fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
+fn parse_date(text: &str, order: DateOrder, starts_with_year: bool) -> Option<Date> {
     let text = match text.split_once(':') {
         Some((date_and_hour, _)) => date_and_hour.rsplit_once([' ', 'T'])?.0,
         None => text,
@@ -68,6 +71,9 @@ fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
     let is_name = |part: &str| part.starts_with(char::is_alphabetic);
     let (year, month, day) = match (&parts[..], order) {
         (&[year, month, day], _) if year.len() == 4 && !is_name(year) => (year, month, Some(day)),
+        (&[year, month, day], _) if starts_with_year && is_name(month) && day.len() <= 2 => {
+            (year, month, Some(day))
+        }
         (&[day, month, year], _) if is_name(month) => (year, month, Some(day)),
         (&[month, day, year], _) if is_name(month) => (year, month, Some(day)),
         (&[day, month, year], DateOrder::Dmy)
@@ -145,6 +151,10 @@ mod tests {
         assert_eq!(
             parse_first_date(&["01/02/2027"], Some(DateOrder::Dmy)),
             "2027-02-01"
+        );
+        assert_eq!(
+            parse_first_date(&["27-JUL-31"], Some(DateOrder::Ymd)),
+            "2027-07-31"
         );
         for (cells, expected) in [
             (&["01/02/2027"][..], "is ambiguous"),

@@ -13,7 +13,7 @@ use super::columns::resolve_aliases;
 use super::header::Header;
 use super::quotes::{check_quotes, split_record};
 use super::shifts::{JoinedCell, check_shift};
-use super::workbook::{is_workbook, read_worksheets};
+use super::workbook::{Workbook, is_workbook};
 use super::{FileOptions, needs_escape, parse_quantity};
 use crate::names::normalize_name;
 
@@ -23,6 +23,12 @@ const MAX_HEADER_SEARCH_ROWS: usize = 50;
 
 /// The most non-empty rows in a file, with its titles and header.
 pub const MAX_ROW_COUNT: usize = 1 << 18;
+
+/// The most columns of a spreadsheet.
+const MAX_CSV_COLUMN_COUNT: usize = 1 << 14;
+/// The most delimiters in a CSV file, and the most commas in a JSON array. They bound the parsers' memory.
+const MAX_CSV_CELL_COUNT: usize = 1 << 24;
+const MAX_JSON_VALUE_COUNT: usize = 1 << 22;
 
 /// The number and the cells of a non-empty row and, in a CSV file, the text from its start on.
 pub(super) type Record<'a> = (u64, StringRecord, Option<&'a str>);
@@ -217,10 +223,14 @@ impl<'a> HeaderSearch<'a> {
 fn read_workbook(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result<Sheet> {
     let (mut search, mut names, mut table) = (HeaderSearch::new(schema), Vec::new(), None);
     let mut ignored_worksheets = Vec::new();
-    for (name, records) in read_worksheets(bytes, options.sheet.as_deref())? {
+    let mut workbook = Workbook::open(bytes)?;
+    for name in workbook.list_worksheets(options.sheet.as_deref())? {
+        let worksheet =
+            (workbook.read_worksheet(&name)).with_context(|| format!("worksheet {name:?}"))?;
+        let records = worksheet.list_records(MAX_HEADER_SEARCH_ROWS);
         if let Some(header_index) = search.find_header(&records) {
             names.push(name);
-            table = Some((records, header_index));
+            table = Some((worksheet, header_index));
         } else if !records.is_empty() {
             ignored_worksheets.push(name);
         }
@@ -229,7 +239,19 @@ fn read_workbook(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
         names.len() <= 1,
         "each of the worksheets {names:?} has the columns; select one with --sheet"
     );
-    let (records, header_index) = table.ok_or_else(|| search.into_error())?;
+    let (worksheet, header_index) = table.ok_or_else(|| search.into_error())?;
+    let records = worksheet.list_records(usize::MAX);
+    let (columns, header_number) = (
+        resolve_columns(&records, header_index, schema),
+        records[header_index].0,
+    );
+    let columns = Vec::from_iter(
+        columns
+            .iter()
+            .map(|name| schema.iter_columns().find(|column| column == name)),
+    );
+    drop(records);
+    let records = workbook.read_table(&names[0], worksheet, header_number, &columns)?;
     Ok(Sheet {
         ignored_worksheets,
         ..read_table(records, header_index, b',', schema)?
@@ -238,6 +260,10 @@ fn read_workbook(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
 
 /// Reads one row per object. A program wrote it, so no cell is a spreadsheet's artifact.
 fn read_json(bytes: &[u8], schema: &Schema) -> Result<Sheet> {
+    ensure!(
+        bytes.iter().filter(|byte| **byte == b',').count() <= MAX_JSON_VALUE_COUNT,
+        "the array has more than {MAX_JSON_VALUE_COUNT} cells; split it"
+    );
     let (objects, mut rows): (Vec<BTreeMap<String, Value>>, _) =
         (serde_json::from_slice(bytes)?, Vec::new());
     ensure!(
@@ -297,10 +323,26 @@ fn read_csv(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result<Shee
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let mut search = HeaderSearch::new(schema);
     for delimiter in DELIMITERS {
-        let mut reader = read_records(&text, delimiter);
-        let mut records = Vec::from_iter(reader.by_ref().take(MAX_HEADER_SEARCH_ROWS));
+        ensure!(
+            text.bytes().filter(|byte| *byte == delimiter).count() <= MAX_CSV_CELL_COUNT,
+            "the file has more than {MAX_CSV_CELL_COUNT} cells; split it"
+        );
+        let mut reader = read_records(&text, delimiter).map(|record| {
+            ensure!(
+                record.1.len() <= MAX_CSV_COLUMN_COUNT,
+                "row {} has more than {MAX_CSV_COLUMN_COUNT} columns",
+                record.0
+            );
+            Ok(record)
+        });
+        let mut records: Vec<_> = reader
+            .by_ref()
+            .take(MAX_HEADER_SEARCH_ROWS)
+            .collect::<Result<_>>()?;
         if let Some(header_index) = search.find_header(&records) {
-            records.extend(reader.take(MAX_ROW_COUNT));
+            for record in reader.take(MAX_ROW_COUNT) {
+                records.push(record?);
+            }
             ensure!(
                 records.len() <= MAX_ROW_COUNT,
                 "the file has more than {MAX_ROW_COUNT} rows; split it"
@@ -314,6 +356,21 @@ fn read_csv(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result<Shee
     Err(search.into_error())
 }
 
+/// Returns the names of the header's columns, with those of `schema` instead of their aliases.
+fn resolve_columns(records: &[Record<'_>], header_index: usize, schema: &Schema) -> Vec<String> {
+    let has_values = |index| {
+        let mut cells = records[header_index + 1..]
+            .iter()
+            .filter_map(|(_, record, _)| record.get(index));
+        cells.any(|cell| !cell.is_empty() && cell != &records[header_index].1[index])
+    };
+    resolve_aliases(
+        get_column_names(&records[header_index].1),
+        schema,
+        has_values,
+    )
+}
+
 /// Reads the non-empty `records` of a file, of which the one at `header_index` is the header.
 fn read_table(
     records: Vec<Record<'_>>,
@@ -322,14 +379,8 @@ fn read_table(
     schema: &Schema,
 ) -> Result<Sheet> {
     let given_names = get_column_names(&records[header_index].1);
-    let has_values = |index| {
-        let mut cells = records[header_index + 1..]
-            .iter()
-            .filter_map(|(_, record, _)| record.get(index));
-        cells.any(|cell| !cell.is_empty() && cell != &records[header_index].1[index])
-    };
     let header = Header {
-        names: resolve_aliases(given_names.clone(), schema, has_values),
+        names: resolve_columns(&records, header_index, schema),
         delimiter: delimiter.into(),
         is_quoted: records[header_index]
             .2
@@ -352,6 +403,18 @@ fn read_table(
                 raw_cells.len() == record.len(),
                 "a byte order mark precedes a quote"
             );
+            let is_quoted_after_space = |cell: &&&str| {
+                cell.starts_with(' ')
+                    && cell.trim().strip_prefix('"').is_some_and(|text| {
+                        text.len() > 1 && (text.ends_with('"') || !text.contains('"'))
+                    })
+            };
+            if let Some(cell) = raw_cells.iter().find(is_quoted_after_space) {
+                bail!(
+                    "the quotes of {} would be part of its text; remove the space before them",
+                    cell.trim()
+                );
+            }
             check_quotes(&raw_cells, &header)?;
             match is_data {
                 true => check_shift(&Vec::from_iter(record), &raw_cells, &header, is_rectangular),

@@ -1,14 +1,38 @@
 //! Reads the cells of an .xlsx workbook as text.
 
+mod display;
+mod markup;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::io::Cursor;
+use std::rc::Rc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
 
+use self::display::FormattedCell;
 use super::import::{MAX_ROW_COUNT, Record};
 
-const MAX_UNCOMPRESSED_BYTES: u128 = 256 << 20;
+const ADVICE: &str =
+    "the file is no intact .xlsx workbook; save it as .xlsx without a password, or as CSV";
+const GENERAL_FORMAT: &str = "General";
+/// The formats that show a number as it is typed, in lower case.
+const GENERAL_NAMES: [&str; 11] = [
+    "general",
+    "@",
+    "g/標準",
+    "g/通用格式",
+    "g/표준",
+    "standard",
+    "standaard",
+    "geral",
+    "estándar",
+    "generale",
+    "yleinen",
+];
+const MAX_UNCOMPRESSED_BYTES: u64 = 256 << 20;
 const MAX_COLUMN_COUNT: usize = 256;
 /// A spreadsheet keeps 15 significant digits, so it has rounded a number of this size.
 const MIN_ROUNDED_NUMBER: f64 = 1e15;
@@ -17,73 +41,148 @@ pub fn is_workbook(bytes: &[u8]) -> bool {
     bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0")
 }
 
-/// Returns the name and the non-empty rows of the worksheet `selected_name`, or else of each visible one.
-pub fn read_worksheets(
-    bytes: &[u8],
-    selected_name: Option<&str>,
-) -> Result<Vec<(String, Vec<Record<'static>>)>> {
-    const ADVICE: &str =
-        "the file is no intact .xlsx workbook; save it as .xlsx without a password, or as CSV";
-    let byte_count = zip::ZipArchive::new(Cursor::new(bytes))
-        .context(ADVICE)?
-        .decompressed_size();
-    ensure!(
-        byte_count <= Some(MAX_UNCOMPRESSED_BYTES),
-        "the workbook has more than {MAX_UNCOMPRESSED_BYTES} uncompressed bytes; split it"
-    );
-    let mut workbook = Xlsx::new(Cursor::new(bytes)).context(ADVICE)?;
-    let mut worksheets = Vec::new();
-    for sheet in workbook.sheets_metadata().to_vec() {
-        let is_visible =
-            sheet.visible == SheetVisible::Visible && sheet.typ == SheetType::WorkSheet;
-        if selected_name.map_or(is_visible, |name| name == sheet.name) {
-            let records = read_worksheet(&mut workbook, &sheet.name)
-                .with_context(|| format!("worksheet {:?}", sheet.name))?;
-            worksheets.push((sheet.name, records));
-        }
-    }
-    ensure!(
-        !worksheets.is_empty(),
-        "--sheet must be one of the worksheets {:?}",
-        workbook.sheet_names()
-    );
-    Ok(worksheets)
+/// An open .xlsx file.
+pub struct Workbook<'a> {
+    archive: markup::Archive<'a>,
+    cells: Xlsx<Cursor<&'a [u8]>>,
 }
 
-fn read_worksheet(workbook: &mut Xlsx<Cursor<&[u8]>>, name: &str) -> Result<Vec<Record<'static>>> {
-    let (mut reader, mut rows) = (
-        workbook.worksheet_cells_reader(name)?,
-        BTreeMap::<_, Vec<_>>::new(),
-    );
-    // Many cells can share one long string, and the archive's sizes may be wrong.
-    let mut byte_count = 0;
-    while let Some(cell) = reader.next_cell()? {
-        let text = format_cell(cell.get_value());
-        if text.is_empty() {
-            continue;
-        }
-        let (number, column_index) = (
-            u64::from(cell.get_position().0) + 1,
-            cell.get_position().1 as usize,
-        );
-        ensure!(
-            column_index < MAX_COLUMN_COUNT,
-            "row {number} has a cell beyond column {MAX_COLUMN_COUNT}"
-        );
-        let cells = rows.entry(number).or_default();
-        let added_count = (column_index + 1).saturating_sub(cells.len());
-        byte_count += (text.len() + added_count * size_of::<String>()) as u128;
-        cells.resize(cells.len() + added_count, String::new());
-        cells[column_index] = text;
-        ensure!(
-            rows.len() <= MAX_ROW_COUNT && byte_count <= MAX_UNCOMPRESSED_BYTES,
-            "it has more than {MAX_ROW_COUNT} rows or {MAX_UNCOMPRESSED_BYTES} bytes; split it"
-        );
+/// The non-empty rows of a worksheet, by their numbers.
+#[derive(Default)]
+pub struct Worksheet {
+    rows: BTreeMap<u64, Vec<String>>,
+    formatted_cells: BTreeMap<(u64, usize), FormattedCell>,
+    /// The first row with a cell beyond the last column that is read.
+    wide_row_number: Option<u64>,
+}
+
+impl Worksheet {
+    /// Returns up to `max_count` rows.
+    pub fn list_records(&self, max_count: usize) -> Vec<Record<'static>> {
+        let rows = self.rows.iter().take(max_count);
+        rows.map(|(number, cells)| (*number, cells.iter().collect(), None))
+            .collect()
     }
-    Ok(rows
-        .into_iter()
-        .map(|(number, cells)| (number, cells.into(), None))
-        .collect())
+}
+
+impl<'a> Workbook<'a> {
+    pub fn open(bytes: &'a [u8]) -> Result<Self> {
+        let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).context(ADVICE)?;
+        markup::check_size(&mut archive)?;
+        Ok(Self {
+            archive,
+            cells: Xlsx::new(Cursor::new(bytes)).context(ADVICE)?,
+        })
+    }
+
+    /// Returns `selected_name`, or else the name of each visible worksheet.
+    pub fn list_worksheets(&self, selected_name: Option<&str>) -> Result<Vec<String>> {
+        let sheets = self.cells.sheets_metadata().iter().filter(|sheet| {
+            let is_visible =
+                sheet.visible == SheetVisible::Visible && sheet.typ == SheetType::WorkSheet;
+            selected_name.map_or(is_visible, |name| name == sheet.name)
+        });
+        let names = Vec::from_iter(sheets.map(|sheet| sheet.name.clone()));
+        ensure!(
+            !names.is_empty(),
+            "--sheet must be one of the worksheets {:?}",
+            self.cells.sheet_names()
+        );
+        Ok(names)
+    }
+
+    pub fn read_worksheet(&mut self, name: &str) -> Result<Worksheet> {
+        let (mut reader, mut worksheet) = (
+            self.cells.worksheet_cells_reader(name)?,
+            Worksheet::default(),
+        );
+        let format_codes = Vec::from_iter(reader.styles().iter().map(|style| {
+            Rc::<str>::from(
+                style
+                    .number_format
+                    .as_ref()
+                    .map_or(GENERAL_FORMAT, |format| &format.format_code),
+            )
+        }));
+        // Many cells can share one long string.
+        let mut byte_count = 0;
+        while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
+            let format_code = format_codes
+                .get(style_id)
+                .cloned()
+                .unwrap_or_else(|| GENERAL_FORMAT.into());
+            let is_general =
+                format_code.len() < 32 && GENERAL_NAMES.contains(&&*format_code.to_lowercase());
+            let (text, date) = match cell.get_value() {
+                // The library takes some names of General for date formats, and calls built-in ones of other locales General.
+                DataRef::DateTime(time) if is_general && *format_code != *GENERAL_FORMAT => {
+                    (format_cell(&DataRef::Float(time.as_f64())), None)
+                }
+                value @ DataRef::DateTime(time) => {
+                    let (_, month, day, ..) = time.to_ymd_hms_milli();
+                    (format_cell(value), Some([month, day]))
+                }
+                value => (format_cell(value), None),
+            };
+            let (number, column_index) = (
+                u64::from(cell.get_position().0) + 1,
+                cell.get_position().1 as usize,
+            );
+            if text.is_empty() {
+                continue;
+            } else if column_index >= MAX_COLUMN_COUNT {
+                worksheet.wide_row_number.get_or_insert(number);
+                continue;
+            }
+            if date.is_some()
+                || (!is_general && matches!(cell.get_value(), DataRef::Int(_) | DataRef::Float(_)))
+            {
+                (worksheet.formatted_cells)
+                    .insert((number, column_index), FormattedCell { format_code, date });
+                byte_count += 2 * size_of::<FormattedCell>() as u64;
+            }
+            let cells = worksheet.rows.entry(number).or_default();
+            let added_count = (column_index + 1).saturating_sub(cells.len());
+            byte_count += (text.len() + added_count * size_of::<String>()) as u64;
+            cells.resize(cells.len() + added_count, String::new());
+            cells[column_index] = text;
+            ensure!(
+                worksheet.rows.len() <= MAX_ROW_COUNT && byte_count <= MAX_UNCOMPRESSED_BYTES,
+                "it has more than {MAX_ROW_COUNT} rows or {MAX_UNCOMPRESSED_BYTES} bytes; split it"
+            );
+        }
+        Ok(worksheet)
+    }
+
+    /// Returns the rows of `worksheet`, which has `name`, as its user sees them. `columns` has the schema's name of each
+    /// column of the header in row `header_number`.
+    pub fn read_table(
+        &mut self,
+        name: &str,
+        mut worksheet: Worksheet,
+        header_number: u64,
+        columns: &[Option<&'static str>],
+    ) -> Result<Vec<Record<'static>>> {
+        if let Some(number) = worksheet.wide_row_number {
+            bail!("row {number} has a cell beyond column {MAX_COLUMN_COUNT}");
+        }
+        let (ranges, markup) = (
+            self.cells.merge_cells_by_sheet_name(name)?,
+            markup::Markup::read(&mut self.archive, name)?,
+        );
+        worksheet.apply_display(header_number, columns, &ranges, &markup)?;
+        // A workbook stores no empty cell at the end of its header.
+        let column_count = worksheet
+            .rows
+            .range(header_number..)
+            .map(|(_, cells)| cells.len())
+            .max();
+        (worksheet.rows.entry(header_number).or_default())
+            .resize(column_count.unwrap_or(0), String::new());
+        Ok((worksheet.rows.into_iter())
+            .map(|(number, cells)| (number, cells.into(), None))
+            .collect())
+    }
 }
 
 fn format_cell(value: &DataRef<'_>) -> String {

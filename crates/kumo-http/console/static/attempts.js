@@ -17,7 +17,7 @@ import { describeNotes } from "./text.js";
  * @property {string} [issuedBody] The JSON for which the node has issued the key.
  * @property {string} [generatedName] The name of a task, handoff or reservation that the user has not named.
  * @typedef {{source: string, values?: object}} Derivation The values that a dialog read from the view for its input `source`.
- * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation}} Attempt `node` precedes the first request.
+ * @typedef {WriteRequest & WriteKey & {dialogId: string, node?: NodeState, skipsPrecheck?: boolean, derivation?: Derivation, ownKey?: string}} Attempt `node` precedes the first request. `ownKey` is sent instead of `key`.
  */
 
 const ATTEMPTS_KEY = "kumo.attempts";
@@ -141,11 +141,18 @@ function removeAttempts(predicate) {
   localStorage.setItem(ATTEMPTS_KEY, JSON.stringify(listAttempts().filter((attempt) => !predicate(attempt))));
 }
 
+/** Returns JSON that does not depend on the order of members, as the node's hash of a body does not. @param {unknown} body */
+function formatBody(body) {
+  return JSON.stringify(body, (_, value) =>
+    value?.constructor === Object
+      ? Object.fromEntries(Object.entries(value).sort(([first], [second]) => (first < second ? -1 : 1)))
+      : value,
+  );
+}
+
 /** @param {Attempt} first @param {Attempt} second */
 export function isSameRequest(first, second) {
-  return (
-    first.key === second.key && first.path === second.path && JSON.stringify(first.body) === JSON.stringify(second.body)
-  );
+  return first.key === second.key && first.path === second.path && formatBody(first.body) === formatBody(second.body);
 }
 
 /** @param {Attempt} attempt */
@@ -213,16 +220,24 @@ export function isFinalRefusal(error) {
   return [400, 409, 413].includes(error.status) || error.code === "not_writer";
 }
 
-/** Sends `attempt`, and returns false if another request has its key. @param {Attempt} attempt @param {string} dialogId The dialog that reports its own results. */
-async function postAttempt(attempt, dialogId) {
+/** Sends `attempt`, and returns false if another request has its key. @param {Attempt} attempt @param {string} dialogId The dialog that reports its own results. @returns {Promise<boolean>} */
+async function postAttempt(attempt, dialogId, isFirstRequest = false) {
+  const { body, key, issuedBody } = attempt;
+  const ownKey = listAttempts().find((other) => isSameRequest(other, attempt))?.ownKey;
+  const isSuperseding = issuedBody && formatBody(JSON.parse(issuedBody)) !== formatBody(body);
   let response;
   try {
-    const { body, key, issuedBody } = attempt;
     const parameters = [attempt.skipsPrecheck && "precheck=false", body.entries && "bulk=true"];
     const path = [attempt.path, parameters.filter(Boolean).join("&")].filter(Boolean).join("?");
-    response = await postJson(path, body, issuedBody && issuedBody !== JSON.stringify(body) ? `${key};supersede` : key);
+    response = await postJson(path, body, ownKey ?? (isSuperseding ? `${key};supersede` : key));
   } catch (error) {
     if (error instanceof ApiError && error.code === "idempotency_mismatch") return false;
+    // A node that may have lost the earlier attempt must still take new writes. The banner then reports that doubt.
+    if (error instanceof ApiError && error.code === "retry_undecidable" && isSuperseding && isFirstRequest) {
+      discardAttempt(attempt);
+      localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...listAttempts(), { ...attempt, ownKey: generateName() }]));
+      return postAttempt(attempt, dialogId);
+    }
     throw error;
   }
   /** @type {Receipt[]} */
@@ -273,7 +288,7 @@ async function storeAndPostAttempt(attempt, ownAttempts) {
   const isRetry = storedAttempts.some(isEqual);
   if (!isRetry) localStorage.setItem(ATTEMPTS_KEY, JSON.stringify([...storedAttempts, attempt]));
   try {
-    if (await postAttempt(attempt, attempt.dialogId)) return;
+    if (await postAttempt(attempt, attempt.dialogId, !isRetry)) return;
   } catch (error) {
     if (isRefusal(error) && !isRetry) removeAttempts(isEqual);
     throw error;

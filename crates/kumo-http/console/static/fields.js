@@ -17,6 +17,8 @@ import { parseQuantity } from "./text.js";
  * @property {"site"} [filterName] The filter whose text, when the dialog opens, is the initial value.
  */
 
+const MAX_CLOCK_DIFFERENCE_MS = 3 * 60_000;
+
 /** @type {Field} */
 export const QUANTITY_FIELD = { name: "quantity", label: "Quantity", minimum: 1 };
 /** @type {Field} */
@@ -64,6 +66,12 @@ export function createField({ name, label, value = "", isOptional = false, minim
     };
   }
   if (type) input.type = type;
+  if (type === "datetime-local") {
+    input.oninput = () => {
+      const isValid = input.value === "" || new Date(input.value).getTime() <= Date.now() + MAX_CLOCK_DIFFERENCE_MS;
+      input.setCustomValidity(isValid ? "" : "Enter a time that is not in the future.");
+    };
+  }
   if (nameKind === "item" || name === "barcode") input.onkeydown = focusNextInput;
   if (nameKind === "item") completeItemName(input);
   if (nameKind) input.setAttribute("list", `${nameKind}-names`);

@@ -1,6 +1,7 @@
 // An invitation as a QR code and as text.
 
 import { postJson } from "./api.js";
+import { getCurrentNode } from "./attempts.js";
 import { createElement } from "./dom.js";
 import { describeTime, isolateName } from "./text.js";
 
@@ -12,9 +13,10 @@ function createCopyField(label, value) {
   return createElement("label", {}, label, input);
 }
 
-/** Invites a writer. @param {Record<string, string>} values */
+/** Invites a writer that is limited to its site. @param {Record<string, string>} values */
 export async function createInvitation({ name, device_site }) {
-  const request = { name, device_site, roles: ["writer"], lifetime_seconds: LIFETIME_SECONDS };
+  const sites = (getCurrentNode()?.rules_version ?? 0) >= 5 ? [device_site] : undefined;
+  const request = { name, device_site, sites, roles: ["writer"], lifetime_seconds: LIFETIME_SECONDS };
   const invitation = await postJson("/v1/invitations", request);
   const src = `data:image/svg+xml,${encodeURIComponent(invitation.qr_code_svg)}`;
   return createElement(

@@ -28,6 +28,7 @@ import { createStockCardButton } from "./history.js";
 import { checkExpiryOrder, findShare, listShares, proposeLots } from "./lots.js";
 import { listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
+import { canAdminister } from "./signin.js";
 import { describeItem, describeOperation, describeProduct, describeTime, formatUtcDate, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
 import { canJoinReceipt, checkEarlyReceipts, checkOpenHandoffs, isStrayReceipt } from "./waybills.js";
@@ -89,7 +90,7 @@ function createStockActions(stock, latest, ownSites) {
     createOperationButton(
       "Move",
       { type: "stock.move", from: site, ...goods },
-      { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD] },
+      { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD, TIME_FIELD] },
     ),
     createOperationButton(
       "Reserve",
@@ -105,7 +106,7 @@ function createStockActions(stock, latest, ownSites) {
       { type: "handoff.offer", from: site, ...goods },
       {
         title: `Send ${subject}, to be accepted on arrival`,
-        fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD],
+        fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD, TIME_FIELD],
         generatedField: "handoff",
       },
     ),
@@ -135,14 +136,21 @@ function describeShare(stock, shares, sites) {
   return `${text}. ${isolateName(owner)} takes over the refills once ${isolateName(previousOwner)} has reached a hub`;
 }
 
-function createReceiveStockButton() {
+/** @param {boolean} isAdmin The node lets an admin's write replace a lot's date. */
+function createReceiveStockButton(isAdmin) {
   return createWriteButton(
     "Receive stock",
     {
       title: "Receive stock",
       fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, EXPIRY_FIELD, NOTE_FIELD, TIME_FIELD],
-      findWarning: async ({ lot, expires_on: expiresOn }) => {
+      findWarning: async ({ item, lot, expires_on: expiresOn }) => {
         if (expiresOn && !lot) throw new InputError("an expiry date needs a lot");
+        const storedDate =
+          isAdmin && expiresOn && (await getAllItems("/v1/lots", { item })).find((row) => row.lot === lot)?.expires_on;
+        if (storedDate && storedDate !== expiresOn)
+          throw new InputError(
+            `lot ${isolateName(lot)} expires on ${storedDate}; correct the date, or change it for every site under Lots`,
+          );
         return expiresOn < formatUtcDate() ? `The lot has already expired, on ${expiresOn}.` : undefined;
       },
       buildRequest: ({ expires_on: expiresOn, ...values }) => {
@@ -216,7 +224,7 @@ export async function renderStock(query, status) {
   return {
     elements: [
       createActions(
-        createReceiveStockButton(),
+        createReceiveStockButton(canAdminister(status)),
         createIssueButton(ownSites),
         createReceiveButton("Receive a waybill", ownSites),
       ),
@@ -259,7 +267,7 @@ function createReservationActions(row, status) {
     { type: "stock.issue", reservation, instance, site, item, lot },
     {
       title: `Issue reserved ${describeItem(row)} at ${isolateName(site)}`,
-      fields: [QUANTITY_FIELD, NOTE_FIELD],
+      fields: [QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
     },
   );
   const releaseButton = createOperationButton("Release", { type: "stock.release", reservation, instance }, { row });

@@ -56,7 +56,7 @@ function createAccountButton(label, hint, fields, changeAccount) {
 function createInviteButton() {
   return createAccountButton(
     "Invite a device",
-    "The device joins as a writer. A tablet scans the invitation with its camera app.",
+    "The device joins as a writer of that site only. A tablet scans the invitation with its camera app.",
     [NAME_FIELD, { name: "device_site", label: "Site of the device" }],
     createInvitation,
   );
@@ -81,7 +81,7 @@ function createOwnerButtons(isAdmin) {
     ),
     createAccountButton(
       "Require a PIN in this browser",
-      `This browser forgets the owner's token, and writes only after a clerk signs in. To undo that, open ${OWNER_ACCESS}.`,
+      `This browser forgets the owner's token, every earlier link to this console ends, and it writes only after a clerk signs in. To undo that, open ${OWNER_ACCESS}.`,
       [],
       async () => {
         saveToken((await postJson("/v1/accounts", { name: `browser-${generateName()}`, scope: "shared" })).token);

@@ -76,12 +76,14 @@ export function setWriteListener(listener) {
 async function retryAttempt(attempt) {
   try {
     await refreshCurrentNode();
-    if (isOfCurrentNode(attempt)) await sendAttempt({ ...attempt, dialogId: "" });
+    if ((await requireSignIn()) && isOfCurrentNode(attempt)) await sendAttempt({ ...attempt, dialogId: "" });
   } catch (error) {
     if (error instanceof SupersededError) {
       addResult(`Not saved: ${describeAttempt(attempt)}.`);
     } else if (isRefusal(error) && isFinalRefusal(error)) {
       addResult(`Not saved: ${describeAttempt(attempt)}: ${describeReason(error.code, attempt.body, error.message)}.`);
+    } else if (isRefusal(error)) {
+      addResult(`The retry of ${describeAttempt(attempt)} is refused: ${error.message}.`);
     }
   }
   await showAttempts();
@@ -137,6 +139,8 @@ class WriteDialog {
   #inheritedAttempts = listAttempts();
   /** Whether the user has closed the dialog since the last Save. */
   #isDismissed = false;
+  /** Whether a Save has neither sent its request nor ended. */
+  #isChecking = false;
   /** @type {string | undefined} */
   #acceptedWarning;
   /** Whether the user insists on the present values, which the precheck has refused. */
@@ -189,6 +193,8 @@ class WriteDialog {
     };
     this.#dialog.addEventListener("close", () => {
       this.#isDismissed = true;
+      if (this.#isChecking && this.#attempts.length === 0)
+        addResult(`Not saved: ${write.title}. Its dialog was closed before the write was sent.`);
       showAttempts();
     });
     this.#form.onsubmit = (event) => {
@@ -228,12 +234,14 @@ class WriteDialog {
     const values = readFields(this.#form, this.#write.fields);
     /** @type {Attempt | undefined} */
     let attempt;
+    this.#isChecking = true;
     try {
       if (!(await this.#checkNames(values))) return;
       await this.#completeValues(values);
       if (!this.#checkRoute(values) || !(await this.#checkWarning(values))) return;
       if (!(await this.#checkCounts(values))) return;
       if (!(await requireSignIn()) || !(await this.#checkNode()) || this.#isDismissed) return;
+      this.#isChecking = false;
       const unknownAttempts = [...this.#inheritedAttempts, ...listAttempts()].filter(isOfCurrentNode);
       const repeatedAttempt = this.#findRepeatedAttempt(values, unknownAttempts);
       const key =
@@ -252,6 +260,7 @@ class WriteDialog {
         this.showDialog(message, this.#createOverride(error, attempt));
       return;
     } finally {
+      this.#isChecking = false;
       showAttempts();
     }
     this.#dialog.remove();

@@ -37,8 +37,9 @@ test("a different write after a wipe does not report the saved one as unsaved", 
   await findButton(page, "Cancel").tap();
   await wipeDevice();
   await issueRice("3");
+  await waitForAlert("Another write was saved: Issue 10");
+  await saveAgain();
   await waitForWrite("Issue 3");
-  await waitForBanner("Possibly saved: Issue 10");
   assert.doesNotMatch(await page.locator("#attempts").innerText(), /Not saved/);
   assert.deepEqual(device.listStock(), ["north/rice: 87"]);
 });
@@ -47,7 +48,8 @@ test("an edited write after a wipe reports the first attempt", async () => {
   await interruptWrite(() => issueRice("10"));
   await wipeDevice();
   await saveAgain({ quantity: "3" });
-  await waitForBanner("Possibly saved: Issue 10");
+  await waitForAlert("An earlier attempt was saved instead: Issue 10");
+  assert.deepEqual(device.listStock(), ["north/rice: 90"]);
 });
 
 for (const isInDialog of [false, true]) {

@@ -1,8 +1,52 @@
 //! Derives from history which rows of an export may have changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use serde_json::Value;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+/// The fields whose elements may name stock. No other is parsed, since a stored value may be any JSON.
+const LIST_FIELDS: [&str; 4] = ["operations", "observed_operations", "lines", "changes"];
+
+/// The texts and the lists of a JSON object.
+#[derive(Default, Deserialize)]
+#[serde(from = "BTreeMap<String, Box<RawValue>>")]
+pub struct Object {
+    texts: BTreeMap<String, String>,
+    lists: BTreeMap<String, Vec<Object>>,
+}
+
+impl From<BTreeMap<String, Box<RawValue>>> for Object {
+    fn from(fields: BTreeMap<String, Box<RawValue>>) -> Self {
+        let mut object = Self::default();
+        for (name, json) in fields {
+            match LIST_FIELDS.contains(&&*name) {
+                true => object
+                    .lists
+                    .extend(serde_json::from_str(json.get()).map(|list| (name, list))),
+                false => object
+                    .texts
+                    .extend(serde_json::from_str(json.get()).map(|text| (name, text))),
+            }
+        }
+        object
+    }
+}
+
+impl Object {
+    fn get_text(&self, field: &str) -> Option<&str> {
+        self.texts.get(field).map(String::as_str)
+    }
+}
+
+/// An item of history.
+#[derive(Deserialize)]
+pub struct Entry {
+    pub position: i64,
+    pub id: String,
+    #[serde(default)]
+    pub operation: Option<Object>,
+}
 
 /// The site and item of a stock card.
 pub type CardKey = [String; 2];
@@ -23,11 +67,11 @@ impl Changes {
     }
 
     /// Adds what `object` names: an operation, or one of its elements, whose parents name `outer_sites`.
-    pub fn add_object(&mut self, object: &Value, outer_sites: &[&str]) {
+    pub fn add_object(&mut self, object: &Object, outer_sites: &[&str]) {
         let get_name = |field| {
-            object[field]
-                .as_str()
-                .or_else(|| object[format!("observed_{field}")].as_str())
+            object
+                .get_text(field)
+                .or_else(|| object.get_text(&format!("observed_{field}")))
         };
         let own_sites = ["site", "from", "to"].into_iter().filter_map(get_name);
         let sites = Vec::from_iter(own_sites.chain(outer_sites.iter().copied()));
@@ -42,10 +86,10 @@ impl Changes {
                 .all(|field| get_name(field).is_some())
         };
         self.whole_tables
-            .extend::<&[_]>(match object["type"].as_str().unwrap_or_default() {
+            .extend::<&[_]>(match object.get_text("type").unwrap_or_default() {
                 "handoff.accept" | "handoff.cancel" if !has_route() => &["movements", "stock"],
                 "conflict.correct" | "conflict.resolve"
-                    if !object["observed_operations"].is_array() =>
+                    if !object.lists.contains_key("observed_operations") =>
                 {
                     &["movements", "stock"]
                 }
@@ -53,13 +97,11 @@ impl Changes {
                     &["stock"]
                 }
                 "item.set" => &["items"],
+                // A raise converts rows that it does not name.
+                "rules.set" => &["movements", "stock", "items"],
                 _ => &[],
             });
-        let fields = object
-            .as_object()
-            .into_iter()
-            .flat_map(|fields| fields.values());
-        for element in fields.filter_map(Value::as_array).flatten() {
+        for element in object.lists.values().flatten() {
             self.add_object(element, &sites);
         }
     }

@@ -1,0 +1,111 @@
+//! A clerk has only a writer's rights, and no token outlives its account.
+
+use std::io::Read;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::{TestNode, build_issue, build_receive, send_request};
+
+fn add_account(node: &TestNode, account: Value) -> Value {
+    node.post("/v1/accounts", &account).expect_ok()["token"].take()
+}
+
+fn sign_in(node: &TestNode) -> Value {
+    add_account(
+        node,
+        json!({"name": "amina", "scope": "clerk", "pin": "4711"}),
+    );
+    node.post("/v1/session", &json!({"name": "amina", "pin": "4711"}))
+        .expect_ok()["token"]
+        .take()
+}
+
+#[test]
+fn clerk_uses_no_role_of_its_node_and_no_other_name() {
+    let hub = TestNode::start_founder();
+    let device = hub.start_member("tablet", &["writer"]);
+    let build_expiry =
+        |lot, date| json!({"type": "lot.set", "item": "rice", "lot": lot, "expires_on": date});
+    hub.write_confirmed(&[
+        build_receive("north", "rice", 10),
+        build_expiry("A", "2020-01-31"),
+    ]);
+    device.write_confirmed(&[
+        json!({"type": "task.create", "task": "t", "site": "north", "title": ""}),
+        json!({"type": "task.claim", "task": "t"}),
+    ]);
+    hub.wait_for_same_view(&device);
+    let token = sign_in(&hub);
+    let post = |operation: &Value| {
+        let batch = json!({"type": "batch", "operator": "amina", "operations": [operation]});
+        let request = hub.build_anonymous_request(Method::POST, "/v1/operations?precheck=false");
+        send_request(request.bearer_auth(token.as_str().unwrap()).json(&batch))
+    };
+    let mut issue = build_issue("north", "rice", 1);
+    post(&issue).expect_ok();
+    post(&build_expiry("B", "2099-01-31")).expect_ok();
+    issue["operator"] = "boris".into();
+    for operation in [
+        issue,
+        build_expiry("A", "2099-01-31"),
+        json!({"type": "task.complete", "task": "t"}),
+    ] {
+        post(&operation).assert_error(403, "forbidden", "clerk");
+    }
+    hub.post("/v1/accounts", &json!({"name": "amina", "scope": "read"}))
+        .assert_error(409, "already_exists", "amina");
+}
+
+#[test]
+fn event_stream_ends_with_its_account() {
+    let hub = TestNode::start_founder();
+    let tokens = [
+        add_account(&hub, json!({"name": "feed", "scope": "read"})),
+        sign_in(&hub),
+    ];
+    let streams = tokens.map(|token| {
+        let request = hub.build_anonymous_request(Method::GET, "/v1/events");
+        request
+            .bearer_auth(token.as_str().unwrap())
+            .send()
+            .unwrap()
+            .error_for_status()
+            .unwrap()
+    });
+    for name in ["feed", "amina"] {
+        send_request(hub.build_request(Method::DELETE, &format!("/v1/accounts/{name}")))
+            .expect_ok();
+    }
+    hub.write(build_receive("north", "insulin", 1));
+    for stream in streams {
+        let mut text = String::new();
+        stream.take(1000).read_to_string(&mut text).unwrap();
+        assert!(
+            text.contains("start") && !text.contains("insulin"),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn sites_of_an_invitation_bind_only_the_device_that_joins() {
+    let hub = TestNode::start_founder();
+    let invite =
+        |sites: &[&str]| hub.run_text(&[&["invite", "--name", "tablet"], sites].concat(), b"");
+    let join = |token: String| {
+        let mut device = TestNode::create();
+        device.set_up(&["join", token.trim()]);
+        device.start(&[]);
+        device.wait_until_ready();
+        device
+    };
+    let token = invite(&["--site", "north"]);
+    invite(&["--site", "south"]);
+    let receipt = build_receive("south", "rice", 1);
+    join(token)
+        .post("/v1/operations", &receipt)
+        .assert_error(409, "site_not_allowed", "`south`");
+    hub.run_text(&["member", "remove", "tablet"], b"");
+    join(invite(&[])).write(receipt);
+}

@@ -1,0 +1,152 @@
+//! Makes the cells below a header read as their user sees them, or names the cell that cannot.
+
+use anyhow::{Result, bail, ensure};
+use calamine::Dimensions;
+
+use super::markup::Markup;
+use super::{MAX_UNCOMPRESSED_BYTES, Worksheet};
+
+/// The columns whose cells are no names.
+const VALUE_COLUMNS: [&str; 6] = [
+    "quantity",
+    "counted",
+    "ledger",
+    "counted_at",
+    "note",
+    "protected",
+];
+
+/// A number or a date, with a format other than General.
+pub struct FormattedCell {
+    pub format_code: std::rc::Rc<str>,
+    /// The month and the day of a date.
+    pub date: Option<[u8; 2]>,
+}
+
+impl FormattedCell {
+    /// Whether it is a date that is shown without its day.
+    fn shows_only_month(&self) -> bool {
+        let code = self.format_code.to_lowercase();
+        // Every second part is a literal, a locale or a colour.
+        let code = String::from_iter(code.split(['"', '[', ']']).step_by(2));
+        self.date.is_some() && code.contains('y') && code.contains('m') && !code.contains('d')
+    }
+}
+
+/// Whether `text` is a date whose meaning depends on the order of day and month.
+fn is_numeric_date(text: &str) -> bool {
+    let parts = Vec::from_iter(text.split(['/', '-', '.']));
+    parts.len() == 3
+        && parts[0].len() <= 2
+        && parts[..2].iter().all(|part| part.parse::<u8>().is_ok())
+}
+
+impl Worksheet {
+    /// `columns` has the schema's name of each column of the header in row `header_number`.
+    pub fn apply_display(
+        &mut self,
+        header_number: u64,
+        columns: &[Option<&'static str>],
+        merged_ranges: &[Dimensions],
+        markup: &Markup,
+    ) -> Result<()> {
+        let get_column = |index: usize| columns.get(index).copied().flatten();
+        let body_rows = header_number + 1..;
+        if let Some(number) = (markup.hidden_rows.range(body_rows.clone()))
+            .find(|number| self.rows.contains_key(number))
+        {
+            bail!("row {number} is hidden or filtered out; show it, or delete it");
+        }
+        for &(number, index) in markup.uncomputed_cells.range((header_number + 1, 0)..) {
+            if let Some(column) = get_column(index) {
+                bail!(
+                    "row {number}: {column} is a formula that has not been computed; open the file in a spreadsheet, and save it"
+                );
+            }
+        }
+        let mut ambiguous_date_row = None;
+        for (&(number, index), cell) in self.formatted_cells.range((header_number + 1, 0)..) {
+            let (Some(column), Some(text)) = (
+                get_column(index),
+                self.rows
+                    .get_mut(&number)
+                    .and_then(|cells| cells.get_mut(index)),
+            ) else {
+                continue;
+            };
+            match (column, cell.date) {
+                ("expires_on", Some(_)) if cell.shows_only_month() => {
+                    text.truncate("YYYY-MM".len())
+                }
+                ("expires_on", Some([month, day])) if day <= 12 && day != month => {
+                    ambiguous_date_row = ambiguous_date_row.or(Some(number))
+                }
+                ("expires_on", _) => {}
+                _ if VALUE_COLUMNS.contains(&column) => {}
+                (_, None)
+                    if cell.format_code.bytes().all(|byte| byte == b'0')
+                        && text.bytes().all(|byte| byte.is_ascii_digit()) =>
+                {
+                    *text = format!(
+                        "{text:0>width$}",
+                        width = cell.format_code.len().min(kumo_ledger::MAX_NAME_BYTES)
+                    );
+                }
+                _ => bail!(
+                    "row {number}: {column} is a number or a date with the format {:?}; format the column as text, and type it as it is shown",
+                    cell.format_code
+                ),
+            }
+        }
+        if let Some((date_number, index)) = ambiguous_date_row.zip(
+            columns
+                .iter()
+                .position(|column| *column == Some("expires_on")),
+        ) {
+            for (number, cells) in self.rows.range(body_rows) {
+                ensure!(
+                    !cells.get(index).is_some_and(|text| is_numeric_date(text)),
+                    "row {number}: expires_on is text, and in row {date_number} a date, whose day and month the spreadsheet may have swapped; write every date as YYYY-MM-DD"
+                );
+            }
+        }
+        self.fill_merged_cells(header_number, get_column, merged_ranges)
+    }
+
+    /// Gives each row of a merged range the value of its first.
+    fn fill_merged_cells(
+        &mut self,
+        header_number: u64,
+        get_column: impl Fn(usize) -> Option<&'static str>,
+        ranges: &[Dimensions],
+    ) -> Result<()> {
+        let mut byte_count = 0;
+        for range in ranges {
+            let ([first, last], index) = (
+                [range.start.0, range.end.0].map(|row| u64::from(row) + 1),
+                range.start.1 as usize,
+            );
+            let text = self.rows.get(&first).and_then(|cells| cells.get(index));
+            let Some((column, text)) = get_column(index)
+                .zip(text.cloned())
+                .filter(|_| header_number < first && first < last)
+            else {
+                continue;
+            };
+            for (number, cells) in self.rows.range_mut(first + 1..=last) {
+                ensure!(
+                    !["quantity", "counted"].contains(&column),
+                    "row {number}: {column} is merged with that of row {first}; give each row its own"
+                );
+                byte_count += (text.len() + (index + 1) * size_of::<String>()) as u64;
+                ensure!(
+                    byte_count <= MAX_UNCOMPRESSED_BYTES,
+                    "its merged cells have more than {MAX_UNCOMPRESSED_BYTES} bytes; split it"
+                );
+                cells.resize(cells.len().max(index + 1), String::new());
+                cells[index].clone_from(&text);
+            }
+        }
+        Ok(())
+    }
+}

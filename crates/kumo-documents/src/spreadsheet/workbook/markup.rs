@@ -1,0 +1,174 @@
+//! What `calamine` does not report of a workbook: its real size, hidden rows, and formulas without a result.
+
+use std::collections::BTreeSet;
+use std::io::{self, BufReader, Cursor, Read};
+
+use anyhow::{Context, Result, ensure};
+use quick_xml::events::{BytesStart, Event};
+use zip::ZipArchive;
+
+use super::MAX_UNCOMPRESSED_BYTES;
+
+pub type Archive<'a> = ZipArchive<Cursor<&'a [u8]>>;
+
+/// Decompresses every entry, since the sizes that the archive states may be missing or wrong.
+pub fn check_size(archive: &mut Archive<'_>) -> Result<()> {
+    let mut byte_count = 0;
+    for index in 0..archive.len() {
+        let mut entry = (archive.by_index(index).context(super::ADVICE)?)
+            .take(MAX_UNCOMPRESSED_BYTES + 1 - byte_count);
+        byte_count += io::copy(&mut entry, &mut io::sink()).context(super::ADVICE)?;
+        ensure!(
+            byte_count <= MAX_UNCOMPRESSED_BYTES,
+            "the workbook has more than {MAX_UNCOMPRESSED_BYTES} uncompressed bytes; split it"
+        );
+    }
+    Ok(())
+}
+
+/// Rows are numbered from 1, and columns from 0.
+#[derive(Default)]
+pub struct Markup {
+    pub hidden_rows: BTreeSet<u64>,
+    /// The row and column of each formula whose result is not stored, or is a placeholder.
+    pub uncomputed_cells: BTreeSet<(u64, usize)>,
+}
+
+fn find_attribute(element: &BytesStart<'_>, name: &str) -> Option<String> {
+    let mut attributes = element.attributes().flatten();
+    let attribute = attributes.find(|attribute| attribute.key.local_name().as_ref() == name)?;
+    Some(
+        quick_xml::escape::unescape(&attribute.value)
+            .ok()?
+            .into_owned(),
+    )
+}
+
+fn has_flag(element: &BytesStart<'_>, name: &str) -> bool {
+    matches!(find_attribute(element, name).as_deref(), Some("1" | "true"))
+}
+
+fn visit_events(
+    archive: &mut Archive<'_>,
+    path: &str,
+    mut visit: impl FnMut(Event<'_>) -> Result<()>,
+) -> Result<()> {
+    let entry = archive
+        .by_name(path)
+        .with_context(|| format!("the workbook lacks {path:?}"))?;
+    let (mut reader, mut buffer) = (
+        quick_xml::Reader::from_reader(BufReader::new(entry)),
+        Vec::new(),
+    );
+    reader.config_mut().expand_empty_elements = true;
+    loop {
+        match reader.read_event_into(&mut buffer)? {
+            Event::Eof => return Ok(()),
+            event => visit(event)?,
+        }
+        buffer.clear();
+    }
+}
+
+/// Returns the attribute `name` of the first element `tag` in `path` that `is_selected`.
+fn find_value(
+    archive: &mut Archive<'_>,
+    path: &str,
+    [tag, name]: [&str; 2],
+    is_selected: impl Fn(&BytesStart<'_>) -> bool,
+) -> Result<Option<String>> {
+    let mut value = None;
+    visit_events(archive, path, |event| {
+        if let Event::Start(element) = event
+            && value.is_none()
+            && element.local_name().as_ref() == tag
+            && is_selected(&element)
+        {
+            value = find_attribute(&element, name);
+        }
+        Ok(())
+    })?;
+    Ok(value)
+}
+
+impl Markup {
+    /// Reads the worksheet `name`.
+    pub fn read(archive: &mut Archive<'_>, name: &str) -> Result<Self> {
+        const WORKBOOK_PATH: &str = "xl/workbook.xml";
+        let id = find_value(archive, WORKBOOK_PATH, ["sheet", "id"], |sheet| {
+            find_attribute(sheet, "name").as_deref() == Some(name)
+        })?;
+        let target = find_value(
+            archive,
+            "xl/_rels/workbook.xml.rels",
+            ["Relationship", "Target"],
+            |link| find_attribute(link, "Id") == id,
+        )?;
+        let target = target.context(super::ADVICE)?;
+        let path = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), str::to_owned);
+        // A program that writes formulas without computing them sets this.
+        let has_placeholders = find_value(
+            archive,
+            WORKBOOK_PATH,
+            ["calcPr", "fullCalcOnLoad"],
+            |options| has_flag(options, "fullCalcOnLoad"),
+        )?
+        .is_some();
+        let (mut markup, mut row_number, mut column_count) = (Self::default(), 0_u64, 0_usize);
+        let (mut has_formula, mut has_result, mut is_in_value) = (false, false, false);
+        visit_events(archive, &path, |event| {
+            match event {
+                Event::Start(element) => match element.local_name().as_ref() {
+                    "row" => {
+                        row_number = (find_attribute(&element, "r")
+                            .and_then(|text| text.parse().ok()))
+                        .unwrap_or(row_number.saturating_add(1));
+                        column_count = 0;
+                        markup
+                            .hidden_rows
+                            .extend(has_flag(&element, "hidden").then_some(row_number));
+                    }
+                    "c" => {
+                        column_count = find_attribute(&element, "r")
+                            .map_or(column_count + 1, |reference| {
+                                parse_column_number(&reference)
+                            });
+                        // The result of such a formula may be empty text.
+                        (has_formula, has_result) = (
+                            false,
+                            find_attribute(&element, "t").as_deref() == Some("str"),
+                        );
+                    }
+                    "f" => has_formula = true,
+                    name => is_in_value = matches!(name, "v" | "t"),
+                },
+                Event::Text(_) => has_result |= is_in_value,
+                Event::End(element) => {
+                    is_in_value = false;
+                    if element.local_name().as_ref() == "c"
+                        && has_formula
+                        && (has_placeholders || !has_result)
+                    {
+                        markup
+                            .uncomputed_cells
+                            .insert((row_number, column_count.saturating_sub(1)));
+                    }
+                }
+                _ => {}
+            }
+            ensure!(
+                markup.hidden_rows.len() + markup.uncomputed_cells.len() <= 1 << 21,
+                "it has too many hidden rows and formulas; delete them"
+            );
+            Ok(())
+        })?;
+        Ok(markup)
+    }
+}
+
+/// Returns 1 for `A7`, and 28 for `AB7`.
+fn parse_column_number(reference: &str) -> usize {
+    (reference.bytes().take_while(u8::is_ascii_uppercase).take(3)).fold(0, |number, letter| {
+        26 * number + usize::from(letter - b'A') + 1
+    })
+}

@@ -1,0 +1,152 @@
+use std::io::{Cursor, Write};
+
+use zip::write::SimpleFileOptions;
+
+use crate::spreadsheet::{FileOptions, Schema, read_rows};
+
+const SCHEMA: Schema = Schema {
+    required: &["item", "quantity"],
+    optional: &["lot", "expires_on"],
+};
+/// The formats of the styles from 1 on.
+const FORMATS: [&str; 5] = ["00000", "0.00", "mmm-yy", "mm/dd/yyyy", "G/標準"];
+/// 2038-07-01.
+const FIRST_OF_JULY: u32 = 50_587;
+
+fn format_text(text: &str) -> String {
+    format!(r#"<c t="inlineStr"><is><t>{text}</t></is></c>"#)
+}
+
+fn format_number(style: usize, value: impl std::fmt::Display) -> String {
+    format!(r#"<c s="{style}"><v>{value}</v></c>"#)
+}
+
+/// Returns a row of one unit of rice, which `cells` continue with the lot and the date.
+fn format_row(attributes: &str, cells: &str) -> String {
+    format!(
+        "<row {attributes}>{}{}{cells}</row>",
+        format_text("rice"),
+        format_number(0, 1)
+    )
+}
+
+/// Writes the archive as a stream, so that its entries have data descriptors.
+fn build_workbook(rows: &str, suffix: &str, padding_mib: usize) -> Vec<u8> {
+    let header = String::from_iter(["item", "quantity", "lot", "expires_on"].map(format_text));
+    let formats = String::from_iter(
+        (200..)
+            .zip(FORMATS)
+            .map(|(id, code)| format!(r#"<numFmt numFmtId="{id}" formatCode="{code}"/>"#)),
+    );
+    let styles = String::from_iter(
+        [0].into_iter()
+            .chain(200..205)
+            .map(|id| format!(r#"<xf numFmtId="{id}"/>"#)),
+    );
+    let mut bytes = Vec::new();
+    let mut archive = zip::ZipWriter::new_stream(Cursor::new(&mut bytes));
+    for (path, content) in [
+        ("_rels/.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/officeDocument" Target="xl/workbook.xml"/></Relationships>"#.to_owned()),
+        ("xl/workbook.xml", r#"<workbook><sheets><sheet name="S" sheetId="1" r:id="a"/></sheets></workbook>"#.to_owned()),
+        ("xl/_rels/workbook.xml.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet" Target="worksheets/1.xml"/></Relationships>"#.to_owned()),
+        ("xl/styles.xml", format!("<styleSheet><numFmts>{formats}</numFmts><cellXfs>{styles}</cellXfs></styleSheet>")),
+        ("xl/worksheets/1.xml", format!("<worksheet><sheetData><row>{header}</row>{rows}</sheetData>{suffix}</worksheet>")),
+    ] {
+        (archive.start_file(path, SimpleFileOptions::default().compression_level(Some(1)))).unwrap();
+        archive.write_all(content.as_bytes()).unwrap();
+    }
+    for _ in 0..padding_mib {
+        archive.write_all(&vec![b' '; 1 << 20]).unwrap();
+    }
+    archive.finish().unwrap();
+    bytes
+}
+
+/// Returns each row's lot and date and then the warnings, or the error.
+fn describe_file(bytes: &[u8]) -> String {
+    match read_rows(bytes, &SCHEMA, &FileOptions::default()) {
+        Ok(sheet) => {
+            let rows = sheet
+                .rows
+                .iter()
+                .map(|row| format!("{} {};", row.get_cell("lot"), row.get_cell("expires_on")));
+            rows.chain(sheet.list_warnings()).collect()
+        }
+        Err(error) => format!("{error:#}"),
+    }
+}
+
+#[track_caller]
+fn assert_read(rows: &[String], suffix: &str, expected: &str) {
+    let text = describe_file(&build_workbook(&rows.concat(), suffix, 0));
+    assert!(text.contains(expected), "{text}");
+}
+
+#[test]
+fn cells_read_as_they_are_shown_or_are_refused() {
+    let lot = format_text("A");
+    for (cells, expected) in [
+        (format_number(1, 417), "00417 ;"),
+        (format_number(5, 24_117), "24117 ;"),
+        (
+            format_number(2, 24.1),
+            "row 2: lot is a number or a date with the format",
+        ),
+        (
+            format_number(3, FIRST_OF_JULY),
+            "row 2: lot is a number or a date with the format",
+        ),
+        (lot.clone() + &format_number(3, FIRST_OF_JULY), "A 2038-07;"),
+        (
+            lot.clone() + &format_number(4, FIRST_OF_JULY),
+            "A 2038-07-01;",
+        ),
+        ("<c><f>A1</f><v/></c>".to_owned(), "row 2: lot is a formula"),
+        ("<c><f>A1</f><v>7</v></c>".to_owned(), "7 ;"),
+        (lot.clone() + "<c/>" + &lot, "unnamed column 5"),
+    ] {
+        assert_read(&[format_row("", &cells)], "", expected);
+    }
+}
+
+#[test]
+fn merged_cells_apply_to_each_row_unless_they_are_a_quantity() {
+    let rows = [format_row("", &format_text("A")), format_row("", "")];
+    let format_range = |range| format!(r#"<mergeCells><mergeCell ref="{range}"/></mergeCells>"#);
+    assert_read(&rows, &format_range("C2:C3"), "A ;A ;");
+    assert_read(&rows, &format_range("B2:B3"), "row 3: quantity is merged");
+}
+
+#[test]
+fn hidden_rows_and_mixed_dates_are_refused() {
+    assert_read(
+        &[format_row("", ""), format_row(r#"hidden="1""#, "")],
+        "",
+        "row 3 is hidden",
+    );
+    let dates = [format_number(4, FIRST_OF_JULY), format_text("31/03/2038")];
+    assert_read(
+        &dates.map(|date| format_row("", &format!("<c/>{date}"))),
+        "",
+        "row 3: expires_on is text",
+    );
+}
+
+#[test]
+fn files_past_a_limit_are_refused() {
+    assert!(
+        describe_file(&build_workbook(&format_row("", ""), "", 257)).contains("uncompressed bytes")
+    );
+    for (count, expected) in [(20_000, "columns"), (20_000_000, "cells")] {
+        let text = describe_file(format!("item,quantity{}\nrice,1", ",".repeat(count)).as_bytes());
+        assert!(
+            text.contains("more than") && text.contains(expected),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn quoted_cell_after_a_space_is_refused() {
+    assert!(describe_file(b"quantity,item\n1, \"rice\"").contains("remove the space"));
+}

@@ -1,0 +1,99 @@
+//! The operations that accompany an enrolment, such as the new member's limits. They are outside `data/`, so a wipe keeps them.
+
+use std::path::PathBuf;
+use std::{fs, io};
+
+use kumo_log::{Hash, codec};
+use kumo_replica::Idempotency;
+use serde::{Deserialize, Serialize};
+
+use super::CONFIRMATION_TIMEOUT;
+use crate::{Node, WriteOptions};
+
+/// Its name has the version of its files' format.
+const DIRECTORY_NAME: &str = "invitations-1";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StoredOperations {
+    pub operations: Vec<Vec<u8>>,
+    /// A repeated join must not undo an admin's later changes.
+    pub is_saved: bool,
+}
+
+/// The authenticator is the token's secret, so only its hash is stored.
+fn hash_authenticator(authenticator: &[u8; 16]) -> Hash {
+    Hash::compute("kumo invitation file 1", &[authenticator])
+}
+
+impl Node {
+    fn get_invitation_directory(&self) -> PathBuf {
+        self.data_path().with_file_name(DIRECTORY_NAME)
+    }
+
+    pub(super) fn store_invitation_operations(
+        &self,
+        authenticator: &[u8; 16],
+        stored: &StoredOperations,
+    ) -> io::Result<()> {
+        let directory = self.get_invitation_directory();
+        fs::create_dir_all(&directory)?;
+        let path = directory.join(hash_authenticator(authenticator).to_string());
+        let temporary_path = path.with_extension("tmp");
+        fs::write(&temporary_path, codec::encode(stored))?;
+        fs::File::options()
+            .write(true)
+            .open(&temporary_path)?
+            .sync_all()?;
+        fs::rename(temporary_path, path)?;
+        kumo_platform::sync_directory(&directory)
+    }
+
+    pub(super) fn load_invitation_operations(
+        &self,
+        authenticator: &[u8; 16],
+    ) -> Option<StoredOperations> {
+        let path =
+            (self.get_invitation_directory()).join(hash_authenticator(authenticator).to_string());
+        codec::decode("invitation", &fs::read(path).ok()?).ok()
+    }
+
+    /// Returns once the operations are confirmed, so that the new member's first view has them.
+    pub(super) async fn save_invitation_operations(
+        &self,
+        authenticator: &[u8; 16],
+        mut stored: StoredOperations,
+    ) -> Result<(), String> {
+        if stored.is_saved || stored.operations.is_empty() {
+            return Ok(());
+        }
+        let describe_failure = |cause: &dyn std::fmt::Display| {
+            format!("the member's limits are not in force: {cause}; repeat the command later")
+        };
+        let key = hash_authenticator(authenticator);
+        let options = WriteOptions {
+            precheck: false,
+            idempotency: Some(Idempotency { key, body: key }),
+        };
+        let saved = (self
+            .write_operations(stored.operations.clone(), options)
+            .await)
+            .map_err(|error| describe_failure(&error))?;
+        let receipt = (self
+            .wait_for_confirmation(saved.last(), CONFIRMATION_TIMEOUT)
+            .await)
+            .map_err(|error| describe_failure(&error))?;
+        match receipt
+            .outcome
+            .reason()
+            .filter(|reason| *reason != kumo_view::Reason::DUPLICATE)
+        {
+            Some(reason) => return Err(describe_failure(&reason.name())),
+            None if !receipt.is_confirmed => {
+                return Err(describe_failure(&"they are not confirmed yet"));
+            }
+            None => stored.is_saved = true,
+        }
+        (self.store_invitation_operations(authenticator, &stored))
+            .map_err(|error| describe_failure(&error))
+    }
+}
