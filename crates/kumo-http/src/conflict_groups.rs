@@ -201,7 +201,8 @@ async fn close_group(
     let mut writes = Vec::new();
     let saved = loop {
         let reader = state.node.read_view(ViewKind::Latest)?;
-        if reader.get_log_length(&id.log) <= id.index {
+        // A device forgets a retired log, and keeps its conflicts.
+        if reader.chain().is_log_known(&id.log, 0) && reader.get_log_length(&id.log) <= id.index {
             return Err(NodeError::UnknownEntry(id).into());
         }
         let (lengths, digest) = (Lengths::from(&reader), reader.digest());

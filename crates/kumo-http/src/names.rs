@@ -26,14 +26,18 @@ pub fn resolve_operation_names(node: &Node, operation: &mut Vec<u8>) -> ApiResul
 /// Returns the name of the present or removed member that has this spelling, or else the clean name for a new one.
 pub fn resolve_member_name(node: &Node, name: &str) -> String {
     let name: String = name.nfc().collect();
-    let is_member = || {
-        let reader = node.read_stored_view(ViewKind::Latest);
-        reader.is_some_and(|reader| reader.chain().membership().count_keys_named(&name) > 0)
-    };
-    match clean_name(&name) {
-        cleaned if cleaned != name && !is_member() => cleaned.into_owned(),
-        _ => name,
-    }
+    let reader = node.read_stored_view(ViewKind::Latest);
+    let stored_name = reader.and_then(|reader| {
+        let membership = reader.chain().membership();
+        if membership.find_member(&name).is_some() {
+            return Some(name.clone());
+        }
+        // The library enrols a name in any normal form.
+        let mut members = membership.members().chain(membership.all_members());
+        let member = members.find(|member| member.name.nfc().eq(name.chars()))?;
+        Some(member.name.clone())
+    });
+    stored_name.unwrap_or_else(|| clean_name(&name).into_owned())
 }
 
 /// Returns the stored name of the present or removed member with `key`, if `name` is a spelling of it.

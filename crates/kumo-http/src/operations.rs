@@ -540,6 +540,14 @@ pub async fn get_receipt(
         // The outcome is part of the confirmed view, which a node refuses while it may differ from the hubs'.
         state.node.read_view(ViewKind::Confirmed)?;
     }
+    if reader.get_log_length(&id.log) <= id.index
+        && !reader.chain().is_log_known(&id.log, 0)
+        && state.node.get_status().await?.lacks_own_logs
+    {
+        return Err(ApiError::catching_up(format!(
+            "entry {id} may be in an old log of this node, which it has yet to fetch from a hub"
+        )));
+    }
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
     let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {

@@ -214,7 +214,7 @@ const TYPES: &[OperationType] = &[
     define_type!("entry.reverse", ENTRY_REVERSE: ID TARGET),
     define_type!("entry.amend", ENTRY_AMEND: ID OPTIONAL_SITE ITEM LOT AMENDED_QUANTITY AMENDED_EXPECTED TARGET)
         .with_check(check_amended_figures),
-    define_type!("stock.reconcile", STOCK_RECONCILE: PERIOD RECONCILED_LINES),
+    define_type!("stock.reconcile", STOCK_RECONCILE: PERIOD RECONCILED_LINES).with_check(check_automatic_type),
     define_type!("item.set", ITEM_SET: ITEM NAME UNIT BARCODE PROTECTED),
     define_type!("lot.set", LOT_SET: ITEM LOT EXPIRES_ON),
     define_type!("lot.hold", LOT_HOLD: HOLD ITEM LOT),
@@ -222,14 +222,14 @@ const TYPES: &[OperationType] = &[
     define_type!("member.set_sites", MEMBER_SET_SITES: MEMBER SITES),
     define_type!("site.set", SITE_SET: SITE NAME ESCROW_OWNER),
     define_type!("escrow.transfer", ESCROW_TRANSFER: OPTIONAL_SITE PREVIOUS_OWNER NEXT_OWNER PREVIOUS_GRANT).with_check(check_automatic_type),
-    define_type!("clock.verify", CLOCK_VERIFY:),
+    define_type!("clock.verify", CLOCK_VERIFY:).with_check(check_automatic_type),
     // After the list, a note could not be told from that of the last operation.
     OperationType { name: "batch", tag: tag::BATCH, fields: &[NOTE, OPERATOR, OPERATIONS], check_members: None },
 ];
 
-/// An admin's client could otherwise replace an escrow owner that still spends offline.
+/// A client could otherwise change any stock, vouch for a wrong clock, or replace an escrow owner that still spends offline.
 fn check_automatic_type(_: &mut Members<'_>, is_recorded: bool) -> Result<(), ParseError> {
-    let message = "is written only by a node; name an `escrow_owner` with `site.set`";
+    let message = "is written only by a node; change stock with `stock.adjust`, or an `escrow_owner` with `site.set`";
     is_recorded
         .then_some(())
         .ok_or_else(|| ParseError::new(message).add_parent("type"))

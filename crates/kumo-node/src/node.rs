@@ -266,13 +266,10 @@ impl Node {
     }
 
     /// Saves `changes` as one membership entry, which takes effect once it is confirmed. Without a
-    /// reachable majority of confirmers, it saves nothing. It refuses to readmit a removed key.
+    /// reachable majority of confirmers, it saves nothing. It refuses to readmit a removed key, or to demote a hub.
     pub async fn change_membership(&self, changes: Vec<Change>) -> Result<EntryId, NodeError> {
-        let options = ChangeOptions {
-            allows_demotion: true,
-            ..ChangeOptions::default()
-        };
-        self.change_membership_with(changes, options).await
+        self.change_membership_with(changes, ChangeOptions::default())
+            .await
     }
 
     /// As [`Self::change_membership`], with `options` that say what the changes may do.

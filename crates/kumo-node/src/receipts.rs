@@ -82,10 +82,7 @@ pub fn read_receipt(
         }
         _ => {
             let receipt = reader.get_receipt(id)?;
-            if receipt.is_none()
-                && reader.chain().confirmers().keys.contains(&own_key)
-                && !reader.chain().is_log_known(&id.log, 0)
-            {
+            if receipt.is_none() && !reader.chain().is_log_known(&id.log, 0) {
                 reader.check_logs_of_history()?;
             }
             receipt.ok_or(NodeError::UnknownEntry(id))

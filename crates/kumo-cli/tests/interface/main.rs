@@ -25,6 +25,7 @@ mod interruptions;
 mod invitations;
 mod known_losses;
 mod ledger_operations;
+mod library_members;
 mod lost_disks;
 mod member_guards;
 mod members;

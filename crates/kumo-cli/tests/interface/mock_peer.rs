@@ -47,6 +47,7 @@ impl MockPeer {
             is_bootstrapping: false,
             is_disk_full: false,
             is_recovering_alone: false,
+            needs_history: false,
         };
         let start = async { Transport::start(config, members, forward_event) };
         let transport = runtime.block_on(start).unwrap();

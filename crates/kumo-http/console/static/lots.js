@@ -25,7 +25,7 @@ import {
   readFields,
 } from "./fields.js";
 import { openListDialog } from "./history.js";
-import { listOwnSites, resolveItem } from "./names.js";
+import { isPlausibleName, listOwnSites, resolveItem, suggestNames } from "./names.js";
 import { canAdminister } from "./signin.js";
 import {
   describeFailure,
@@ -43,6 +43,7 @@ import { createOperationButton, createWriteButton, refreshPage } from "./writes.
 /** @typedef {{stock: Stock[], in_transit: Handoff[], outflows: (CardLine & {site: string})[], has_all_outflows: boolean}} Recall */
 
 const SHARE_PREFIX = "share-";
+const MAX_SUGGESTED_LOT_COUNT = 12;
 const HORIZONS_IN_DAYS = [30, 90, 180, 365];
 let horizonInDays = 90;
 
@@ -104,6 +105,31 @@ export async function proposeLots(site, item, quantity) {
   return lots.filter((lot) => lot.quantity > 0);
 }
 
+/** Returns the lots of `item` that have a stock row or a date. @param {string} item @returns {Promise<string[]>} */
+async function listKnownLots(item) {
+  const lists = await Promise.all(["/v1/stock", "/v1/lots"].map((path) => getAllItems(path, { item })));
+  return [...new Set(lists.flat().map((row) => row.lot))];
+}
+
+/** @param {{item: string, lot: string}} goods */
+function describeUnknownLot({ item, lot }) {
+  const subject = lot ? `no lot “${isolateName(lot)}”` : "no stock without a lot";
+  return `This device knows ${subject} of an item “${isolateName(item)}”.`;
+}
+
+/** Returns the goods that the user may have meant, or nothing if `lot` is known. @param {string} item @param {string} lot */
+async function suggestLots(item, lot) {
+  const lots = await listKnownLots(item);
+  if (lots.includes(lot)) return undefined;
+  if (lots.length === 0 && !(await isPlausibleName("item", item)))
+    return suggestNames("item", item).map((name) => ({ item: name, lot }));
+  const simplifyName = (/** @type {string} */ name) => name.toLowerCase().replace(/^0+|[^\p{L}\p{N}]/gu, "");
+  const similarLots = lots.filter((name) => simplifyName(name).includes(simplifyName(lot)));
+  return (similarLots.length > 0 ? similarLots : lots)
+    .slice(0, MAX_SUGGESTED_LOT_COUNT)
+    .map((name) => ({ item, lot: name }));
+}
+
 /** @param {Recall} recall */
 function renderRecall({ stock, in_transit: handoffs, outflows, has_all_outflows: hasAllOutflows }) {
   const locations = [
@@ -155,6 +181,14 @@ function openRecall(isAdmin, selection) {
       ...fields.map(createField),
       createElement("button", {}, "Trace"),
     );
+    const createSuggestion = (/** @type {{item: string, lot: string}} */ goods) =>
+      createButton(`Trace ${describeItem(goods)}`, () => {
+        /** @type {HTMLInputElement} */ for (const [name, value] of Object.entries(goods)) {
+          const input = /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
+          input.value = value;
+        }
+        form.requestSubmit();
+      });
     const showRecall = async () => {
       const result = createElement("div", {}, "Searching…");
       container.lastElementChild?.replaceWith(result);
@@ -165,6 +199,9 @@ function openRecall(isAdmin, selection) {
           getJson("/v1/reports/recall", { item, lot }, signal),
           getAllItems("/v1/holds", { item }),
         ]);
+        const isEmpty = [recall.stock, recall.in_transit, recall.outflows].every((list) => list.length === 0);
+        const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
+        const warning = suggestions && describeUnknownLot({ item, lot });
         const holdButton = createOperationButton(
           "Hold at every site",
           { type: "lot.hold", item, lot },
@@ -173,13 +210,19 @@ function openRecall(isAdmin, selection) {
             fields: [NOTE_FIELD],
             generatedField: "hold",
             className: "primary",
+            findWarning: async () => warning && `${warning} A hold stops only a lot of exactly that name.`,
             onSaved: showRecall,
           },
         );
         const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
         result.replaceChildren(
           createElement("p", {}, holds.some((hold) => hold.lot === lot) ? createWarning("on hold") : action),
-          ...renderRecall(recall),
+          ...(suggestions
+            ? [
+                createElement("p", { role: "alert" }, `${warning} Check the spelling.`),
+                createActions(...suggestions.map(createSuggestion)),
+              ]
+            : renderRecall(recall)),
         );
       } catch (error) {
         result.replaceChildren(
@@ -278,6 +321,8 @@ export async function renderLots(query, status) {
     {
       title: "Set the expiry date of a lot at every site",
       fields: [ITEM_FIELD, { ...LOT_FIELD, isOptional: false }, { ...EXPIRY_FIELD, isOptional: false }],
+      findWarning: async ({ item, lot }) =>
+        (await listKnownLots(item)).includes(lot) ? undefined : describeUnknownLot({ item, lot }),
     },
   );
   const elements = [

@@ -24,6 +24,7 @@ import {
   stopFixture,
   waitForConvergence,
   waitForWrite,
+  waitUntil,
 } from "./support.js";
 
 beforeEach(async () => {
@@ -59,6 +60,13 @@ for (const isInDialog of [false, true]) {
     await waitForConvergence();
     hub.runCommand(["member", "add", device.runCommand(["status"]).public_key, "--name", device.name, "--role=reader"]);
     await wipeDevice();
+    // Until its empty entry is confirmed, the device may lack writes, and no refusal is final.
+    await waitUntil(() =>
+      device
+        .runCommand(["history"])
+        .items.some((/** @type {any} */ entry) => entry.kind === "empty" && entry.writer === device.name),
+    );
+    await waitForConvergence();
     await findButton(page, isInDialog ? "Save" : "Retry").tap();
     await waitForBanner("Possibly saved: Issue 60");
     if (isInDialog) await waitForAlert(/The retry is refused.*Possibly saved: Issue 60/);

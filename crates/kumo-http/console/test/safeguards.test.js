@@ -121,3 +121,16 @@ test("a move and a dispatch take a time, which is not in the future", NEWEST_RUL
     await page.keyboard.press("Escape");
   }
 });
+
+test("the trace of a misspelled lot suggests the stored one", NEWEST_RULES_ONLY, async () => {
+  hub.writeConfirmed([{ ...buildReceive("north", "rice", 7), lot: "00417" }]);
+  await switchConsole(hub);
+  await openTab("Lots");
+  await findButton(page, "Trace or recall a lot").tap();
+  await page.locator("dialog [name=item]").fill("rice");
+  await page.locator("dialog [name=lot]").fill("417");
+  await page.locator("dialog [name=lot]").press("Enter");
+  await page.getByText("This device knows no lot").waitFor();
+  await page.locator("dialog").getByRole("button", { name: /00417/ }).tap();
+  await page.getByText("Where it is").waitFor();
+});

@@ -83,7 +83,10 @@ fn remove_recorded_fields(json: &mut Value) {
 #[test]
 fn history_has_each_operation_as_written_and_can_be_sent_again() {
     let mut view = create_counted_view();
-    for operation in list_examples() {
+    for operation in list_examples()
+        .into_iter()
+        .filter(|operation| operation["type"] != "clock.verify")
+    {
         let bytes = parse_operation(operation.to_string().as_bytes()).unwrap();
         assert_eq!(get_required_rules_version(&bytes), 5, "{operation}");
         let mut recorded = view.write("admin", operation.clone()).to_json();

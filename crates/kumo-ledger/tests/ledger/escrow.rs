@@ -136,6 +136,18 @@ fn client_cannot_write_a_transfer() {
 }
 
 #[test]
+fn client_cannot_write_a_reconciliation_or_verify_a_clock() {
+    let line = json!({"site": "north", "item": "rice", "delta": -60, "counts": 0, "flags": 0, "needs_recount": false});
+    for operation in [
+        json!({"type": "stock.reconcile", "period": 0, "lines": [line]}),
+        json!({"type": "batch", "operations": [{"type": "clock.verify"}]}),
+    ] {
+        let error = kumo_ledger::parse_operation(operation.to_string().as_bytes()).unwrap_err();
+        assert!(error.to_string().contains("only by a node"), "{error}");
+    }
+}
+
+#[test]
 fn takeover_is_rejected_after_the_owner_has_renewed_its_row() {
     let mut view = protect_rice(1);
     view.set_escrow_owner("bo");

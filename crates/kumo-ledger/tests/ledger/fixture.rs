@@ -140,7 +140,10 @@ impl View {
     fn sign(&self, writer: &str, operation: Value) -> Signed {
         let signed = self.sign_bytes(
             writer,
-            parse_operation(operation.to_string().as_bytes()).unwrap(),
+            match operation["type"] == "stock.reconcile" || operation["type"] == "clock.verify" {
+                true => parse_recorded_operation(operation.to_string().as_bytes()).unwrap(),
+                false => parse_operation(operation.to_string().as_bytes()).unwrap(),
+            },
         );
         let json = format_operation(&signed.bytes);
         assert_eq!(

@@ -264,7 +264,8 @@ impl Node {
 
 /// Whether an entry of `run` follows a checkpoint that `chain` contradicts.
 fn follows_other_chain(chain: &ChainState, run: &kumo_log::Run) -> bool {
-    let mut entries = run.slice.entries.iter();
-    entries
-        .any(|entry| chain.compare_term(entry.checkpoint_count, run.signature.term) == Some(false))
+    // The term is that of the last entry, also if the run was joined to an earlier one.
+    (run.slice.entries.iter().last()).is_some_and(|entry| {
+        chain.compare_term(entry.checkpoint_count, run.signature.term) == Some(false)
+    })
 }

@@ -1,10 +1,11 @@
 //! Turns staged entries into held ones as their dependencies are met.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
-use kumo_chain::Roles;
-use kumo_log::{Entry, EntryId, Head, Heads, LogId, PublicKey};
+use kumo_chain::{ChainState, Roles};
+use kumo_log::{Entry, EntryId, Head, Heads, LogId, PublicKey, Run};
 use smallvec::SmallVec;
 
 use super::Graph;
@@ -33,6 +34,9 @@ pub(super) struct Waits {
     by_checkpoint_count: BTreeSet<(u64, LogSlot)>,
     /// The lengths that count as held during [`Graph::list_withdrawn_heads`].
     assumed_lengths: BTreeMap<LogId, u64>,
+    /// The heads of waiting entries that follow this chain, with the greatest checkpoint count of those. Their writers
+    /// have held these heads on this chain, whichever term the signature that is stored here has.
+    attested_heads: BTreeMap<Head, u64>,
 }
 
 impl Waits {
@@ -63,11 +67,56 @@ impl Waits {
         }
     }
 
+    /// Whether an entry that follows at least `checkpoint_count` checkpoints of this chain depends on `id`.
+    fn is_attested(&self, id: EntryId, checkpoint_count: u64) -> bool {
+        let [first, last] = [id.index + 1, u64::MAX].map(|length| Head {
+            log: id.log,
+            length,
+        });
+        (self.attested_heads.range(first..=last)).any(|(_, count)| *count >= checkpoint_count)
+    }
+
     /// The waits for at most `length` entries of `log`.
     fn iter_by_head(&self, log: LogId, length: u64) -> impl Iterator<Item = (Head, LogSlot)> {
         let first = (Head { log, length: 0 }, LogSlot(0));
         let last = (Head { log, length }, LogSlot(u32::MAX));
         self.by_head.range(first..=last).copied()
+    }
+}
+
+/// Decides whether the term of a run admits its entries to a chain.
+///
+/// The term is that of the last entry. Anyone can join a run to an earlier one, whose signature had another term.
+pub(super) struct TermCheck<'a> {
+    run: &'a Run,
+    last_checkpoint_count: OnceCell<u64>,
+}
+
+impl<'a> TermCheck<'a> {
+    pub fn new(run: &'a Run) -> Self {
+        Self {
+            run,
+            last_checkpoint_count: OnceCell::new(),
+        }
+    }
+
+    pub fn is_valid(&self, chain: &ChainState, checkpoint_count: u64) -> bool {
+        self.find_wait(chain, checkpoint_count).is_none()
+    }
+
+    fn find_wait(&self, chain: &ChainState, checkpoint_count: u64) -> Option<Wait> {
+        let is_contradicted =
+            |count| chain.compare_term(count, self.run.signature.term) == Some(false);
+        if !is_contradicted(checkpoint_count) {
+            return None;
+        }
+        let last_count = *self.last_checkpoint_count.get_or_init(|| {
+            (self.run.slice.entries.iter().last()).map_or(0, |entry| entry.checkpoint_count)
+        });
+        if last_count > chain.checkpoint_count() {
+            return Some(Wait::Checkpoints(last_count));
+        }
+        is_contradicted(last_count).then_some(Wait::OtherChain)
     }
 }
 
@@ -192,6 +241,7 @@ impl Graph {
         let met: SmallVec<[_; 4]> = self.waits.iter_by_head(log, length).collect();
         for (head, slot) in met {
             self.waits.by_head.remove(&(head, slot));
+            self.waits.attested_heads.remove(&head);
             if let Some(Wait::Heads { unmet_count, .. }) = self.waits.reasons.get_mut(&slot) {
                 *unmet_count -= 1;
                 if *unmet_count == 0 {
@@ -220,22 +270,35 @@ impl Graph {
             return Ok(());
         }
         let run = tail.load_run(length)?;
-        let (slice, term) = (run.slice.intersect(length..u64::MAX), run.signature.term);
+        let slice = run.slice.intersect(length..u64::MAX);
+        let term_check = TermCheck::new(&run);
         let mut cached_roles: Option<(u64, Roles)> = None;
         let mut result = Ok(());
         for entry in slice.entries.iter() {
             let count = entry.checkpoint_count;
+            let id = EntryId { log, index: length };
             let roles = match cached_roles {
                 Some((cached_count, roles)) if cached_count == count => roles,
-                _ if self.chain().compare_term(count, term) == Some(false) => {
-                    self.waits.insert(slot, Wait::OtherChain);
-                    break;
+                _ => {
+                    let roles = self.chain().membership().get_roles_at(&writer, count);
+                    match term_check.find_wait(self.chain(), count) {
+                        None => cached_roles = Some((count, roles)),
+                        Some(_) if self.waits.is_attested(id, count) => {}
+                        Some(wait) => {
+                            self.waits.insert(slot, wait);
+                            break;
+                        }
+                    }
+                    roles
                 }
-                _ => self.chain().membership().get_roles_at(&writer, count),
             };
-            cached_roles = Some((count, roles));
-            let id = EntryId { log, index: length };
             if let Some(wait) = self.find_wait(id, &entry, roles) {
+                if let Wait::Heads { heads, .. } = &wait
+                    && (self.chain().compare_term(count, run.signature.term) == Some(true)
+                        || self.waits.is_attested(id, count))
+                {
+                    self.attest_heads(heads, count);
+                }
                 self.waits.insert(slot, wait);
                 break;
             }
@@ -259,6 +322,21 @@ impl Graph {
             self.wake_head_waiters(log, length);
         }
         result
+    }
+
+    /// Records that an entry after `checkpoint_count` checkpoints of this chain depends on `heads`.
+    fn attest_heads(&mut self, heads: &[Head], checkpoint_count: u64) {
+        for head in heads {
+            let previous_count = self.waits.attested_heads.get(head).copied();
+            if previous_count >= Some(checkpoint_count) {
+                continue;
+            }
+            self.waits.attested_heads.insert(*head, checkpoint_count);
+            if let Some(slot) = self.state.find_tail(&head.log).map(|tail| tail.slot) {
+                self.waits.remove(slot);
+                self.schedule_log(slot);
+            }
+        }
     }
 
     fn hold_anchor(

@@ -10,6 +10,7 @@ use kumo_log::{
 };
 
 use super::Graph;
+use super::hold::TermCheck;
 use crate::{
     EntryLocation, LoadError, LogSlot, SliceError, TailSnapshot,
     log_tail::LogTail,
@@ -380,10 +381,10 @@ impl<'a> OrderPrefix<'a> {
 
     /// The end of the stored entries of `tail` from `start` on that are valid after `base`.
     fn find_valid_end(&self, tail: &LogTail, start: u64) -> Result<u64, LoadError> {
-        let is_valid = |entry: &Entry<'_>, term| {
+        let is_valid = |entry: &Entry<'_>, term_check: &TermCheck<'_>| {
             let (count, membership) = (entry.checkpoint_count, self.base.membership());
             count <= self.base.checkpoint_count()
-                && self.base.compare_term(count, term) != Some(false)
+                && term_check.is_valid(self.base, count)
                 && membership
                     .get_roles_at(&tail.header.writer, count)
                     .permits(&entry.payload)
@@ -396,11 +397,11 @@ impl<'a> OrderPrefix<'a> {
                 .min(start + self.limits.max_entries as u64)
         {
             let run = tail.load_run(end)?;
-            let (slice, term) = (run.slice.intersect(end..u64::MAX), run.signature.term);
+            let (slice, term_check) = (run.slice.intersect(end..u64::MAX), TermCheck::new(&run));
             end += slice
                 .entries
                 .iter()
-                .take_while(|entry| is_valid(entry, term))
+                .take_while(|entry| is_valid(entry, &term_check))
                 .count() as u64;
             if end < slice.end() {
                 break;

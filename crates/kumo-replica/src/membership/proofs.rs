@@ -1,5 +1,7 @@
 //! Lets a removed node recognise a member that was added after its last checkpoint, so that it can upload there.
 //!
+//! A member that needs a hub's answer before it can install a snapshot recognises a newer relay in the same way.
+//!
 //! The removed node may not receive the checkpoints that enrol that member. Instead, a majority of the present
 //! confirmers signs the member's key and the removed node's nonce, and proves its role without naming other members.
 
@@ -101,14 +103,14 @@ impl MembershipProofs {
         is_new
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        self.send_challenges(context);
+    pub fn advance(&mut self, context: &mut Context, awaits_snapshot: bool) {
+        self.send_challenges(context, awaits_snapshot);
         if context.peers.local_status().quorum_distance.is_some() {
             self.request_attestations(context);
         }
     }
 
-    /// Requests a proof from each unknown key that reports this node's removal.
+    /// Requests a proof from each unknown key that reports this node's removal, or from all if it `awaits_snapshot`.
     fn send_challenges(
         &mut self,
         Context {
@@ -116,10 +118,13 @@ impl MembershipProofs {
             peers,
             env,
         }: &mut Context,
+        awaits_snapshot: bool,
     ) {
         let unproven = peers.iter().filter(|(link, peer)| {
             peer.access == Access::Unknown
-                && peer.status.is_some_and(|status| status.is_receiver_removed)
+                && peer
+                    .status
+                    .is_some_and(|status| status.is_receiver_removed || awaits_snapshot)
                 && !self.challenges.contains_key(link)
         });
         for link in Vec::from_iter(unproven.map(|(link, _)| link)) {
@@ -144,7 +149,7 @@ impl MembershipProofs {
         for (link, request) in &self.requests {
             let Some(peer) = peers
                 .get(*link)
-                .filter(|peer| peer.access == Access::Removed)
+                .filter(|peer| peer.access != Access::Unknown)
             else {
                 continue;
             };
@@ -172,7 +177,6 @@ impl MembershipProofs {
         }
     }
 
-    /// Handles the message of a peer that is no member.
     pub fn handle_message(&mut self, context: &mut Context, link: LinkId, message: ProofMessage) {
         match message {
             ProofMessage::Request(request) => drop(self.requests.insert(link, request)),

@@ -173,7 +173,7 @@ impl Replica {
                 self.revocations
                     .handle_message(context, &self.view, link, body.decode()?)
             }
-            Topic::MEMBERSHIP_PROOF if !is_member => {
+            Topic::MEMBERSHIP_PROOF => {
                 (self.member_updates.proofs).handle_message(context, link, body.decode()?)
             }
             Topic::UNCERTIFIED_END if is_participant => {

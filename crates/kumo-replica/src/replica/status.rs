@@ -38,6 +38,8 @@ pub struct Status {
     pub roles: Roles,
     /// Whether a linked member reports that this node was removed. That proves nothing.
     pub is_removal_reported: bool,
+    /// Whether this node has installed a snapshot, and has yet to fetch its own retired logs.
+    pub lacks_own_logs: bool,
     /// Whether it can reach a confirmer majority that makes progress.
     pub has_quorum: bool,
     /// The name of that majority's leader.
@@ -219,6 +221,8 @@ impl StatusSources<'_> {
         status
             .problems
             .extend(status.needed_waivers.iter().map(describe_needed_waiver));
+        status.lacks_own_logs =
+            crate::context::records::RecordKind::MissingOwnLogs.is_present(storage);
         status.problems.extend(self.retired_logs.describe_problem());
         status.problems.extend(problem);
         status.problems.extend(self.list_chain_problems(storage));

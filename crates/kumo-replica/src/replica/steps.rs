@@ -1,5 +1,6 @@
 //! Routes the steps of [`Replica::advance`].
 
+use crate::replication::history_repair::RequiredHistory;
 use kumo_confirm::Confirmer;
 
 use super::Replica;
@@ -228,6 +229,8 @@ impl Replica {
                     .advance(context, self.replicator.exchange(), &self.snapshots)
             }
             Step::ReportRecovery => {
+                let is_candidate = self.snapshots.catalog().is_candidate(&context.env);
+                self.member_updates.record_candidacy(context, is_candidate);
                 let is_current = (self.confirmation.machine()).is_some_and(Confirmer::is_current);
                 let is_recovering = !is_current || !self.readiness.is_readable();
                 (self.member_updates).record_recovery(

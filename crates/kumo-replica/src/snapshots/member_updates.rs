@@ -87,6 +87,7 @@ pub(crate) struct MemberUpdates {
     stored_removals: BTreeSet<PublicKey>,
     /// Whether this node is the only confirmer of its chain, and is not current or not readable.
     is_recovering_alone: bool,
+    needs_history: bool,
 }
 
 impl MemberUpdates {
@@ -219,6 +220,20 @@ impl MemberUpdates {
         }
     }
 
+    /// Records whether an admin wants this node as a confirmer, and reports the members if that changes its route.
+    pub fn record_candidacy(
+        &mut self,
+        Context { storage, env, .. }: &mut Context,
+        is_candidate: bool,
+    ) {
+        let needs_history = is_candidate
+            && !storage.is_confirmer(&env.key())
+            && storage.history().find_missing_range(0).is_some();
+        if std::mem::replace(&mut self.needs_history, needs_history) != needs_history {
+            env.emit_event(Event::MembersChanged);
+        }
+    }
+
     /// Applies the members of the chain, or those of a newer update, to the links and the transport.
     pub fn report_members(&mut self, context: &mut Context, readiness: &Readiness) {
         let chain = context.storage.chain();
@@ -247,6 +262,7 @@ impl MemberUpdates {
         set.confirmers.retain(|key| !self.has_later_removal(key));
         set.is_disk_full = context.storage.is_disk_full();
         set.is_recovering_alone = self.is_recovering_alone;
+        set.needs_history = self.needs_history;
         set.is_bootstrapping |= !readiness.has_view()
             && set.members.contains(&context.env.key())
             && !set.confirmers.contains(&context.env.key());
@@ -258,7 +274,8 @@ impl MemberUpdates {
 
     pub fn send_member_updates(&mut self, context: &mut Context, snapshots: &SnapshotManager) {
         self.record_next_chain(snapshots.next_chain(), &mut context.env);
-        self.proofs.advance(context);
+        self.proofs
+            .advance(context, !self.snapshot_members.is_empty());
         if !context.storage.is_confirmer(&context.env.key()) {
             return;
         }
@@ -430,5 +447,6 @@ pub fn collect_members(chain: &ChainState) -> MemberSet {
         is_bootstrapping: false,
         is_disk_full: false,
         is_recovering_alone: false,
+        needs_history: false,
     }
 }

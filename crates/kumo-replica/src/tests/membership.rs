@@ -195,7 +195,7 @@ fn a_removed_device_accepts_only_a_fresh_attestation_of_its_peer_by_a_majority()
             ..Default::default()
         };
         node.context.peers.handle_status(link, status);
-        proofs.advance(&mut node.context);
+        proofs.advance(&mut node.context, false);
         let Some(Message::Topic { body, .. }) = node.take_messages().pop() else {
             panic!("the device sent no request");
         };

@@ -60,6 +60,9 @@ pub struct MemberSet {
     /// Whether this node is the only confirmer and is recovering. It is a majority by itself, but only devices can
     /// have the checkpoints that it lost, so it probes them.
     pub is_recovering_alone: bool,
+    /// Whether this node is to become a confirmer and lacks history. Its site's relay may have pruned that, so it
+    /// links to a hub itself.
+    pub needs_history: bool,
 }
 
 /// What the transport knows about keys, besides the links that are up.

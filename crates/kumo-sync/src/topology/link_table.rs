@@ -256,18 +256,19 @@ impl Topology {
         // Two devices that only repeated each other's need could alternate forever.
         let awaits_proof = (state.sent.as_ref())
             .is_some_and(|sent| sent.need == Need::Other && sent.route.is_none());
+        let can_prove_membership = self.is_confirmer() || self.route.group == Group::Majority;
         let need = match &state.received {
             _ if self.upstream == Some(link) => Need::Upstream,
             None => Need::Undecided,
             Some(_) if is_mesh => Need::Other,
             // A peer that knows this node as a member may have the checkpoints that enrol itself.
             Some(status) if !is_member && status.route.is_some() => Need::Other,
-            // A removed device may know none of the current confirmers, which then prove their role to it.
+            // A removed device may know none of the current members, which then prove their membership to it.
             Some(status)
                 if !is_member
                     && is_enrolled
                     && status.is_enrolled
-                    && (self.is_confirmer() || status.need == Need::Other || awaits_proof) =>
+                    && (can_prove_membership || status.need == Need::Other || awaits_proof) =>
             {
                 Need::Other
             }

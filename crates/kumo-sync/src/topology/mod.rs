@@ -190,8 +190,10 @@ impl Topology {
 
     /// A site whose relay leaves it chooses another one, and needs no newer protocol for that.
     fn update_site(&mut self) {
-        self.node.site = match self.members.is_disk_full || (self.is_cloned && !self.is_confirmer())
-        {
+        let leaves_site = self.members.is_disk_full
+            || self.members.needs_history
+            || (self.is_cloned && !self.is_confirmer());
+        self.node.site = match leaves_site {
             true => SiteId::from_key(&self.node.key),
             false => self.configured_site,
         };

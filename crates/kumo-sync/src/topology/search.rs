@@ -46,6 +46,8 @@ pub(super) struct Search {
     started_at: Option<Duration>,
     /// The downstream link whose peer also searches.
     pub delegate: Option<LinkId>,
+    /// It outlasts the search. A removed relay's search restarts with each link to a hub, before every device had its turn.
+    last_delegate: Option<LinkId>,
     /// Whether this node is not enrolled, and has dialed another such node of its site.
     has_met_empty_peer: bool,
     next_delegation_at: Duration,
@@ -110,8 +112,9 @@ impl Topology {
                 let is_local = self.get_peer_site(link) == Some(self.node.site);
                 (is_local && state.kind == Some(LinkKind::Downstream)).then_some(link)
             });
-            let previous = self.search.delegate;
+            let previous = self.search.last_delegate;
             self.search.delegate = devices.min_by_key(|link| (Some(*link) <= previous, *link));
+            self.search.last_delegate = self.search.delegate;
             let (min_period, max_period) = DELEGATION_PERIOD;
             let period = ((now - started_at) / 8).clamp(min_period, max_period);
             self.search.next_delegation_at = now + period;

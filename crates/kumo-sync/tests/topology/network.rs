@@ -97,6 +97,7 @@ impl Network {
                 is_bootstrapping: false,
                 is_disk_full: false,
                 is_recovering_alone: false,
+                needs_history: false,
                 members: nodes.iter().map(|node| node.key).collect(),
                 confirmers: nodes[..hub_count].iter().map(|node| node.key).collect(),
             },

@@ -14,6 +14,8 @@ pub(super) const MAX_QUEUED_BYTES: usize = 128 << 20;
 pub(crate) enum LinkError {
     #[error("the peer was silent for too long")]
     Timeout,
+    #[error("the path drops every large packet")]
+    BlackHole,
     #[error("the peer closed the connection")]
     Closed,
     #[error(transparent)]

@@ -312,6 +312,13 @@ impl Connection {
         if now >= self.liveness.get_failure_time() {
             return Err(LinkError::Timeout);
         }
+        if self
+            .carrier
+            .as_quic()
+            .is_some_and(QuicStreams::has_black_hole)
+        {
+            return Err(LinkError::BlackHole);
+        }
         self.is_ping_needed |= now >= self.get_ping_time();
         if let Some(streams) = self.carrier.as_quic()
             && now >= self.liveness.get_keepalive_time()

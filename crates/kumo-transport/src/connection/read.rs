@@ -93,6 +93,10 @@ impl Connection {
             return Poll::Pending;
         }
         let mut input = match ready!(self.carrier.poll_fill_buffer(context, stream_index)) {
+            // Bytes of the stream are lost, so only a new link can continue.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Poll::Ready(Err(error.into()));
+            }
             // The control stream may still have messages, and reports the end after them.
             Ok([]) | Err(_) if stream_index == BULK_STREAM => return Poll::Pending,
             Ok([]) => return Poll::Ready(Err(LinkError::Closed)),

@@ -7,6 +7,7 @@ use noq_proto::RttEstimator;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
+use super::black_hole::BlackHoleDetector;
 use super::rate::{MAX_WINDOW_BYTES, PACKET_BYTES, RateController, Sample};
 
 /// The most probes that wait for their reports.
@@ -29,6 +30,7 @@ pub(super) struct PathState {
     /// When an acknowledgment or a datagram last arrived.
     pub last_heard_at: Instant,
     pub last_acknowledged_at: Instant,
+    pub black_hole: BlackHoleDetector,
     /// Decaying counts of the sent packets, and of the runs of lost ones. An outage is one run.
     loss_counts: (f64, f64),
     last_lost_packet: u64,
@@ -193,6 +195,7 @@ impl SharedPath {
             controller: RateController::default(),
             last_heard_at: Instant::now(),
             last_acknowledged_at: Instant::now(),
+            black_hole: BlackHoleDetector::default(),
             loss_counts: INITIAL_LOSS_COUNTS,
             last_lost_packet: 0,
             unacknowledged_times: VecDeque::new(),
@@ -244,6 +247,7 @@ impl Controller for SharedPath {
         let mut state = self.state.lock();
         state.last_heard_at = now.into();
         state.last_acknowledged_at = now.into();
+        state.black_hole.record_acknowledgment(byte_count);
         let (now, sent_at) = (state.convert_time(now), state.convert_time(sent_at));
         while (state
             .unacknowledged_times
@@ -257,8 +261,9 @@ impl Controller for SharedPath {
         self.state.lock().in_flight_bytes = in_flight;
     }
 
-    fn on_packet_lost(&mut self, byte_count: u16, number: u64, _: std::time::Instant) {
+    fn on_packet_lost(&mut self, byte_count: u16, number: u64, now: std::time::Instant) {
         let mut state = self.state.lock();
+        state.black_hole.record_loss(now, byte_count);
         state.in_flight_bytes = state.in_flight_bytes.saturating_sub(byte_count.into());
         if std::mem::replace(&mut state.last_lost_packet, number) + 1 != number {
             state.loss_counts.1 += 1.0;

@@ -94,9 +94,10 @@ impl StreamReceiver {
                 .insert_chunk(chunk.offset, &chunk.bytes, limit)
             {
                 true => Ok(()),
-                false => Err(io::Error::other(format!(
-                    "a stream has too many gaps, or more than {limit} bytes behind one"
-                ))),
+                false => Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    format!("a stream has too many gaps, or more than {limit} bytes behind one"),
+                )),
             },
         )
     }

@@ -94,6 +94,11 @@ impl QuicStreams {
         self.path.state.lock().last_acknowledged_at
     }
 
+    /// Whether the path passes only small packets.
+    pub fn has_black_hole(&self) -> bool {
+        self.path.state.lock().black_hole.is_detected()
+    }
+
     /// When the first packet after the last acknowledged one was sent.
     pub fn get_unacknowledged_time(&self) -> Option<Instant> {
         self.path.state.lock().get_unacknowledged_time()
@@ -127,7 +132,7 @@ impl QuicStreams {
         };
         self.connection.set_receive_window(window.into());
         for receiver in &mut self.receivers {
-            receiver.max_unread_bytes = u64::from(window) * if is_unknown_key { 2 } else { 6 };
+            receiver.max_unread_bytes = u64::from(window) * 6;
         }
     }
 

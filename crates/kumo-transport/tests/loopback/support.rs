@@ -38,6 +38,7 @@ pub fn create_members(confirmer_count: u8, member_count: u8) -> MemberSet {
         is_bootstrapping: false,
         is_disk_full: false,
         is_recovering_alone: false,
+        needs_history: false,
         members: (0..member_count).map(get_key).collect(),
         confirmers: (0..confirmer_count).map(get_key).collect(),
     }

@@ -75,7 +75,10 @@ impl Fleet {
         key: Option<Key>,
         delay_ms: i64,
     ) -> Option<EntryId> {
-        let bytes = parse_operation(operation.to_string().as_bytes());
+        let bytes = match operation["type"] == "clock.verify" {
+            true => kumo_ledger::parse_recorded_operation(operation.to_string().as_bytes()),
+            false => parse_operation(operation.to_string().as_bytes()),
+        };
         let operation = &bytes.unwrap_or_else(|error| panic!("cannot parse {operation}: {error}"));
         self.write_bytes(
             node,
