@@ -1,0 +1,8 @@
+# runbooks5: A removed hub's scheduled exports keep succeeding, without any later entry
+
+- **Found by:** A model tester, on real processes of release 0.3.0.
+- **Promise:** O10: each export adds the checkpoints since the previous one, and the directory restores the data.
+- **How it shows:** A hub is removed but keeps running. Its status reports the removal, but each export to the directory adds a file and exits with 0, without a warning. The series restores a stock of 100 instead of 40.
+- **Cause:** `check_export` in `kumo-replica/src/replication/bundle.rs` does not consider a removal, and skips its checks of a backup for every increment, since those pass `from_checkpoint`.
+- **Script:** `fault_tests/runbooks/removed_hub_exports_stale_backup.py`
+- **Status:** Open
