@@ -91,7 +91,7 @@ impl Amendment {
             let mut sum = None;
             for operation in &target.operations {
                 if let Action::Move(movement) = &operation.action {
-                    for (_, delta) in (movement.list_losses(rules_version))
+                    for (_, delta) in (movement.loss_postings(rules_version))
                         .filter(|(key, _)| key.names() == names)
                     {
                         sum = Some(delta.saturating_add(sum.unwrap_or(0)));

@@ -298,13 +298,7 @@ impl<'a> Movement<'a> {
 
     /// What it adds to each loss row.
     #[inline]
-    pub fn loss_postings(&self) -> impl Iterator<Item = (StockKey<'a>, i64)> {
-        self.list_losses(crate::FIRST_PERIOD_RULES_VERSION)
-    }
-
-    /// What it adds to each loss row under `rules_version`.
-    #[inline]
-    pub fn list_losses(&self, rules_version: u32) -> impl Iterator<Item = (StockKey<'a>, i64)> {
+    pub fn loss_postings(&self, rules_version: u32) -> impl Iterator<Item = (StockKey<'a>, i64)> {
         self.lines.iter().filter_map(move |line| match self.kind {
             MovementKind::Receipt(shipment) => match line.compute_loss(rules_version) {
                 0 => None,

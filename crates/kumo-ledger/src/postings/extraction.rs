@@ -20,15 +20,22 @@ impl Replay<'_> {
     pub(super) fn copy_conflict_rows(
         &mut self,
         operations: &[Operation<'_>],
-    ) -> Vec<(EntryId, Vec<u8>)> {
-        let copy_row = |operation: &Operation<'_>| {
+    ) -> Vec<(usize, Vec<u8>)> {
+        let mut closed_ids = std::collections::BTreeSet::new();
+        let copy_row = |(index, operation): (usize, &Operation<'_>)| {
             let Action::Decide(decision) = &operation.action else {
                 return None;
             };
+            if closed_ids.contains(&decision.id) {
+                return None;
+            }
+            if !matches!(decision.kind, DecisionKind::Amend(_)) {
+                closed_ids.insert(decision.id);
+            }
             let slot = self.rows.resolve_key(&Conflict::encode_key(decision.id));
-            Some((decision.id, self.rows.get(slot)?.to_vec()))
+            Some((index, self.rows.get(slot)?.to_vec()))
         };
-        operations.iter().filter_map(copy_row).collect()
+        operations.iter().enumerate().filter_map(copy_row).collect()
     }
 
     pub(super) fn add_postings(
@@ -90,7 +97,7 @@ impl Replay<'_> {
         let row = executed
             .conflict_rows
             .iter()
-            .find(|(id, _)| *id == decision.id);
+            .find(|(index, _)| *index == posting.operation_index as usize);
         let conflict = row
             .map(|(_, value)| Conflict::decode(&key, value))
             .transpose()?;
@@ -336,7 +343,7 @@ impl Replay<'_> {
     fn collect_losses(&mut self, operation: &Operation<'_>) {
         self.losses.clear();
         if let Action::Move(movement) = &operation.action {
-            for (stock, loss) in movement.loss_postings() {
+            for (stock, loss) in movement.loss_postings(self.rules_version) {
                 *self
                     .losses
                     .entry(Table::Stock.encode_key(&stock.names()))

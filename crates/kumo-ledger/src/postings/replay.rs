@@ -31,6 +31,8 @@ pub(super) struct Replay<'a> {
     pub rows: ReplayRows<'a>,
     /// The header of the current entry's postings.
     pub header: Header,
+    /// The version of the rules at the current entry.
+    pub rules_version: u32,
     /// What the current decision records as the timestamp of its target.
     pub target_timestamp: Option<u64>,
     /// Each posting's row, header, and range in `bodies`.
@@ -49,8 +51,8 @@ pub(super) struct Replay<'a> {
 pub(super) struct ExecutedEntry<'a> {
     pub entry: OrderedEntry<'a>,
     pub effects: &'a [StockEffect],
-    /// The rows of the conflicts that its decisions named, before the execution.
-    pub conflict_rows: &'a [(EntryId, Vec<u8>)],
+    /// The row of each conflict that was open at a decision, after the index of that operation.
+    pub conflict_rows: &'a [(usize, Vec<u8>)],
     pub is_conflict: bool,
 }
 
@@ -61,6 +63,7 @@ impl<'a> Replay<'a> {
             batch,
             rows,
             header: Header::default(),
+            rules_version: 0,
             target_timestamp: None,
             postings: Vec::new(),
             bodies: Vec::new(),
@@ -149,6 +152,7 @@ impl<'a> Replay<'a> {
         context: &Context<'_>,
     ) -> Result<(), ViewError> {
         self.rows.is_rejected_by_writer = entry.outcome.is_applied() && !entry.is_applied_by_writer;
+        self.rules_version = entry.rules_version;
         let is_conflict = self.record_rejection(&entry, context);
         if self.rows.has_earlier_rules {
             return self.add_earlier_postings(&entry, context);

@@ -247,9 +247,11 @@ impl Reconciler for StockReconciler {
             plan => plan?,
         };
         for (key, row) in rows {
-            // If the line has no effect, the row lacks this increment, and is replayed again.
             let mut version = RowVersion::new(&row, history.writer.periods.current());
-            version.flags += u64::from(plan.reconciled_keys.contains(&key));
+            // An entry that invalidates the line raises `flags` as the line would, so a row that stays flagged is replayed again.
+            if plan.reconciled_keys.contains(&key) {
+                version.flags = u64::MAX;
+            }
             let unverified_clocks = plan.unverified_clocks.remove(&key).unwrap_or_default();
             let changed_at = (plan.deferred_keys.contains(&key)).then(|| now + GAP_RETRY_INTERVAL);
             self.rows.insert(

@@ -385,7 +385,11 @@ impl Executor<'_> {
             self.update_stock(posting.key, &mut |this, row| {
                 if this.has_rules_6()
                     && !row.causes.contains(RecountCauses::REPEATED_RECEIPT)
-                    && !row.has_missed_count(posting.observed_counts, repost.writer_period)
+                    && !row.is_repost_skipped(
+                        posting.observed_counts,
+                        repost.writer_period,
+                        this.context.rules_version(),
+                    )
                 {
                     row.add_causes(RecountCauses::DECISION, this.context.id);
                 }
@@ -450,7 +454,9 @@ impl Executor<'_> {
             {
                 causes |= RecountCauses::DECISION;
             }
-            if is_counted && repost.sign * posting.delta != 0 {
+            // A reconcile posts an open conflict that has missed a count.
+            let may_change_replay = this.has_rules_6() && repost.is_void && !this.is_rejected();
+            if is_counted && posting.delta != 0 && (repost.sign != 0 || may_change_replay) {
                 let needs_replay = this.has_rules_6() && may_be_in_balance(row, repost);
                 let is_order_unknown = row.last_count.record_included_movement();
                 row.record_order_check(is_order_unknown || needs_replay, &mut causes);

@@ -285,7 +285,7 @@ impl Executor<'_> {
     /// Whether `movement` acknowledges more than its row has lost.
     pub(super) fn is_excess_acknowledgment(&mut self, movement: &Movement<'_>) -> bool {
         matches!(movement.kind, MovementKind::AcknowledgeLoss(_))
-            && (movement.list_losses(self.context.rules_version())).any(|(key, delta)| {
+            && (movement.loss_postings(self.context.rules_version())).any(|(key, delta)| {
                 self.find_record::<i64>(Table::Loss, &key.names())
                     .unwrap_or(0)
                     + delta
@@ -296,7 +296,7 @@ impl Executor<'_> {
     /// A loss that was acknowledged and then withdrawn leaves a negative row, which must not cancel those of `movement`.
     #[inline]
     pub(super) fn clear_negative_losses(&mut self, movement: &Movement<'_>) {
-        for (key, delta) in movement.list_losses(self.context.rules_version()) {
+        for (key, delta) in movement.loss_postings(self.context.rules_version()) {
             if delta > 0 && self.has_rules_6() {
                 let slot = self.resolve_row(Table::Loss, &key.names());
                 if self.read_record(slot).is_some_and(|loss: i64| loss < 0) {
@@ -308,7 +308,7 @@ impl Executor<'_> {
 
     /// Adds `sign` times the loss postings of `movement`.
     pub(super) fn post_losses(&mut self, movement: &Movement<'_>, sign: i64) {
-        for (key, delta) in movement.list_losses(self.context.rules_version()) {
+        for (key, delta) in movement.loss_postings(self.context.rules_version()) {
             let slot = self.resolve_row(Table::Loss, &key.names());
             let old_loss = self.read_record(slot).unwrap_or(0);
             let loss = self.add_quantity(old_loss, sign * delta);

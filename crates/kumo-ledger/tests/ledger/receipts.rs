@@ -209,3 +209,33 @@ fn earlier_correction_batch_that_lost_to_another_correction_only_flags() {
         assert!(causes.contains(RecountCauses::DECISION));
     }
 }
+
+#[test]
+fn correction_flags_the_uncounted_row_of_an_outdated_receipt_that_it_omits() {
+    let mut view = View::new();
+    view.write(
+        "bo",
+        json!({"type": "task.create", "task": "t", "site": "south", "title": ""}),
+    );
+    let completion = json!({"type": "task.complete", "task": "t"});
+    let batch = view.write_offline(
+        "admin-2",
+        build_batch([build_receipt("rice", 40, 40), completion.clone()]),
+    );
+    view.write("admin", completion);
+    assert_eq!(view.merge(&batch), "not_found");
+    view.start_periods(2);
+    view.write("admin", build_decision("conflict.correct", &batch));
+    assert_eq!(view.get_state("south"), (0, RecountCauses::DECISION));
+}
+
+#[test]
+#[should_panic(expected = "the handoff stays open")]
+fn known_issue_a_short_early_acceptance_leaves_its_handoff_open() {
+    let mut view = View::new().with_stock(100);
+    let acceptance = view.write_offline("bo", build_handoff("accept", "S", 27));
+    view.write("ana", build_handoff("offer", "S", 30));
+    assert_eq!(view.merge(&acceptance), APPLIED);
+    assert!(view.list_transit("S").is_empty(), "the handoff stays open");
+    assert_eq!(view.get_loss(), Some(3));
+}

@@ -259,3 +259,18 @@ fn reversal_of_a_writer_fails_on_a_device_that_lacks_its_entries() {
     let command = ["reverse", "--writer", "tablet", "--from", "0", "--confirm"];
     laptop.assert_command_fails(&command, b"", "on a hub");
 }
+
+#[test]
+fn card_has_an_amendment_that_follows_its_correction_in_one_batch() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("camp", "rice", 100)]);
+    let id = device.write(build_issue("camp", "rice", 40))["id"].take();
+    hub.write_confirmed(&[build_issue("camp", "rice", 70)]);
+    device.reconnect(&hub);
+    hub.write_confirmed(&[json!({"type": "batch", "operations": [
+        {"type": "conflict.correct", "id": id},
+        {"type": "entry.amend", "id": id, "item": "rice", "quantity": 4},
+    ]})]);
+    let card = read_all_pages(&hub, "/v1/stock-card?site=camp&item=rice");
+    assert_eq!(list_fields(&card, "change"), json!([100, -70, -40, 36]));
+    assert_eq!(card[3]["amends"], id);
+}

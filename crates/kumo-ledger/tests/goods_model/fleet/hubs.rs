@@ -11,7 +11,7 @@ use kumo_view::{
 };
 
 use super::writes::Write;
-use super::{Fleet, Precheck, RULES_VERSION, get_log_index, get_node_key};
+use super::{FIRST_PERIOD_RULES_VERSION, Fleet, Precheck, get_log_index, get_node_key};
 
 /// The order of the first `checkpoint_count` checkpoints.
 struct HubHistory<'a> {
@@ -85,7 +85,7 @@ impl Fleet {
 
     /// Lets `hub` reconcile the checkpoints that it has, as if it were the leader. Returns the number of its entries.
     pub fn run_reconciler(&mut self, hub: usize) -> usize {
-        if self.get_rules_version(hub) < RULES_VERSION {
+        if self.get_rules_version(hub) < FIRST_PERIOD_RULES_VERSION {
             return 0;
         }
         let node = &mut self.nodes[hub];

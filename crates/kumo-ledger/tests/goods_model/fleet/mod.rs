@@ -23,7 +23,7 @@ use crate::faults::{Fault, select_application};
 
 /// The first nodes are hubs and admins.
 pub const HUB_COUNT: usize = 2;
-pub use kumo_ledger::RULES_VERSION;
+pub use kumo_ledger::{FIRST_PERIOD_RULES_VERSION, RULES_VERSION};
 pub const MINUTE_MS: i64 = 60_000;
 pub const HOUR_MS: i64 = 60 * MINUTE_MS;
 pub const START_MS: i64 = 1_800_000_000_000;
@@ -108,6 +108,8 @@ pub struct Fleet {
     pub random: ChaCha8Rng,
     pub period_length: u64,
     pub max_checkpoint_length: usize,
+    /// The version after a raise.
+    pub max_rules_version: u32,
     pub fault: Option<Fault>,
     /// The events so far, if they are recorded.
     pub trace: Option<Vec<String>>,
@@ -151,6 +153,7 @@ impl Fleet {
             random: ChaCha8Rng::seed_from_u64(seed),
             period_length: u64::MAX,
             max_checkpoint_length: 8,
+            max_rules_version: RULES_VERSION,
             fault,
             trace: None,
             data_directory: Rc::new(tempfile::tempdir().unwrap()),
@@ -179,7 +182,11 @@ impl Fleet {
     }
 
     pub fn is_raised(&self) -> bool {
-        self.last_checkpoint().chain.rules_version == RULES_VERSION
+        self.last_checkpoint().chain.rules_version >= FIRST_PERIOD_RULES_VERSION
+    }
+
+    pub fn has_max_rules_version(&self) -> bool {
+        self.last_checkpoint().chain.rules_version == self.max_rules_version
     }
 
     pub fn is_held(&self, node: usize, id: EntryId) -> bool {
@@ -414,15 +421,22 @@ impl Fleet {
     }
 
     pub fn raise_rules(&mut self) {
+        let new_version = self.max_rules_version;
+        if self.has_max_rules_version() {
+            return;
+        }
         self.trace_event(|| "raise the rules".into());
         self.change_chain(|_, Checkpoint { view, chain, .. }, checkpoint_count| {
             let last_period = chain.period_starts.len() as i64 - 1;
             view.migrate_rows(Raise {
                 old_version: chain.rules_version,
-                new_version: RULES_VERSION,
+                new_version,
                 last_period,
             });
-            (chain.rules_version, chain.period_starts) = (RULES_VERSION, vec![checkpoint_count]);
+            if std::mem::replace(&mut chain.rules_version, new_version) < FIRST_PERIOD_RULES_VERSION
+            {
+                chain.period_starts = vec![checkpoint_count];
+            }
         });
     }
 

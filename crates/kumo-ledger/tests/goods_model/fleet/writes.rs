@@ -14,7 +14,8 @@ use rand::RngExt;
 use serde_json::Value;
 
 use super::{
-    Fleet, RULES_VERSION, SignedEntry, format_id, get_log_id, get_log_index, get_node_key,
+    FIRST_PERIOD_RULES_VERSION, Fleet, SignedEntry, format_id, get_log_id, get_log_index,
+    get_node_key,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +46,7 @@ pub(super) struct Write<'a> {
 
 impl Fleet {
     pub fn generate_key(&mut self, index: usize) -> Key {
-        if self.get_rules_version(index) < RULES_VERSION || self.random.random() {
+        if self.get_rules_version(index) < FIRST_PERIOD_RULES_VERSION || self.random.random() {
             return Key::Chosen(Hash(self.random.random()));
         }
         let node = &mut self.nodes[index];

@@ -28,6 +28,8 @@ impl Statistics {
 enum Stage {
     Merged,
     Reconciled,
+    /// Every conflict is closed, too.
+    Decided,
 }
 
 pub fn read_row(view: &Replay<'_>, site: &str, item: &str) -> StockRow {
@@ -47,7 +49,7 @@ pub fn list_conflicts(view: &Replay<'_>) -> Vec<EntryId> {
         .collect()
 }
 
-fn iter_table<'a>(
+pub(super) fn iter_table<'a>(
     view: &'a Replay<'_>,
     table: u8,
 ) -> impl Iterator<Item = (&'a Vec<u8>, &'a Vec<u8>)> {
@@ -94,7 +96,11 @@ impl World {
         (0..self.fleet.nodes.len()).for_each(|node| self.fleet.synchronize_with_hub(node));
         self.close_conflicts()?;
         self.check_merge()?;
+        if self.is_sound && self.has_feature(Feature::Reconciles) {
+            self.check_shelves(Stage::Decided)?;
+        }
         self.check_transit()?;
+        self.check_accounts()?;
         let has_files = self.fleet.random.random_bool(0.2);
         self.check_postings(has_files)?;
         for outcome in self.fleet.iter_confirmed_outcomes() {
@@ -119,14 +125,26 @@ impl World {
     /// The invariant: a row whose movements are all recorded equals its shelf, or something tells a clerk to check it.
     fn check_shelves(&mut self, stage: Stage) -> Result<(), String> {
         let view = self.fleet.confirmed_view();
-        let excused_keys = self.list_excused_keys();
+        let mut excused_keys = self.list_excused_keys();
+        if stage == Stage::Decided {
+            excused_keys.extend(self.list_unposted_keys());
+        }
         for key @ (site, item) in iter_row_keys().filter(|key| !excused_keys.contains(key)) {
             let (row, shelf) = (read_row(view, site, item), self.shelves[&key]);
             let mut causes = row.recount_causes();
             if let Some(Fault::CauseSetsNoFlag(cause)) = self.fleet.fault {
                 causes -= cause;
             }
-            if causes.is_empty() && row.early_receipt_count == 0 {
+            if stage == Stage::Decided {
+                self.statistics
+                    .add_events("compared flagged rows", row.needs_recount());
+                if row.balance != shelf {
+                    return Err(format!(
+                        "sound history: {key:?} has the balance {} with {causes:?}, and its shelf {shelf}",
+                        row.balance
+                    ));
+                }
+            } else if causes.is_empty() && row.early_receipt_count == 0 {
                 self.statistics.add_events("compared rows", 1_u64);
                 if row.balance != shelf {
                     return Err(format!(
@@ -187,7 +205,7 @@ impl World {
     }
 
     /// Whether `record` has a wrong quantity that no member with the right to do so has amended.
-    fn is_mistyped(&self, record: &Record) -> bool {
+    pub(super) fn is_mistyped(&self, record: &Record) -> bool {
         let is_amended = record.amendments.iter().any(|&id| {
             matches!(
                 self.fleet.find_confirmed_outcome(id),
@@ -220,6 +238,8 @@ impl World {
             Retries,
             Policies,
             Batches,
+            PartialDeliveries,
+            UnloadingTasks,
         ];
         if irregularities
             .iter()
@@ -255,7 +275,7 @@ impl World {
             self.fleet.write_entry(
                 0,
                 &json!({"type": "stock.release", "reservation": name}),
-                Precheck::On,
+                Precheck::Off,
             );
         }
         let counts = iter_row_keys().map(

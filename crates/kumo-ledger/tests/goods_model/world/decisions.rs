@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::checks::list_conflicts;
 use super::movements::Draft;
-use super::{Feature, RecordKind, World};
+use super::{Feature, RecordKind, World, build_batch};
 use crate::fleet::Precheck;
 
 impl World {
@@ -74,14 +74,14 @@ impl World {
             .list_holders(index)
             .sample(&mut self.fleet.random, amendment_count)
         {
-            let amendment = json!({"type": "entry.amend", "id": id.to_string(), "item": record.operation["item"], "quantity": record.right_quantity});
+            let amendment = record.build_amendment(id, record.right_quantity.unwrap());
             let id = self.fleet.write_entry(node, &amendment, Precheck::On);
             self.records[index].amendments.extend(id);
         }
     }
 
     /// Returns each node with the current rules that holds an attempt of the record at `index`, with that attempt.
-    fn list_holders(&self, index: usize) -> Vec<(usize, EntryId)> {
+    pub(super) fn list_holders(&self, index: usize) -> Vec<(usize, EntryId)> {
         let mut holders = Vec::new();
         for &id in &self.records[index].attempts {
             let nodes = (0..self.fleet.nodes.len())
@@ -93,6 +93,7 @@ impl World {
 
     fn write_decision(&mut self, node: usize, id: EntryId, is_right: bool) -> Option<EntryId> {
         let has_target = self.has_current_rules(node);
+        let may_amend = has_target && self.is_enabled(Feature::BatchedDecisions);
         let record = self
             .records
             .iter_mut()
@@ -105,13 +106,28 @@ impl World {
         } else {
             "conflict.correct"
         };
-        let decision = self.fleet.write_entry(
-            node,
-            &json!({"type": kind, "id": id.to_string()}),
-            Precheck::On,
-        )?;
-        if let Some(record) = record.filter(|_| is_erroneous && is_right) {
-            record.reversals.push((decision, has_target));
+        let (operation, mut batch_id) = (json!({"type": kind, "id": id.to_string()}), None);
+        if let Some(record) = record.as_ref().filter(|_| may_amend && is_right)
+            && let Some(quantity) = record
+                .right_quantity
+                .filter(|_| record.amendments.is_empty())
+        {
+            let mut operations = vec![operation.clone(), record.build_amendment(id, quantity)];
+            operations.rotate_left(id.index as usize % 2);
+            batch_id = self
+                .fleet
+                .write_entry(node, &build_batch(operations), Precheck::On);
+        }
+        let decision =
+            batch_id.or_else(|| self.fleet.write_entry(node, &operation, Precheck::On))?;
+        match record {
+            Some(record) if !is_right => record.is_contested = true,
+            Some(record) if is_erroneous => record.reversals.push((decision, has_target)),
+            Some(record) => {
+                record.corrections.push(decision);
+                record.amendments.extend(batch_id);
+            }
+            None => {}
         }
         Some(decision)
     }

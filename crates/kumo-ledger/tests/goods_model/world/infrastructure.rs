@@ -105,9 +105,7 @@ impl World {
     }
 
     pub(super) fn raise_rules(&mut self) {
-        if !self.fleet.is_raised() {
-            self.fleet.raise_rules();
-        }
+        self.fleet.raise_rules();
     }
 
     pub(super) fn step_clock(&mut self) {

@@ -1,9 +1,11 @@
 //! One random history of shelves, trucks, clerks and faults.
 
+mod accounts;
 mod checks;
 mod decisions;
 mod deferred;
 mod infrastructure;
+mod mistakes;
 mod movements;
 mod postings;
 mod shipments;
@@ -20,13 +22,18 @@ pub use self::checks::{Statistics, list_conflicts, read_row};
 use self::deferred::DeferredRecord;
 use self::shipments::Truck;
 use crate::faults::Fault;
-use crate::fleet::{Disk, Fleet, HOUR_MS, HUB_COUNT, Key, MINUTE_MS, Precheck, RULES_VERSION};
+use crate::fleet::{
+    Disk, FIRST_PERIOD_RULES_VERSION, Fleet, HOUR_MS, HUB_COUNT, Key, MINUTE_MS, Precheck,
+    RULES_VERSION,
+};
 
 const SITES: [&str; 3] = ["depot", "north", "south"];
 const ITEMS: [&str; 2] = ["insulin", "rice"];
 const DEVICES_PER_SITE: usize = 2;
 /// The histories from this seed on have mistyped quantities. Those of the lower, pinned seeds stay as they are.
 pub const FIRST_AMENDMENT_SEED: u64 = 1_000_000_000;
+/// The histories from this seed on also have the [`DELIVERY_FEATURES`], and a third of them only [`SOUND_FEATURES`].
+pub const FIRST_DELIVERY_SEED: u64 = 2_000_000_000;
 
 /// A site and an item.
 type RowKey = (&'static str, &'static str);
@@ -62,7 +69,55 @@ pub enum Feature {
     WrongClocks,
     Reboots,
     MistypedQuantities,
+    Rules5,
+    PartialDeliveries,
+    ExcessGoods,
+    UnloadingTasks,
+    MistypedReceipts,
+    MistypedLateRecords,
+    CountsBeforeReceipts,
+    RevertedAmendments,
+    BatchedDecisions,
+    LossAcknowledgments,
 }
+
+const DELIVERY_FEATURES: [Feature; 10] = {
+    use Feature::*;
+    [
+        Rules5,
+        PartialDeliveries,
+        ExcessGoods,
+        UnloadingTasks,
+        MistypedReceipts,
+        MistypedLateRecords,
+        CountsBeforeReceipts,
+        RevertedAmendments,
+        BatchedDecisions,
+        LossAcknowledgments,
+    ]
+};
+
+/// With only these, clocks are right, entries are prompt or dated, and clerks repair each of their mistakes.
+const SOUND_FEATURES: [Feature; 15] = {
+    use Feature::*;
+    [
+        Counts,
+        HotRow,
+        Batches,
+        LateRecords,
+        ErroneousEntries,
+        MistypedQuantities,
+        Removals,
+        Reconciles,
+        Reboots,
+        PartialDeliveries,
+        UnloadingTasks,
+        MistypedReceipts,
+        MistypedLateRecords,
+        BatchedDecisions,
+        LossAcknowledgments,
+    ]
+};
 
 const FEATURE_PROBABILITIES: [(Feature, f64); 26] = [
     (Feature::Counts, 0.85),
@@ -116,6 +171,10 @@ struct Record {
     right_quantity: Option<u64>,
     /// The amendments to that quantity.
     amendments: Vec<EntryId>,
+    /// The right corrections of its conflict.
+    corrections: Vec<EntryId>,
+    /// Whether a clerk has made a wrong decision on it.
+    is_contested: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -144,6 +203,8 @@ pub struct World {
     pub features: BTreeSet<Feature>,
     pub statistics: Statistics,
     pub step_count: usize,
+    /// Whether even a flagged row must equal its shelf in the end.
+    is_sound: bool,
     seed: u64,
     shelves: Shelves,
     /// The last time at which goods left each shelf without a record.
@@ -152,6 +213,10 @@ pub struct World {
     retries: Vec<Retry>,
     deferred_records: Vec<DeferredRecord>,
     trucks: Vec<Truck>,
+    /// The row and the quantity of each `loss.acknowledge`, and the index of its record.
+    acknowledgments: Vec<(RowKey, i64, usize)>,
+    /// The tasks that no receipt has claimed yet.
+    unloading_tasks: Vec<String>,
     /// The name, row and holder of each reservation.
     reservations: Vec<(String, RowKey, usize)>,
     completed_probability: f64,
@@ -162,6 +227,10 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, fault: Option<Fault>) -> Self {
+        Self::with_max_rules_version(seed, fault, RULES_VERSION)
+    }
+
+    fn with_max_rules_version(seed: u64, fault: Option<Fault>, max_rules_version: u32) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let mut features: BTreeSet<_> = (FEATURE_PROBABILITIES.iter())
             .filter_map(|&(feature, probability)| {
@@ -169,18 +238,37 @@ impl World {
             })
             .collect();
         features.extend((seed >= FIRST_AMENDMENT_SEED).then_some(Feature::MistypedQuantities));
+        let mut is_sound = false;
+        if seed >= FIRST_DELIVERY_SEED {
+            features.extend(
+                DELIVERY_FEATURES
+                    .into_iter()
+                    .filter(|_| random.random_bool(0.4)),
+            );
+            is_sound = random.random_ratio(1, 3);
+            if is_sound {
+                features.retain(|feature| SOUND_FEATURES.contains(feature));
+                features.insert(Feature::Reconciles);
+                // A late record may rely on a count that a removal rejects.
+                if features.contains(&Feature::LateRecords) {
+                    features.remove(&Feature::Removals);
+                }
+            }
+        }
         features.extend(fault.iter().flat_map(|fault| fault.list_needed_features()));
         let rules_version = match features.contains(&Feature::EarlierRules) {
             true => choose_value(&mut random, &[1, 2, 3, 4, 4, 4]),
-            false => RULES_VERSION,
+            false if features.contains(&Feature::Rules5) => FIRST_PERIOD_RULES_VERSION,
+            false => max_rules_version,
         };
         let mut fleet = Fleet::new(seed, SITES.len() * DEVICES_PER_SITE, rules_version, fault);
+        fleet.max_rules_version = max_rules_version;
         let period_length = choose_value(&mut random, &[3, 6, 12]);
         if features.contains(&Feature::ShortPeriods) {
             fleet.period_length = period_length;
         }
         for node in &mut fleet.nodes {
-            node.clock.drift_ppm = random.random_range(-90..=90);
+            node.clock.drift_ppm = random.random_range(-90..=90) * i64::from(!is_sound);
         }
         Self {
             sync_probabilities: fleet
@@ -190,6 +278,7 @@ impl World {
                 .collect(),
             fleet,
             features,
+            is_sound,
             statistics: Statistics::default(),
             step_count: choose_value(&mut random, &[16, 50, 100]),
             seed,
@@ -199,6 +288,8 @@ impl World {
             retries: Vec::new(),
             deferred_records: Vec::new(),
             trucks: Vec::new(),
+            acknowledgments: Vec::new(),
+            unloading_tasks: Vec::new(),
             reservations: Vec::new(),
             completed_probability: choose_value(&mut random, &[0.0, 0.5, 1.0]),
             sync_weight: choose_value(&mut random, &[4, 15, 40]),
@@ -214,6 +305,9 @@ impl World {
             self.run_random_action();
             if self.has_feature(Feature::MistypedQuantities) && step % 3 == 0 {
                 self.amend_mistyped_entry();
+            }
+            if self.seed >= FIRST_DELIVERY_SEED {
+                self.run_delivery_action();
             }
             if self.fleet.is_raised() && self.fleet.random.random_bool(0.1) {
                 self.check_alternative(Self::check_merge)?;
@@ -250,6 +344,7 @@ impl World {
                 self.fleet.write_entry(0, &operation, Precheck::On).unwrap();
             }
         }
+        self.create_unloading_tasks();
         for node in 0..self.fleet.nodes.len() {
             self.step_clock();
             self.fleet.synchronize_with_hub(node);
@@ -288,6 +383,28 @@ impl World {
             .0(self);
     }
 
+    fn run_delivery_action(&mut self) {
+        // Steps are at least 20 s apart, and two clock samples together err by up to 5 s.
+        self.fleet.now_ms += 10_000;
+        match self.fleet.random.random_range(0..16) {
+            0 => self.dispatch_truck(),
+            1 | 2 => self.receive_truck(),
+            3 | 4 => self.acknowledge_loss(),
+            5 => self.revert_amendment(),
+            _ => {}
+        }
+    }
+
+    /// Like [`Self::is_sampled`], but takes no random number without `feature`, so that pinned seeds keep their history.
+    fn is_enabled_and_sampled(&mut self, feature: Feature, probability: f64) -> bool {
+        self.is_enabled(feature) && self.fleet.random.random_bool(probability)
+    }
+
+    /// Rules 5 have known defects with the [`DELIVERY_FEATURES`], so those start after the raise.
+    fn is_enabled(&self, feature: Feature) -> bool {
+        self.has_feature(feature) && self.fleet.has_max_rules_version()
+    }
+
     fn has_feature(&self, feature: Feature) -> bool {
         self.features.contains(&feature)
     }
@@ -297,7 +414,7 @@ impl World {
     }
 
     fn has_current_rules(&self, node: usize) -> bool {
-        self.fleet.get_rules_version(node) == RULES_VERSION
+        self.fleet.get_rules_version(node) >= FIRST_PERIOD_RULES_VERSION
     }
 
     fn choose_node(&mut self) -> usize {

@@ -90,6 +90,8 @@ impl World {
             reversals: Vec::new(),
             right_quantity: None,
             amendments: Vec::new(),
+            corrections: Vec::new(),
+            is_contested: false,
         }
     }
 
@@ -293,7 +295,11 @@ impl World {
         if (self.fleet.random.random() || is_recent) && !counted_sites.is_empty() {
             operation["before_count"] = json!(counted_sites);
         }
+        let right_quantity = self.mistype_late_record(index, &mut operation);
         if let Some(id) = self.fleet.write_entry(node, &operation, Precheck::Off) {
+            if right_quantity.is_some() {
+                self.records[index].right_quantity = right_quantity;
+            }
             self.retries.retain(|retry| retry.record != index);
             self.deferred_records
                 .retain(|deferred| deferred.record != index);

@@ -21,9 +21,32 @@ pub(super) struct Truck {
     pub delivery: Option<(&'static str, usize)>,
     /// The name in its receipt.
     pub receipt_name: String,
+    /// The index of the record of its dispatch.
+    pub dispatch: usize,
+    /// Whether another truck carries a part of its shipment.
+    pub is_part: bool,
+    /// Whether a clerk has reported its delivery again, or as a return.
+    pub has_false_receipt: bool,
 }
 
 impl Truck {
+    /// Moves its last line, or else one unit, to another truck.
+    fn split_off_part(&mut self) -> Option<Self> {
+        let line = match &mut self.lines[..] {
+            [(item, expected @ 2.., quantity)] => {
+                (*expected, *quantity) = (*expected - 1, *quantity - 1);
+                (*item, 1, 1)
+            }
+            [_] => return None,
+            _ => self.lines.pop()?,
+        };
+        self.is_part = true;
+        Some(Self {
+            lines: vec![line],
+            ..self.clone()
+        })
+    }
+
     /// The forms of its receipt at `site` under `rules_version`, in the order in which a clerk tries them.
     fn list_receipts(
         &self,
@@ -36,6 +59,7 @@ impl Truck {
         let mut receipts = Vec::new();
         if let [(item, expected, quantity)] = self.lines[..]
             && (prefers_handoff || rules_version < 5)
+            && !self.is_part
         {
             if name != REUSED_NAME && site == *to {
                 receipts
@@ -69,11 +93,15 @@ impl World {
             let quantity = self.shelves[&(from, item)].min(self.fleet.random.random_range(1..=3));
             if quantity > 0 {
                 draft.change_shelf((from, item), -quantity);
-                lines.push((
-                    item,
-                    quantity,
-                    quantity - i64::from(self.fleet.random.random_bool(0.2)),
-                ));
+                let mut arrived = quantity - i64::from(self.fleet.random.random_bool(0.2));
+                if draft.shelves[&(from, item)] > 0
+                    && self.is_enabled_and_sampled(Feature::ExcessGoods, 0.2)
+                {
+                    draft.change_shelf((from, item), -1);
+                    self.theft_times_ms.insert((from, item), self.fleet.now_ms);
+                    arrived = quantity + 1;
+                }
+                lines.push((item, quantity, arrived));
             }
         }
         let name = match is_reused && self.has_current_rules(node) {
@@ -96,14 +124,23 @@ impl World {
         self.mark_completed(&mut operation, node);
         draft.operations.push(operation);
         if self.save_draft(&draft, RecordKind::Movement, Precheck::On) {
-            self.trucks.push(Truck {
+            let mut truck = Truck {
                 receipt_name: name.clone(),
                 name,
                 from,
                 to,
                 lines,
                 delivery: None,
-            });
+                dispatch: self.records.len() - 1,
+                is_part: false,
+                has_false_receipt: false,
+            };
+            if self.is_enabled_and_sampled(Feature::PartialDeliveries, 0.5)
+                && self.has_current_rules(node)
+            {
+                self.trucks.extend(truck.split_off_part());
+            }
+            self.trucks.push(truck);
         }
     }
 
@@ -146,6 +183,7 @@ impl World {
         if kind == RecordKind::Movement && self.is_sampled(Feature::Batches, 0.3) {
             self.add_movement(&mut draft, site);
         }
+        let task = (kind == RecordKind::Movement).then(|| self.claim_unloading_task(&mut draft));
         let rules_version = self.fleet.get_rules_version(draft.node);
         let receipts = truck.list_receipts(
             &truck.receipt_name,
@@ -162,9 +200,22 @@ impl World {
                 Precheck::On
             };
             draft.operations[0] = receipt;
-            self.save_draft(&draft, kind, precheck)
+            let right_quantity =
+                (kind == RecordKind::Movement).then(|| self.mistype_receipt(&mut draft));
+            let is_saved = self.save_draft(&draft, kind, precheck);
+            if is_saved {
+                self.records.last_mut().unwrap().right_quantity = right_quantity.flatten();
+            }
+            is_saved
         });
         self.features.extend(skips_prechecks);
+        if let Some(task) = task.flatten() {
+            self.fleet.write_entry(
+                0,
+                &json!({"type": "task.complete", "task": task}),
+                Precheck::On,
+            );
+        }
         is_saved
     }
 
@@ -181,10 +232,12 @@ impl World {
         if self.is_sampled(Feature::MistypedNames, 0.5)
             && site == truck.to
             && truck.name != REUSED_NAME
+            && !truck.is_part
             && self.has_current_rules(node)
         {
             truck.receipt_name.push_str("/02");
         }
+        self.count_before_receipt(node, &truck, site);
         if self.save_receipt(
             self.start_draft(node),
             &truck,
@@ -201,7 +254,7 @@ impl World {
 
     /// Reports a delivery again, or reports a delivered truck as returned.
     pub(super) fn write_false_receipt(&mut self) {
-        let Some((_, mut truck)) = self.choose_truck(|truck| truck.delivery.is_some()) else {
+        let Some((index, mut truck)) = self.choose_truck(|truck| truck.delivery.is_some()) else {
             return;
         };
         let (mut site, record) = truck.delivery.unwrap();
@@ -213,8 +266,8 @@ impl World {
             return;
         }
         let node = self.choose_writer(site);
-        // Such a report equals the receipt of the name's next trip.
-        let is_undecidable = truck.name == REUSED_NAME
+        // Such a report equals the receipt of the name's next trip or part.
+        let is_undecidable = (truck.name == REUSED_NAME || truck.is_part)
             && self.records[record]
                 .attempts
                 .iter()
@@ -225,7 +278,7 @@ impl World {
             Precheck::On
         };
         if !is_undecidable && (self.fleet.is_raised() || self.fleet.get_rules_version(node) >= 3) {
-            self.save_receipt(
+            self.trucks[index].has_false_receipt |= self.save_receipt(
                 self.start_draft(node),
                 &truck,
                 site,

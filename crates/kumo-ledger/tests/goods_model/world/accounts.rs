@@ -1,0 +1,210 @@
+//! Compares each transit line and each loss row with the trucks.
+
+use std::collections::BTreeMap;
+
+use kumo_ledger::rows::{Table, TransitRow, decode_record};
+use kumo_view::Outcome;
+use kumo_view::reference::Replay;
+use serde_json::json;
+
+use super::shipments::Truck;
+use super::{FIRST_DELIVERY_SEED, Feature, RecordKind, RowKey, World, iter_row_keys};
+use crate::fleet::{FIRST_PERIOD_RULES_VERSION, Precheck};
+
+fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
+    let key = Table::Loss.encode_key(&[site.as_bytes(), item.as_bytes(), b""]);
+    (view.rows().get(&key)).map_or(0, |value| decode_record(value).unwrap())
+}
+
+impl World {
+    /// A clerk acknowledges all that a node lists as lost of one row.
+    pub(super) fn acknowledge_loss(&mut self) {
+        let key @ (site, item) = self.choose_row();
+        let node = self.choose_writer(site);
+        if !self.is_enabled(Feature::LossAcknowledgments) || !self.has_current_rules(node) {
+            return;
+        }
+        let (quantity, mut draft) = (
+            read_loss(self.fleet.read_view(node), key),
+            self.start_draft(node),
+        );
+        draft.operations.push(
+            json!({"type": "loss.acknowledge", "site": site, "item": item, "quantity": quantity}),
+        );
+        if quantity > 0 && self.save_draft(&draft, RecordKind::Movement, Precheck::On) {
+            self.acknowledgments
+                .push((key, quantity, self.records.len() - 1));
+        }
+    }
+
+    /// Whether the record at `index` has one entry, which is applied or rightly corrected, and has the right figures.
+    fn is_posted_once(&self, index: usize) -> bool {
+        let record = &self.records[index];
+        let is_applied = |&id: &_| self.fleet.find_confirmed_outcome(id) == Some(Outcome::Applied);
+        // Earlier rules and a forgotten decision flag rows instead of posting.
+        let is_decided = !(record.corrections.is_empty() && record.amendments.is_empty());
+        let may_be_outdated = record.rules_version < FIRST_PERIOD_RULES_VERSION
+            || [
+                Feature::ShortPeriods,
+                Feature::LostEntries,
+                Feature::Rules5,
+                Feature::EarlierRules,
+            ]
+            .iter()
+            .any(|&feature| self.has_feature(feature));
+        record.attempts.len() == 1
+            && record
+                .attempts
+                .iter()
+                .chain(&record.corrections)
+                .any(is_applied)
+            && !(record.is_contested || self.is_mistyped(record) || (is_decided && may_be_outdated))
+            && (record.right_quantity.is_none() || record.amendments.iter().any(is_applied))
+    }
+
+    /// Whether each trip with the name of `truck` is recorded once at each end.
+    fn is_recorded_once(&self, truck: &Truck) -> bool {
+        let mut trucks = self.trucks.iter().filter(|other| other.name == truck.name);
+        trucks.all(|other| {
+            let receipt = other.delivery.map(|(_, index)| index);
+            // A conflict among the receipts of one name may be a repetition, which its correction omits.
+            let is_shared = self
+                .trucks
+                .iter()
+                .filter(|other| other.name == truck.name)
+                .count()
+                > 1;
+            !other.has_false_receipt
+                && other.receipt_name == other.name
+                && receipt
+                    .into_iter()
+                    .chain([other.dispatch])
+                    .all(|index| self.is_posted_once(index))
+                && !(is_shared
+                    && receipt.is_some_and(|index| !self.records[index].corrections.is_empty()))
+        })
+    }
+
+    /// The rows of the movements that their own writer saw rejected, or that a correction may take for a repetition.
+    pub(super) fn list_unposted_keys(&self) -> Vec<RowKey> {
+        let receipts = (self.trucks.iter()).filter(|truck| !self.is_recorded_once(truck));
+        let receipts = receipts
+            .filter_map(|truck| truck.delivery)
+            .map(|(_, index)| index);
+        let movements = (0..self.records.len()).filter(|&index| {
+            self.records[index].kind == RecordKind::Movement && !self.is_posted_once(index)
+        });
+        Vec::from_iter(
+            (receipts.chain(movements)).flat_map(|index| self.records[index].keys.clone()),
+        )
+    }
+
+    pub(super) fn check_accounts(&mut self) -> Result<(), String> {
+        let (view, mut expected_lines) = (self.fleet.confirmed_view(), BTreeMap::<_, i64>::new());
+        for truck in self
+            .trucks
+            .iter()
+            .filter(|truck| self.is_recorded_once(truck))
+        {
+            for &(item, quantity, _) in &truck.lines {
+                *expected_lines
+                    .entry([&*truck.name, truck.from, truck.to, item])
+                    .or_default() += quantity * i64::from(truck.delivery.is_none());
+            }
+        }
+        for (names @ [name, from, to, item], &expected) in &expected_lines {
+            let value = view
+                .rows()
+                .get(&Table::Transit.encode_key(&[name.as_bytes()]));
+            let lines = value.map_or(Vec::new(), |value| TransitRow::decode(value).unwrap().lines);
+            let line = (lines.iter())
+                .find(|line| line.names() == [from, to, item, &""].map(|name| name.as_bytes()));
+            let actual = line.map_or(0, |line| line.quantity);
+            if actual != expected {
+                return Err(format!(
+                    "transit: {names:?} has {actual}, and its trucks carry {expected}"
+                ));
+            }
+        }
+        self.statistics
+            .add_events("compared transit lines", expected_lines.len() as u64);
+        iter_row_keys().try_for_each(|key| self.check_loss(key))
+    }
+
+    /// The row lists no more than was lost, and omits only what clerks have acknowledged.
+    fn check_loss(&mut self, key @ (site, item): RowKey) -> Result<(), String> {
+        let mut loss = 0;
+        for truck in self.trucks.iter().filter(|truck| truck.to == site) {
+            for (_, expected, quantity) in truck.lines.iter().filter(|line| line.0 == item) {
+                if !self.is_recorded_once(truck) {
+                    return Ok(());
+                }
+                loss += (expected - quantity).max(0) * i64::from(truck.delivery.is_some());
+            }
+        }
+        let acknowledgments = self
+            .acknowledgments
+            .iter()
+            .filter(|(other, ..)| *other == key);
+        let (mut min_loss, mut max_loss) = (loss, loss);
+        for &(_, quantity, index) in acknowledgments {
+            let record = &self.records[index];
+            min_loss -= quantity * record.attempts.len() as i64;
+            // The acknowledged loss may have been a mistyped one.
+            let is_certain =
+                record.corrections.is_empty() && !self.has_feature(Feature::MistypedReceipts);
+            max_loss -= quantity * i64::from(is_certain && self.is_posted_once(index));
+        }
+        let actual = read_loss(self.fleet.confirmed_view(), key);
+        self.statistics.add_events("compared losses", loss > 0);
+        match (min_loss..=max_loss).contains(&actual) {
+            true => Ok(()),
+            false => Err(format!(
+                "losses: {key:?} has {actual}, expected {min_loss} to {max_loss}"
+            )),
+        }
+    }
+}
+
+#[test]
+fn rows_transit_and_losses_are_right_after_deliveries() {
+    let statistics = crate::check_seeds(FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 300);
+    for name in [
+        "compared transit lines",
+        "compared losses",
+        "compared flagged rows",
+    ] {
+        assert!(statistics.0[name] > 100, "{name}: {}", statistics.0[name]);
+    }
+}
+
+#[test]
+fn each_check_fails_under_rules_5() {
+    let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
+    for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
+        let mut world = World::with_max_rules_version(seed, None, FIRST_PERIOD_RULES_VERSION);
+        if let Err(violation) = world.run_history(&Default::default()) {
+            println!("seed {seed}: {violation}");
+            missing_prefixes.retain(|prefix| !violation.starts_with(prefix));
+        }
+        if missing_prefixes.is_empty() {
+            return;
+        }
+    }
+    panic!("no history has a violation that starts with {missing_prefixes:?}");
+}
+
+/// Checks the seeds at `offsets` from the first one with deliveries.
+fn check_delivery_seeds(offsets: &[u64]) {
+    crate::check_seeds(offsets.iter().map(|offset| FIRST_DELIVERY_SEED + offset));
+}
+
+#[test]
+fn a_row_is_replayed_after_an_entry_has_invalidated_its_reconcile() {
+    check_delivery_seeds(&[2406, 3746, 5939, 8468]);
+}
+
+#[test]
+fn a_decision_on_an_open_conflict_corrects_the_reconcile_that_posted_it() {
+    check_delivery_seeds(&[1246, 19_611]);
+}
