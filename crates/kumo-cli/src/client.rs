@@ -435,9 +435,14 @@ fn describe_failure(api_url: &str, error: reqwest::Error) -> anyhow::Error {
     } else if is_refused {
         anyhow!("cannot connect to {api_url}: {cause}; is `kumo serve` running?")
     } else {
-        anyhow!("no response from the node at {api_url}: {cause}")
+        InterruptedResponse(format!("no response from the node at {api_url}: {cause}")).into()
     }
 }
+
+/// A connection to the node has opened, and ended without a whole response.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InterruptedResponse(String);
 
 /// Retries only while no connection opens, so the node receives the request at most once.
 async fn send_when_listening(request: RequestBuilder) -> reqwest::Result<Response> {

@@ -45,14 +45,23 @@ pub struct PrintedFailure(pub ResponseError);
 /// returns that failure. The JSON object then has a member `error`, so the output stays one document.
 pub fn print_outcome(
     is_json: bool,
-    mut json: Value,
+    json: impl Serialize,
     text: &str,
     failure: Option<ResponseError>,
 ) -> anyhow::Result<()> {
+    #[derive(Serialize)]
+    struct WithError<'a, T> {
+        error: &'a ResponseError,
+        #[serde(flatten)]
+        result: T,
+    }
     let Some(failure) = failure else {
         return Ok(print_result(is_json, &json, text)?);
     };
-    json["error"] = serde_json::json!(failure);
+    let json = WithError {
+        error: &failure,
+        result: json,
+    };
     // A closed standard output must not turn the failure into a success.
     let _ = print_result(is_json, &json, text);
     Err(PrintedFailure(failure).into())

@@ -198,7 +198,7 @@ async fn close_group(
         ),
     });
     let has_saved_part = has_saved_part(&state.node, idempotency).await;
-    let mut writes = Vec::new();
+    let (mut writes, mut refused_attempt) = (Vec::new(), None);
     let saved = loop {
         let reader = state.node.read_view(ViewKind::Latest)?;
         // A device forgets a retired log, and keeps its conflicts.
@@ -213,19 +213,17 @@ async fn close_group(
         // The order of corrections can split the remaining conflicts into several groups.
         let operations = operations.filter(|_| !has_saved_part || action == GroupAction::Resolve);
         let has_changed = operations.is_none();
+        let operations = operations.unwrap_or_default();
+        // The view has changed, but not this group.
+        if let Some((_, error)) = refused_attempt.take_if(|(refused, _)| *refused == operations) {
+            return Err(ApiError::from(error));
+        }
         let options = WriteOptions {
             precheck: true,
             idempotency,
         };
         // A write without operations only looks up the idempotency key.
-        match write_in_parts(
-            &state.node,
-            &operations.unwrap_or_default(),
-            options,
-            &mut writes,
-        )
-        .await
-        {
+        match write_in_parts(&state.node, &operations, options, &mut writes).await {
             Err(error) if !writes.is_empty() => return Err(ApiError::from(error).mark_saved()),
             Err(NodeError::Request(RequestError::ItemCount(0))) if has_saved_part => {
                 let message = "an earlier attempt closed only part of the group; list the groups for its remaining conflicts";
@@ -244,9 +242,13 @@ async fn close_group(
                 return lengths.respond(Receipts::default());
             }
             // A concurrent entry has closed one of the conflicts.
-            Err(NodeError::Request(RequestError::Rejected {
-                reason: NOT_FOUND, ..
-            })) if has_view_changed(&state.node, digest).await? => {}
+            Err(
+                error @ NodeError::Request(RequestError::Rejected {
+                    reason: NOT_FOUND, ..
+                }),
+            ) if has_view_changed(&state.node, digest).await? => {
+                refused_attempt = Some((operations, error))
+            }
             result => break result?,
         }
     };

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 use self::changes::{CardKey, Changes, Entry, Object};
 use self::row::Row;
-use crate::client::{Client, ResponseError};
+use crate::client::{Client, InterruptedResponse, ResponseError};
 use crate::output::print_result;
 
 /// The ASCII of "kumo".
@@ -61,7 +61,7 @@ pub async fn export_view(
 ) -> Result<()> {
     let mut database =
         open_database(&file).with_context(|| format!("cannot export to {}", file.display()))?;
-    let mut printed_length = None;
+    let (mut printed_length, mut has_reached_node) = (None, false);
     loop {
         let started_at = Instant::now();
         match update_database(client, &mut database).await {
@@ -71,8 +71,17 @@ pub async fn export_view(
                 &json!({"confirmed_length": length}),
                 &format!("Exported {length} confirmed entries."),
             )?,
-            Err(error) if printed_length.is_none() => return Err(error),
             Err(error) => {
+                let code = error
+                    .downcast_ref::<ResponseError>()
+                    .map(|error| &*error.code);
+                let is_transient = error.is::<InterruptedResponse>()
+                    || matches!(code, Some("catching_up" | "view_expired"));
+                has_reached_node |= is_transient;
+                // Before the first update, another error means a wrong file, address or token.
+                if printed_length.is_none() && !(follow && has_reached_node) {
+                    return Err(error);
+                }
                 eprintln!("warning: {error:#}; retrying");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }

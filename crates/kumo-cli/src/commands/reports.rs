@@ -190,6 +190,10 @@ pub fn parse_period_bound(text: &str, day_offset: i64) -> Result<String> {
     let Ok(date) = jiff::civil::Date::strptime("%F", text) else {
         return Ok(text.to_owned());
     };
+    anyhow::ensure!(
+        text.find('-') == Some("YYYY".len()),
+        "the date {text:?} must have the form YYYY-MM-DD"
+    );
     let date = date.checked_add(jiff::SignedDuration::from_hours(24 * day_offset))?;
     Ok(jiff::tz::TimeZone::system()
         .to_timestamp(date.into())?

@@ -58,6 +58,14 @@ pub async fn amend_entry(client: &Client, arguments: AmendArguments, is_json: bo
         .await
 }
 
+/// The output of `--writer`. It is no `Value`, which cannot hold every stored number.
+#[derive(Serialize)]
+struct Reversals {
+    decision_ids: Vec<String>,
+    items: Vec<Entry>,
+    reversed_count: usize,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Entry {
     position: u64,
@@ -122,7 +130,11 @@ pub async fn reverse_entries(
     });
     print_outcome(
         is_json,
-        json!({"items": entries, "reversed_count": reversed_count, "decision_ids": decision_ids}),
+        Reversals {
+            decision_ids,
+            items: entries,
+            reversed_count,
+        },
         &lines.join("\n"),
         failure,
     )

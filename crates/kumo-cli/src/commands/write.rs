@@ -255,7 +255,7 @@ pub fn print_receipts(
         None => check_write_output(writeln!(io::stdout(), "{text}")),
         failure => print_outcome(
             is_json,
-            serde_json::from_str(&json)?,
+            serde_json::from_str::<serde_json::Value>(&json)?,
             &text,
             failure.map(ResponseError::mark_saved),
         ),

@@ -16,7 +16,7 @@ pub(crate) fn fingerprint_written(writer: &str, operation: &str) -> anyhow::Resu
         .then(|| remove_observations(operation))
         .transpose()?;
     let operation = stripped.as_deref().map_or(operation, RawValue::get);
-    let bytes = kumo_ledger::parse_operation(operation.as_bytes());
+    let bytes = kumo_ledger::parse_recorded_operation(operation.as_bytes());
     Ok(compute_fingerprint(
         writer,
         &bytes.with_context(|| format!("cannot parse {operation}"))?,

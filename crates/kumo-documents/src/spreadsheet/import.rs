@@ -54,6 +54,25 @@ impl Schema {
         }
     }
 
+    /// Whether `record` has only names of columns. One word, such as `Warehouse`, may also be the name of a site.
+    fn is_header(&self, record: &StringRecord) -> bool {
+        let cells = StringRecord::from_iter(record.iter().filter(|cell| !cell.is_empty()));
+        if cells
+            .iter()
+            .any(|cell| cell.contains(|character: char| character.is_ascii_digit()))
+        {
+            return false;
+        }
+        let given_names = get_column_names(&cells);
+        let is_plain_word = matches!(&given_names[..], [name] if !name.contains(self.required[0]));
+        let names = resolve_aliases(given_names, self, |_| true);
+        !is_plain_word
+            && self.list_missing_columns(&cells).is_empty()
+            && names
+                .iter()
+                .all(|name| self.iter_columns().any(|column| column == name))
+    }
+
     /// Returns the required columns that `record` lacks as a header.
     fn list_missing_columns(&self, record: &StringRecord) -> Vec<&'static str> {
         let names = resolve_aliases(get_column_names(record), self, |_| true);
@@ -136,6 +155,10 @@ impl Sheet {
 
 /// Parses the CSV file, workbook or JSON array in `bytes`. An error names the first invalid row.
 pub fn read_rows(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result<Sheet> {
+    ensure!(
+        matches!(options.decimal_separator, None | Some('.' | ',')),
+        "--decimal-separator must be a point or a comma"
+    );
     let mut sheet = match is_workbook(bytes) {
         true => read_workbook(bytes, schema, options)?,
         false if bytes.starts_with(b"[{") => read_json(bytes, schema)?,
@@ -254,6 +277,7 @@ fn read_workbook(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result
     let records = workbook.read_table(&names[0], worksheet, header_number, &columns)?;
     Ok(Sheet {
         ignored_worksheets,
+        decimal_separator: options.decimal_separator,
         ..read_table(records, header_index, b',', schema)?
     })
 }
@@ -301,10 +325,6 @@ fn read_csv(bytes: &[u8], schema: &Schema, options: &FileOptions) -> Result<Shee
     let (label, decimal_separator) = (
         options.encoding.as_deref().unwrap_or("utf-8"),
         options.decimal_separator,
-    );
-    ensure!(
-        matches!(decimal_separator, None | Some('.' | ',')),
-        "--decimal-separator must be a point or a comma"
     );
     let encoding = Encoding::for_label(label.as_bytes())
         .with_context(|| format!("unknown encoding {label:?}"))?;
@@ -397,6 +417,11 @@ fn read_table(
                 .iter()
                 .map(normalize_column_name)
                 .eq(given_names.iter().map(String::as_str));
+        ensure!(
+            !is_data || !schema.is_header(record),
+            "row {number}: it has column names, which differ from those in row {}; keep one header",
+            records[header_index].0
+        );
         let check_record = |source| {
             let raw_cells = split_record(source, header.delimiter)?;
             ensure!(
@@ -622,6 +647,8 @@ fn read_body(
                 // A stamp shows that the node has printed the row, and its check covers the names.
                 let is_sum = is_sum && row.get_cell("stamp").is_empty();
                 check_name(column, cell, is_sum).with_context(|| format!("row {number}"))?;
+            } else if let Some(column @ ("unit" | "escrow_owner")) = *column {
+                check_name(column, cell, false).with_context(|| format!("row {number}"))?;
             }
         }
         rows.push(row);

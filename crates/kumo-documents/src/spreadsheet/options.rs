@@ -19,7 +19,7 @@ pub struct FileOptions {
     /// The encoding of a CSV file with no byte-order mark, such as windows-1252. The default is UTF-8.
     #[arg(long)]
     pub encoding: Option<String>,
-    /// The decimal separator of a CSV file, needed for a quantity such as 1,200.
+    /// The decimal separator of numbers that are text, needed for a quantity such as 1,200.
     #[arg(long)]
     pub decimal_separator: Option<char>,
     /// The order of a date's parts, needed if every date is as ambiguous as 01/02/2027.

@@ -52,6 +52,8 @@ pub struct Workbook<'a> {
 pub struct Worksheet {
     rows: BTreeMap<u64, Vec<String>>,
     formatted_cells: BTreeMap<(u64, usize), FormattedCell>,
+    /// The numbers with a fraction. Their text has a point, whatever the user's decimal separator.
+    fractional_cells: Vec<(u64, usize)>,
     /// The first row with a cell beyond the last column that is read.
     wide_row_number: Option<u64>,
 }
@@ -140,6 +142,12 @@ impl<'a> Workbook<'a> {
                 (worksheet.formatted_cells)
                     .insert((number, column_index), FormattedCell { format_code, date });
                 byte_count += 2 * size_of::<FormattedCell>() as u64;
+            }
+            if matches!(cell.get_value(), DataRef::Float(_))
+                && text.contains('.')
+                && !text.contains('E')
+            {
+                worksheet.fractional_cells.push((number, column_index));
             }
             let cells = worksheet.rows.entry(number).or_default();
             let added_count = (column_index + 1).saturating_sub(cells.len());

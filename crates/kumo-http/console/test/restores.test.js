@@ -53,6 +53,16 @@ test("an edited write after a wipe reports the first attempt", async () => {
   assert.deepEqual(device.listStock(), ["north/rice: 90"]);
 });
 
+/** Whether the device, which is no writer, has recovered its earlier writes. Until then a refusal says `possibly_saved`. */
+function hasFinalRefusals() {
+  try {
+    device.runCommand(["write", "--idempotency-key", "probe"], JSON.stringify(buildReceive("north", "rice", 1)));
+  } catch (error) {
+    return !JSON.parse(/** @type {any} */ (error).stdout).error.possibly_saved;
+  }
+  assert.fail("a reader has saved a write");
+}
+
 for (const isInDialog of [false, true]) {
   test(`a refused retry after a wipe is not reported as unsaved, in the ${isInDialog ? "dialog" : "banner"}`, async () => {
     await interruptWrite(() => issueRice("60"));
@@ -60,13 +70,7 @@ for (const isInDialog of [false, true]) {
     await waitForConvergence();
     hub.runCommand(["member", "add", device.runCommand(["status"]).public_key, "--name", device.name, "--role=reader"]);
     await wipeDevice();
-    // Until its empty entry is confirmed, the device may lack writes, and no refusal is final.
-    await waitUntil(() =>
-      device
-        .runCommand(["history"])
-        .items.some((/** @type {any} */ entry) => entry.kind === "empty" && entry.writer === device.name),
-    );
-    await waitForConvergence();
+    await waitUntil(hasFinalRefusals);
     await findButton(page, isInDialog ? "Save" : "Retry").tap();
     await waitForBanner("Possibly saved: Issue 60");
     if (isInDialog) await waitForAlert(/The retry is refused.*Possibly saved: Issue 60/);

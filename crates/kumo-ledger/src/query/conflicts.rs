@@ -72,9 +72,24 @@ impl ConflictFilter {
         self.writer.matches_any([conflict.writer.as_bytes()])
             && self.site.matches_any(
                 operations
-                    .flat_map(|operation| get_sites(&operation))
+                    .flat_map(|operation| {
+                        get_sites(&operation)
+                            .into_iter()
+                            .chain([get_planned_destination(&operation)])
+                    })
                     .flatten(),
             )
+    }
+}
+
+/// The site that awaits the goods of a receipt, which may have been diverted.
+fn get_planned_destination<'a>(operation: &Operation<'a>) -> Option<&'a [u8]> {
+    match operation.action {
+        Action::Move(ref movement) => match movement.kind {
+            MovementKind::Receipt(shipment) => Some(shipment.to),
+            _ => None,
+        },
+        _ => None,
     }
 }
 
@@ -83,9 +98,11 @@ fn get_sites<'a>(operation: &Operation<'a>) -> [Option<&'a [u8]>; 2] {
     match operation.action {
         Action::Move(ref movement) => match movement.kind {
             MovementKind::Stock => [movement.source, movement.destination],
-            MovementKind::Dispatch(shipment) | MovementKind::Receipt(shipment) => {
-                [Some(shipment.from), Some(shipment.to)]
-            }
+            MovementKind::Dispatch(shipment) => [Some(shipment.from), Some(shipment.to)],
+            MovementKind::Receipt(shipment) => [
+                Some(shipment.from),
+                movement.destination.or(Some(shipment.to)),
+            ],
             MovementKind::AcknowledgeLoss(site) => [None, Some(site)],
         },
         Action::EndHandoff(end) => [None, end.destination.map(|stock| stock.site)],

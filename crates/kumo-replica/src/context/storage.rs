@@ -57,7 +57,9 @@ impl ChainStorage {
         env: &mut Environment,
         genesis: Genesis,
     ) -> Result<(), StoreError> {
-        self.storage.install_genesis(genesis)?;
+        let result = self.storage.install_genesis(genesis);
+        self.download_backoff.record_download(env.now(), &result);
+        result?;
         env.emit_event(Event::ChainChanged);
         Ok(())
     }

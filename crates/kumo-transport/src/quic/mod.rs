@@ -1,7 +1,7 @@
 //! QUIC connections for uplinks: endpoints, handshakes and their settings.
 
-pub(crate) mod black_hole;
-mod datagram;
+mod black_hole;
+pub(crate) mod datagram;
 mod parity;
 mod path;
 pub(crate) mod peer_parameters;

@@ -10,18 +10,20 @@ import java.util.Locale;
 /**
  * The directory and secrets of this tablet's member.
  *
- * <p>A join works in {@code joining/}, which never has a write, and then renames it to {@code member/}. Only
- * {@code joining/} is ever deleted here.
+ * <p>A join works in {@code joining/}, which never has a write, and then renames it to {@code member/}. The attempts
+ * with other tokens wait in {@code interrupted/}. Only those two are ever deleted here.
  */
 final class Enrolment {
     final File joiningDirectory;
     final File memberDirectory;
+    private final File interruptedDirectory;
     private final Platform platform;
 
     Enrolment(Platform platform, File root) {
         this.platform = platform;
         joiningDirectory = new File(root, "joining");
         memberDirectory = new File(root, "member");
+        interruptedDirectory = new File(root, "interrupted");
     }
 
     boolean isComplete() {
@@ -34,21 +36,52 @@ final class Enrolment {
             throw new IOException("this tablet has joined a database already");
         }
         platform.getWrappingKey(true);
-        SecretFile invitationFile = new SecretFile(platform, new File(joiningDirectory, "invitation"));
-        if (new File(joiningDirectory, "node/identity.json").exists() && token.equals(invitationFile.readText())) {
+        String previousToken = findJoinToken(joiningDirectory);
+        if (token.equals(previousToken)) {
             return;
         }
+        // The new token may be mistyped, so the earlier key is kept until a join completes.
+        if (previousToken != null) {
+            interruptedDirectory.mkdirs();
+            renameDirectory(joiningDirectory, new File(interruptedDirectory, generateSecret()));
+        }
         deleteTree(joiningDirectory);
+        File[] attempts = interruptedDirectory.listFiles();
+        for (File attempt : attempts == null ? new File[0] : attempts) {
+            if (token.equals(findJoinToken(attempt))) {
+                renameDirectory(attempt, joiningDirectory);
+                return;
+            }
+        }
         if (!joiningDirectory.mkdirs()) {
             throw new IOException("cannot create " + joiningDirectory);
         }
         openSecrets(joiningDirectory).writeText(generateSecret() + " " + generateSecret());
-        invitationFile.writeText(token);
+        openInvitation(joiningDirectory).writeText(token);
     }
 
     void completeJoin() throws IOException {
-        if (!joiningDirectory.renameTo(memberDirectory)) {
-            throw new IOException("cannot rename " + joiningDirectory + " to " + memberDirectory);
+        deleteTree(interruptedDirectory);
+        renameDirectory(joiningDirectory, memberDirectory);
+    }
+
+    /** Returns the token of the attempt in {@code directory}, or null if that has no usable key. */
+    private String findJoinToken(File directory) {
+        try {
+            return new File(directory, "node/identity.json").exists() ? openInvitation(directory).readText() : null;
+        } catch (IOException error) {
+            // The Keystore has lost the key that also encrypts this attempt's secrets.
+            return null;
+        }
+    }
+
+    private SecretFile openInvitation(File directory) {
+        return new SecretFile(platform, new File(directory, "invitation"));
+    }
+
+    private static void renameDirectory(File source, File target) throws IOException {
+        if (!source.renameTo(target)) {
+            throw new IOException("cannot rename " + source + " to " + target);
         }
     }
 

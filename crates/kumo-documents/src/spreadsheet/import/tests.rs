@@ -401,3 +401,24 @@ fn generated_cells_are_no_names_unless_escaped() {
     let file = "site,item,lot,quantity\nnorth,blade #11,#4,5\nnorth,Total protein test,,7\n";
     assert_eq!(count_stock_rows(file).unwrap(), 2);
 }
+
+#[test]
+fn catalogue_refuses_error_values_and_a_second_header() {
+    let schema = Schema {
+        required: &["item"],
+        optional: &["name", "unit"],
+    };
+    let read_file =
+        |text: &str| read_rows(text.as_bytes(), &schema, &OPTIONS).map(|sheet| sheet.rows.len());
+    assert_eq!(read_file("item,name,unit\nsoap,Soap,item\n").unwrap(), 1);
+    for (text, expected) in [
+        ("item,name,unit\nrice,Rice,#REF!\n", "error value"),
+        (
+            "item,name,unit\nrice,Rice,kg\nitem,unit,name\n",
+            "row 3: it has column names",
+        ),
+    ] {
+        let message = format!("{:#}", read_file(text).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}

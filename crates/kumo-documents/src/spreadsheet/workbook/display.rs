@@ -64,6 +64,15 @@ impl Worksheet {
                 );
             }
         }
+        for &(number, index) in self
+            .fractional_cells
+            .iter()
+            .filter(|(number, _)| *number > header_number)
+        {
+            if let Some(column @ ("quantity" | "counted")) = get_column(index) {
+                bail!("row {number}: {column} is not a whole number; use a smaller unit");
+            }
+        }
         let mut ambiguous_date_row = None;
         for (&(number, index), cell) in self.formatted_cells.range((header_number + 1, 0)..) {
             let (Some(column), Some(text)) = (
@@ -82,6 +91,9 @@ impl Worksheet {
                     ambiguous_date_row = ambiguous_date_row.or(Some(number))
                 }
                 ("expires_on", _) => {}
+                ("counted_at", Some(_)) => bail!(
+                    "row {number}: counted_at is a date cell, which has no time zone; type it as text, such as 2027-01-31T17:00:00+03:00"
+                ),
                 _ if VALUE_COLUMNS.contains(&column) => {}
                 (_, None)
                     if cell.format_code.bytes().all(|byte| byte == b'0')

@@ -1,0 +1,8 @@
+# files25: `--decimal-separator` had no effect on a workbook
+
+A model tester found it on 2dee6307.
+
+- **How it showed.** The text `1,200` stayed ambiguous with the option that the message advised.
+- **Cause.** The option was set only for CSV.
+- **Fix.** It applies to workbooks, whose numeric quantities with a fraction are refused first.
+- **Tests.** `workbook_ignores_decimal_separator.py`.
