@@ -39,17 +39,11 @@ def check_restore(root):
     if exit_code == 0:
         trust_disks([hub])
         return [] if hub.get_confirmed_stock() == 40 else ["the restored stock is not 40"]
-    reports = (
-        output
-        + hub.describe_status()
-        + hub.log_path.read_text().split("node started")[-1].split("\n", 1)[1]
-    )
+    reports = output + hub.describe_status() + hub.log_path.read_text().split("node started")[-1].split("\n", 1)[1]
     log_step(hub.describe_status())
     if "recover accept" in reports and re.search("[0-9a-f]{64}", reports):
         return []
-    return [
-        "the backup is refused, and neither the error, the status nor the log names a code to accept"
-    ]
+    return ["the backup is refused, and neither the error, the status nor the log names a code to accept"]
 
 
 run_scenario(check_restore)

@@ -40,9 +40,7 @@ def check_guard(root):
     hub.wait_until_ready().put_value("after-restore", wait=True)
     stock = hub.get_confirmed_stock()
     output = hub.run_command("bundle", "import", backup_path, check=False)[1]
-    return [
-        f"trust-disk succeeded on a partial backup; the confirmed stock is {stock}, not 40; {output}"
-    ]
+    return [f"trust-disk succeeded on a partial backup; the confirmed stock is {stock}, not 40; {output}"]
 
 
 run_scenario(check_guard)

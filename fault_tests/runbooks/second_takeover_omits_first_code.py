@@ -31,9 +31,7 @@ def check_new_hub(root):
     new_hub.run_command("recover", "accept", code, "--yes")
     hubs[1].add_member(new_hub, "writer")
     new_hub.start_process([hubs[1]])
-    is_ready = poll_until(
-        lambda: new_hub.get_status()["quorum"] and new_hub.get_status()["state"] == "ready", 25
-    )
+    is_ready = poll_until(lambda: new_hub.get_status()["quorum"] and new_hub.get_status()["state"] == "ready", 25)
     log_step(new_hub.describe_status())
     return [] if is_ready else ["the new hub accepted the printed code, and has no view after 25 s"]
 

@@ -28,9 +28,7 @@ def check_status(root):
     run_takeover(new_hub)
 
     device.start_process([new_hub])
-    is_reported = poll_until(
-        lambda: "has not accepted the takeover" in device.describe_status(), 25
-    )
+    is_reported = poll_until(lambda: "has not accepted the takeover" in device.describe_status(), 25)
     log_step(device.describe_status())
     if "takeover that this node has not accepted" not in device.log_path.read_text():
         raise RuntimeError("the device has not received the takeover")
