@@ -53,6 +53,10 @@ pub(crate) fn prepare_entry(
     }
     for operation in operations {
         preparer.prepare_operation(operation, type_value)?;
+        // The writer refuses an entry of half that size, and each further decision may embed a long target.
+        if preparer.output.len() > 2 * kumo_log::MAX_ENTRY_BYTES {
+            return Err(ViewError::RowsTooLarge);
+        }
     }
     Ok(Preparation {
         operation: Some(preparer.output),

@@ -7,7 +7,9 @@ use serde_json::Value;
 use super::{Exemption, Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
-use crate::check::recorder::{MALFORMED_RESPONSE, MISSING_OUTCOME_TEXT, RESTORING_OUTCOMES_TEXT};
+use crate::check::recorder::{
+    MALFORMED_RESPONSE, MISSING_OUTCOME_TEXT, RESTORING_OUTCOMES_TEXT, WITHHELD_RECEIPT_TEXT,
+};
 
 /// A node must accept writes this long after the end of a fault that stopped it.
 const RESTART_SECONDS: f64 = 15.0;
@@ -115,6 +117,13 @@ impl FailedRequest<'_> {
                 self.has_fault_since(start - OUTCOME_SECONDS, FaultKind::may_delay)
                     && !self.has_shown_outcome()
                     && self.may_have_skipped_entry()
+            }
+            // The retry of a saved write reads its receipt, so it fails only while a read may.
+            (Write { key }, _, "catching_up")
+                if failure.message.contains(WITHHELD_RECEIPT_TEXT) =>
+            {
+                self.index.attempts[key][0].interval.start < start
+                    && (is_unresponsive || self.find_confirmed_length().is_none())
             }
             // A node that lost its disk may have no view until it reaches a peer, and the view of a readmitted
             // writer may lack its role.
