@@ -234,11 +234,19 @@ impl Application for Ledger {
         rows: &dyn Rows,
         membership: &kumo_chain::Membership,
         writer: &Writer,
+        writer_role_start: u64,
         now_ms: i64,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         match writer.rules_version {
             ..FIRST_PERIOD_RULES_VERSION => Ok(Vec::new()),
-            _ => crate::escrow::plan_shares(rows, membership, writer, now_ms),
+            _ => crate::escrow::plan_shares(rows, membership, writer, writer_role_start, now_ms),
+        }
+    }
+
+    fn requires_precheck(&self, bytes: &[u8], rows: &dyn Rows) -> Result<bool, ViewError> {
+        match has_earlier_rules(rows) {
+            true => Ok(false),
+            false => crate::prepare::takes_protected_stock(bytes, rows),
         }
     }
 

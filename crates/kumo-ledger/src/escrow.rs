@@ -2,6 +2,7 @@
 //!
 //! This is no part of the rules. A share or an escrow is taken only from a member that has lost the writer role. The entry
 //! that does so may stay unsent for days, so a member that regains the role returns its shares and renews its escrows.
+//! So does one that has lost data. Either may have spent goods in writes that nobody has, so their rows need a recount.
 
 mod division;
 
@@ -24,14 +25,18 @@ use crate::{SECONDS_PER_DAY, tag};
 const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
 /// The `note` of a planned release. Its rejection is no conflict, and it may state the quantity to return.
 pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
-/// The next call plans the operations beyond this number.
+/// The `note` of the adjustments by 0 that precede the transfer of an escrow whose owner may have unknown writes.
+const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
+/// The next call plans the transfers, reservations and releases beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
 /// Returns the transfers, reservations and releases that the node of `writer` should save at `now_ms`.
+/// `role_start` is its [`writer_role_start`](kumo_view::WriterView::writer_role_start).
 pub(crate) fn plan_shares(
     rows: &dyn Rows,
     membership: &Membership,
     writer: &Writer,
+    role_start: u64,
     now_ms: i64,
 ) -> Result<Vec<Vec<u8>>, ViewError> {
     let policies = Policies::load(rows)?;
@@ -41,11 +46,11 @@ pub(crate) fn plan_shares(
         membership,
         policies: &policies,
         writer: &writer.name,
-        role_start: (membership.find_role_start(&writer.key, Role::Writer, u64::MAX)).unwrap_or(0),
+        role_start,
         day,
-        has_partial_releases: writer.rules_version >= crate::RULES_VERSION_6,
+        has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
     };
-    let mut operations = planner.plan_transfers(writer.is_admin);
+    let mut operations = planner.plan_transfers(writer.is_admin)?;
     if !operations.is_empty() {
         return Ok(operations);
     }
@@ -65,10 +70,7 @@ pub(crate) fn plan_shares(
         .iter()
         .filter(|site| policies.is_site_allowed(&writer.name, site))
     {
-        let holders = planner.list_holders(site);
-        for item in &policies.protected_items {
-            operations.extend(planner.plan_refills(site, item, &holders)?);
-        }
+        operations.extend(planner.plan_refills(site)?);
     }
     operations.truncate(MAX_OPERATION_COUNT);
     Ok(operations)
@@ -165,38 +167,88 @@ struct Planner<'a> {
     membership: &'a Membership,
     policies: &'a Policies,
     writer: &'a str,
-    /// The checkpoint count from which `writer` has had the writer role.
+    /// The grants to `writer` before this checkpoint count are obsolete.
     role_start: u64,
     day: u64,
-    has_partial_releases: bool,
+    has_rules_6: bool,
 }
 
 impl Planner<'_> {
     /// The owner's node passes each site to its designated owner, or else renews a row that precedes its writer role.
-    /// If `is_admin`, this node passes the site of an owner that cannot write, and replaces such a default owner.
-    fn plan_transfers(&self, is_admin: bool) -> Vec<Vec<u8>> {
+    /// If `is_admin`, this node passes the site of an owner that cannot write, and takes it if no successor can write.
+    fn plan_transfers(&self, is_admin: bool) -> Result<Vec<Vec<u8>>, ViewError> {
         let Some(default_grant) = self.policies.grants.get(EscrowRow::DEFAULT_SITE) else {
-            return Vec::new();
+            return Ok(Vec::new());
         };
-        (self.policies.designated_owners.iter())
+        let (mut transfers, mut recount_sites) = (Vec::new(), BTreeSet::new());
+        let successors = (self.policies.designated_owners.iter())
             .map(|(site, successor)| (&site[..], &successor[..]))
-            .chain([(EscrowRow::DEFAULT_SITE, self.writer)])
-            .filter_map(|(site, successor)| {
-                let owner = self.policies.get_owner(site);
-                let granted_at = *self.policies.grants.get(site).unwrap_or(default_grant);
-                let is_due = owner != successor
-                    && (owner == self.writer || (is_admin && !self.membership.can_write(owner)))
-                    && self.membership.can_write(successor);
-                let needs_renewal = owner == self.writer
-                    && granted_at < self.role_start
-                    && self.policies.grants.contains_key(site);
-                let next_owner = is_due
-                    .then_some(successor)
-                    .or(needs_renewal.then_some(owner))?;
-                Some(encode_transfer(site, [owner, next_owner], granted_at))
+            .chain([(EscrowRow::DEFAULT_SITE, self.writer)]);
+        for (site, successor) in successors {
+            let (owner, grant) = (
+                self.policies.get_owner(site),
+                self.policies.grants.get(site),
+            );
+            let granted_at = *grant.unwrap_or(default_grant);
+            let is_takeover = is_admin && !self.membership.can_write(owner);
+            let is_obsolete = owner == self.writer && granted_at < self.role_start;
+            let next_owner = if owner != successor
+                && (owner == self.writer || is_takeover)
+                && self.membership.can_write(successor)
+            {
+                successor
+            } else if grant.is_some() && (is_obsolete || is_takeover && self.was_member(owner)) {
+                self.writer
+            } else {
+                continue;
+            };
+            if self.has_rules_6 && (is_obsolete || is_takeover && self.was_member(owner)) {
+                match site {
+                    EscrowRow::DEFAULT_SITE => recount_sites.extend(
+                        (list_stock_sites(self.rows)?.into_iter())
+                            .filter(|site| !self.policies.owners.contains_key(site)),
+                    ),
+                    _ => drop(recount_sites.insert(site.to_vec())),
+                }
+            }
+            transfers.push(encode_transfer(site, [owner, next_owner], granted_at));
+            if transfers.len() == MAX_OPERATION_COUNT {
+                break;
+            }
+        }
+        // No node may have a transfer without the flags of its rows.
+        let mut operations = Vec::new();
+        for site in &recount_sites {
+            self.visit_unreserved_rows(site, |stock, _| {
+                operations.push(encode_recount_request(stock));
+                Ok(())
+            })?;
+        }
+        operations.extend(transfers);
+        Ok(operations)
+    }
+
+    fn was_member(&self, name: &str) -> bool {
+        self.membership.count_keys_named(name) > 0
+    }
+
+    /// Calls `visit` with each protected row of `site` that has unreserved stock, until it fails.
+    fn visit_unreserved_rows(
+        &self,
+        site: &[u8],
+        mut visit: impl FnMut(StockKey<'_>, &StockRow) -> Result<(), ViewError>,
+    ) -> Result<(), ViewError> {
+        self.policies.protected_items.iter().try_for_each(|item| {
+            let prefix = Table::Stock.encode_key(&[site, item, b""]);
+            scan_prefix(self.rows, &prefix, |key, value| {
+                let ([_, _, lot], row) = (decode_key(key)?, StockRow::decode(value)?);
+                let lot = lot.as_bytes();
+                match row.unreserved_quantity() {
+                    0 => Ok(()),
+                    _ => visit(StockKey { site, item, lot }, &row),
+                }
             })
-            .take(MAX_OPERATION_COUNT)
-            .collect()
+        })
     }
 
     /// A holder returns what it may not keep. The owner's node, or if `is_admin` this one, releases the share of a
@@ -247,7 +299,7 @@ impl Planner<'_> {
     fn compute_excess(&self, share: &Reservation<'_>, holders: &[&str]) -> Result<u64, ViewError> {
         if !holders.contains(&self.writer) {
             // An owner on release 0.3.0 selects other holders, and would grant it again.
-            return Ok(share.quantity * u64::from(self.has_partial_releases));
+            return Ok(share.quantity * u64::from(self.has_rules_6));
         }
         let value = self
             .rows
@@ -259,42 +311,24 @@ impl Planner<'_> {
         let division = self.divide_row(share.stock, &row, holders)?;
         Ok(match division.compute_excess(share.quantity) {
             0 => 0,
-            excess if self.has_partial_releases => excess,
+            excess if self.has_rules_6 => excess,
             _ => share.quantity,
         })
     }
 
-    /// Refills each share of `item` at `site` that has less than half of an equal part of its row.
-    fn plan_refills(
-        &self,
-        site: &[u8],
-        item: &[u8],
-        holders: &[&str],
-    ) -> Result<Vec<Vec<u8>>, ViewError> {
-        let mut operations = Vec::new();
-        scan_prefix(
-            self.rows,
-            &Table::Stock.encode_key(&[site, item, b""]),
-            |key, value| {
-                let ([_, _, lot], row) = (decode_key(key)?, StockRow::decode(value)?);
-                let stock = StockKey {
-                    site,
-                    item,
-                    lot: lot.as_bytes(),
-                };
-                if row.unreserved_quantity() > 0 && !row.needs_recount() && self.is_usable(stock)? {
-                    let refills = self.divide_row(stock, &row, holders)?.list_refills();
-                    for (holder, quantity) in holders
-                        .iter()
-                        .zip(refills)
-                        .filter(|(_, quantity)| *quantity > 0)
-                    {
-                        operations.push(encode_refill(holder, stock, quantity));
-                    }
+    /// Refills each share at `site` that has less than half of an equal part of its row.
+    fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        let (holders, mut operations) = (self.list_holders(site), Vec::new());
+        self.visit_unreserved_rows(site, |stock, row| {
+            if !row.needs_recount() && self.is_usable(stock)? {
+                let refills = self.divide_row(stock, row, &holders)?.list_refills();
+                for (holder, quantity) in holders.iter().zip(refills) {
+                    operations
+                        .extend((quantity > 0).then(|| encode_refill(holder, stock, quantity)));
                 }
-                Ok(())
-            },
-        )?;
+            }
+            Ok(())
+        })?;
         Ok(operations)
     }
 
@@ -307,7 +341,7 @@ impl Planner<'_> {
         let shares = holders.iter().map(|holder| self.read_share(holder, stock));
         let has_limited_holder =
             (holders.iter()).any(|holder| self.policies.member_sites.contains_key(*holder));
-        let owner_part = match self.policies.owners.contains_key(stock.site) {
+        let owner_part = match self.is_owner_at_site(stock.site) {
             true => OwnerPart::Always,
             // A default owner does not work at a site that has its own members.
             false if has_limited_holder => OwnerPart::Never,
@@ -328,9 +362,7 @@ impl Planner<'_> {
         {
             let is_limited = self.policies.member_sites.contains_key(&member.name);
             let is_hub = member.roles.contains(Role::Confirmer);
-            if member.name != owner
-                || !is_hub && (is_limited || self.policies.owners.contains_key(site))
-            {
+            if member.name != owner || !is_hub && (is_limited || self.is_owner_at_site(site)) {
                 groups[2 * usize::from(!is_limited) + usize::from(is_hub)].push(&member.name);
             }
         }
@@ -341,6 +373,18 @@ impl Planner<'_> {
             true => Vec::new(),
             false => holders,
         }
+    }
+
+    /// Whether the owner of `site` works there. An admin may own it merely by default, or after a takeover.
+    fn is_owner_at_site(&self, site: &[u8]) -> bool {
+        let owner = self.policies.get_owner(site);
+        let has_role = |role| {
+            (self.membership.find_member(owner)).is_some_and(|member| member.roles.contains(role))
+        };
+        let is_designated =
+            (self.policies.designated_owners.get(site)).is_some_and(|name| name == owner);
+        (self.policies.owners.contains_key(site) && (is_designated || !has_role(Role::Admin)))
+            || (self.policies.member_sites.contains_key(owner) && !has_role(Role::Confirmer))
     }
 
     fn can_draw(&self, member: &str, site: &[u8]) -> bool {
@@ -388,6 +432,25 @@ fn encode_transfer(site: &[u8], [from, to]: [&str; 2], granted_at: u64) -> Vec<u
     bytes
 }
 
+fn encode_recount_request(stock: StockKey<'_>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_integer(&mut bytes, tag::STOCK_ADJUST, 0);
+    write_stock_key(&mut bytes, stock);
+    write_integer(&mut bytes, tag::DELTA, 0);
+    write_integer(&mut bytes, tag::REQUESTS_RECOUNT, 1);
+    write_bytes(&mut bytes, tag::NOTE, RECOUNT_NOTE);
+    bytes
+}
+
+fn write_stock_key(bytes: &mut Vec<u8>, stock: StockKey<'_>) {
+    for (field_tag, name) in [tag::SITE, tag::ITEM, tag::LOT]
+        .into_iter()
+        .zip(stock.names())
+    {
+        write_bytes(bytes, field_tag, name);
+    }
+}
+
 fn encode_operation(type_tag: u8, reservation: &str) -> Vec<u8> {
     let mut bytes = Vec::new();
     write_integer(&mut bytes, type_tag, 0);
@@ -400,12 +463,7 @@ fn encode_refill(holder: &str, stock: StockKey<'_>, quantity: u64) -> Vec<u8> {
         tag::STOCK_RESERVE,
         &format_share_name(holder.as_bytes(), stock),
     );
-    for (field_tag, name) in [tag::SITE, tag::ITEM, tag::LOT]
-        .into_iter()
-        .zip(stock.names())
-    {
-        write_bytes(&mut bytes, field_tag, name);
-    }
+    write_stock_key(&mut bytes, stock);
     write_integer(&mut bytes, tag::QUANTITY, quantity);
     write_bytes(&mut bytes, tag::MEMBER, holder.as_bytes());
     bytes

@@ -19,6 +19,9 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
     loop {
         tokio::time::sleep(interval).await;
         let Some(node) = get_node() else { return };
+        // A suspension ends after the view with the missing writes is published, so the plan uses a later view.
+        let is_suspended =
+            (node.read_view(ViewKind::Latest)).map_or(true, |reader| reader.may_lack_own_writes());
         let reader = match node.read_view(ViewKind::Latest) {
             Ok(reader) => reader,
             Err(NodeError::Stopped) => return,
@@ -27,6 +30,7 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
         let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
         let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
         if writer.is_revoked
+            || is_suspended
             || last_run.is_some_and(|(last_state, time)| {
                 last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
             })
@@ -43,6 +47,7 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
                 &reader,
                 reader.chain().membership(),
                 &writer,
+                reader.find_writer_role_start(&writer.key),
                 now_ms,
             )
         };

@@ -259,7 +259,9 @@ impl Encoder<'_> {
             Kind::Text => self.write_text(tag, &read_string()?, 0, MAX_TEXT_BYTES)?,
             Kind::Amount { min } => write_integer(self.output, tag, read_integer(min)? as u64),
             Kind::Delta { is_zero_valid } => match read_integer(-MAX_INTEGER)? {
-                0 if !is_zero_valid => return Err(ParseError::new("must not be 0")),
+                0 if !is_zero_valid && !self.is_recorded => {
+                    return Err(ParseError::new("must not be 0"));
+                }
                 delta => write_integer(self.output, tag, encode_zigzag(delta)),
             },
             Kind::Value => {

@@ -168,12 +168,14 @@ pub trait Application: Send + Sync + 'static {
     }
 
     /// Returns the operations that the node of `writer` saves by itself, given its latest `rows` and its wall clock.
-    /// Every writer's node asks about once a second while its view changes, so this is no part of the rules.
+    /// Every writer's node asks about once a second while its view changes, so this is no part of the rules. None asks
+    /// while it may lack its own writes. `writer_role_start` is [that of the precheck](WriterView::writer_role_start).
     fn plan_automatic_writes(
         &self,
         _rows: &dyn Rows,
         _membership: &Membership,
         _writer: &Writer,
+        _writer_role_start: u64,
         _now_ms: i64,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         Ok(Vec::new())
@@ -209,6 +211,12 @@ pub trait Application: Send + Sync + 'static {
         _read_row: &RowReader<'_>,
     ) -> Result<Option<Reason>, ViewError> {
         Ok(None)
+    }
+
+    /// Whether the [`Refusal`](crate::Refusal) of the prepared `operation`, which applies, also binds a write without a
+    /// precheck. `rows` are those before the write. Only its writer asks, so this is no part of the rules.
+    fn requires_precheck(&self, _operation: &[u8], _rows: &dyn Rows) -> Result<bool, ViewError> {
+        Ok(false)
     }
 
     /// Whether a merge may make `operation` use far more stored values than it did on its writer's node, which then
@@ -462,6 +470,12 @@ pub trait Transaction {
 
     /// Deletes the row, if there is one.
     fn delete(&mut self, slot: Slot);
+
+    /// In [`Application::prepare_entry`], returns keys with `prefix`, among which is each row that the write has created
+    /// and [`WriterView::latest`] lacks. A key may have no row.
+    fn list_written_keys(&mut self, _prefix: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(Vec::new())
+    }
 
     /// Records that the operation draws only on what was set aside for its writer. Its receipt is then
     /// `guaranteed` once it is confirmed, or while [`Application::is_guaranteed`] says so.

@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -100,6 +100,8 @@ pub(crate) struct Shared {
     pub history: Box<dyn CheckpointSource>,
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
+    /// See [`ViewHandle::set_loss_checkpoint_count`].
+    pub loss_checkpoint_count: AtomicU64,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -131,6 +133,7 @@ impl Shared {
             reported_outcomes: RwLock::default(),
             has_revocation: AtomicBool::new(false),
             are_guarantees_suspended: AtomicBool::new(false),
+            loss_checkpoint_count: AtomicU64::new(0),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -316,6 +319,12 @@ impl ViewHandle {
         self.shared
             .are_guarantees_suspended
             .store(is_suspended, Ordering::SeqCst);
+    }
+
+    /// Says that this node may have used what it was granted before `checkpoint_count` in writes that are destroyed.
+    /// Call it before the suspension of guarantees ends.
+    pub fn set_loss_checkpoint_count(&self, checkpoint_count: u64) {
+        (self.shared.loss_checkpoint_count).store(checkpoint_count, Ordering::SeqCst);
     }
 
     /// Shows the views that waited for the syncs up to `sync_number`.

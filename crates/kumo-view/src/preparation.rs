@@ -19,7 +19,7 @@ pub struct WriterView<'a> {
     pub can_write: &'a dyn Fn(&str) -> bool,
     /// Whether the view may lack earlier writes of this node, which has detected a wipe, a restore or damage.
     pub may_lack_own_writes: bool,
-    /// The checkpoint count from which the writer has had the writer role without interruption.
+    /// The checkpoint count from which the writer has had the writer role without interruption, and has lost no write.
     pub writer_role_start: u64,
     /// Returns an operation of the latest view. It fails with [`ViewError::Pruned`] if the node no longer stores it.
     pub read_operation: &'a dyn Fn(EntryId) -> Result<Option<OrderedOperation>, ViewError>,

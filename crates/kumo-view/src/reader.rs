@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use kumo_chain::ChainState;
+use kumo_chain::{ChainState, Role};
 use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
 
 use crate::{
@@ -230,6 +230,21 @@ impl ViewReader {
     /// The state after the view's checkpoints.
     pub fn chain(&self) -> &ChainState {
         self.published.chain()
+    }
+
+    /// Whether the node may now lack writes that it has saved. A view that is read after `false` has them.
+    pub fn may_lack_own_writes(&self) -> bool {
+        self.shared.are_guarantees_suspended.load(Ordering::SeqCst)
+    }
+
+    /// Returns the [`writer_role_start`](crate::WriterView::writer_role_start) of this node, which has `key`.
+    pub fn find_writer_role_start(&self, key: &PublicKey) -> u64 {
+        let (membership, count) = (self.chain().membership(), self.chain().checkpoint_count());
+        let loss_count = self.shared.loss_checkpoint_count.load(Ordering::SeqCst);
+        // No renewal could follow the count of a longer chain that the node has left.
+        (membership.find_role_start(key, Role::Writer, count))
+            .max(Some(loss_count).filter(|&loss_count| loss_count <= count))
+            .unwrap_or(0)
     }
 
     /// The version of the rules that is in force at the end of the view.

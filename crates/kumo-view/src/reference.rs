@@ -416,5 +416,10 @@ impl Transaction for BufferedTransaction<'_> {
         self.is_rejected_by_writer
     }
 
+    fn list_written_keys(&mut self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        let keys = self.writes.keys().filter(|key| key.starts_with(prefix));
+        Ok(keys.cloned().collect())
+    }
+
     fn mark_escrowed(&mut self) {}
 }

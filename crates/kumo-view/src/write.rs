@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use kumo_chain::Role;
 use kumo_log::{EntryFields, EntryId, Head, LogHeader, Payload, Request, Slice};
 use parking_lot::MutexGuard;
 
@@ -78,17 +77,16 @@ impl<'a> WriteGuard<'a> {
             .is_some_and(|revocation| revocation.writer == header.writer);
         let mut executor = Executor::new(shared.application.clone());
         executor.revocation.clone_from(&published.base.revocation);
+        let readers = [ViewKind::Latest, ViewKind::Confirmed]
+            .map(|kind| ViewReader::new(shared.clone(), published.clone(), kind));
         Some(Self {
             shared,
-            readers: [ViewKind::Latest, ViewKind::Confirmed]
-                .map(|kind| ViewReader::new(shared.clone(), published.clone(), kind)),
             timestamp_ms: 0,
             has_unconfirmed_clock: false,
             clock_offset_ms: 0,
             may_lack_own_writes,
-            writer_role_start: (chain.membership())
-                .find_role_start(&header.writer, Role::Writer, chain.checkpoint_count())
-                .unwrap_or(0),
+            writer_role_start: readers[0].find_writer_role_start(&header.writer),
+            readers,
             _lock: lock,
             rows: published.build_latest_stack(),
             header,
@@ -256,6 +254,11 @@ impl<'a> WriteGuard<'a> {
         let read_row = |key: &[u8]| self.read_row(key);
         let result = self.shared.application.find_refusal(operation, &read_row);
         self.shared.report_damage(&self.published, result)
+    }
+
+    /// See [`Application::requires_precheck`](crate::Application::requires_precheck).
+    pub fn requires_precheck(&self, operation: &[u8]) -> Result<bool, ViewError> {
+        (self.application()).requires_precheck(operation, &self.readers[0])
     }
 
     /// Fails with [`ViewError::RowsTooLarge`] if a merge may make `operation` use too many stored values. It was

@@ -35,6 +35,7 @@ mod operations;
 mod outdated_backlog;
 mod policies;
 mod preview_tombstones;
+mod protected_stock;
 mod reads;
 mod recipes;
 mod reconciliation;

@@ -316,9 +316,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
         };
         let stock = self.read_stock_key()?;
         let delta = match type_tag {
-            tag::STOCK_ADJUST => Some(self.read_delta()?)
-                .filter(|&delta| delta != 0)
-                .ok_or(Malformed)?,
+            tag::STOCK_ADJUST => self.read_delta()?,
             _ => self.read_quantity()? as i64,
         };
         let (kind, source, destination) = match type_tag {
@@ -337,7 +335,7 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
             }
             _ => (MovementKind::Stock, None, Some(stock.site)),
         };
-        Ok(Movement {
+        let movement = Movement {
             kind,
             source,
             destination,
@@ -347,7 +345,11 @@ impl<'a, const CHECK_TEXT: bool> Decoder<'a, CHECK_TEXT> {
                 _ => self.read_optional_name(tag::RESERVATION)?,
             },
             options: self.read_options(type_tag)?,
-        })
+        };
+        match delta == 0 && !movement.options.requests_recount {
+            true => Err(Malformed),
+            false => Ok(movement),
+        }
     }
 
     #[inline(always)]

@@ -1,14 +1,54 @@
 //! Refuses to take protected stock from a member that may still spend it offline.
 
-use kumo_view::ViewError;
+use kumo_view::{Rows, ViewError};
 
 use super::Preparer;
-use crate::operation::Observed;
+use crate::operation::{Action, Observed, decode_operations};
 use crate::reason::NOT_OWNER;
-use crate::rows::{EscrowRow, RecountCauses, Reservation, StockKey, Table, decode_record};
+use crate::rows::{
+    EscrowRow, ItemRow, RecountCauses, Reservation, StockKey, Table, decode_record,
+    format_share_name,
+};
 use crate::rules::{describe_stock, quote_name};
 
+/// Whether the entry `bytes` takes, reserves or releases protected stock without `override_escrow`.
+pub(crate) fn takes_protected_stock(bytes: &[u8], rows: &dyn Rows) -> Result<bool, ViewError> {
+    let mut item_keys = Vec::new();
+    let mut add_item = |item: &[u8]| item_keys.push(Table::Item.encode_key(&[item]));
+    for operation in decode_operations(bytes).unwrap_or_default() {
+        match operation.action {
+            Action::Move(movement)
+                if movement.source.is_some() && !movement.options.overrides_escrow =>
+            {
+                movement.lines.iter().for_each(|line| add_item(line.item));
+            }
+            Action::Reserve { stock, .. } => add_item(stock.item),
+            Action::ReleaseReservation(name) => {
+                if let Some(value) = rows.get(&Table::Reservation.encode_key(&[name]))? {
+                    add_item(Reservation::decode(&value)?.stock.item);
+                }
+            }
+            _ => {}
+        }
+    }
+    for key in item_keys {
+        if let Some(value) = rows.get(&key)?
+            && decode_record::<ItemRow<'_>>(&value)?.is_protected
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 impl Preparer<'_> {
+    /// Whether another member may have released `reservation`, or this node may have spent it in lost writes.
+    fn is_obsolete(&self, name: &[u8], reservation: &Reservation<'_>) -> bool {
+        // Version 5 stored no `granted_at` for a named reservation.
+        reservation.granted_at < self.view.writer_role_start
+            && (reservation.granted_at > 0 || self.executor.is_share(name, None, reservation.stock))
+    }
+
     /// Refuses a claim on protected `stock` that another member may spend too, or that this node may have spent.
     /// `reservation` is the one that the claim names. Returns whether the claim passes.
     pub(super) fn check_spender(
@@ -20,9 +60,10 @@ impl Preparer<'_> {
             return Ok(true);
         };
         let role_start = self.view.writer_role_start;
+        let takes_unreserved_stock = is_owner && reservation.is_none();
         let problem = if self.view.may_lack_own_writes {
-            Some("this node may have lost writes that spent it")
-        } else if is_owner && reservation.is_none() {
+            Some("this node may have lost writes that spent it; reach a hub")
+        } else if takes_unreserved_stock {
             let value = EscrowRow::find_value(self.view.confirmed, stock.site)?;
             let confirmed_row = value.as_deref().map(decode_record).transpose()?;
             (self.executor.find_escrow(stock.site))
@@ -30,26 +71,34 @@ impl Preparer<'_> {
                     row.granted_at < role_start
                         || confirmed_row.is_some_and(|confirmed: EscrowRow<'_>| confirmed != row)
                 })
-                .then_some("the transfer of its escrow to this member is not confirmed")
+                .then_some(
+                    "the transfer of its escrow to this member is not confirmed; reach a hub",
+                )
         } else {
-            let key = self.executor.encode_reservation_key(None, stock);
-            let slot = self.executor.transaction.resolve_key(&key);
-            let value = self.executor.transaction.get(slot);
-            let is_obsolete = value.is_some_and(|value| {
-                Reservation::decode(value).is_ok_and(|share| share.granted_at < role_start)
-            });
-            (is_obsolete && key == self.executor.encode_reservation_key(reservation, stock))
-                .then_some("the escrow owner may have released this member's share while it lacked the writer role")
+            let share_name = format_share_name(self.executor.writer(), stock);
+            let name = reservation.unwrap_or(share_name.as_bytes());
+            let value = self.copy_reservation(name);
+            Reservation::decode(&value)
+                .is_ok_and(|row| row.holder == self.executor.writer() && self.is_obsolete(name, &row))
+                .then_some(match name == share_name.as_bytes() {
+                    true => "this member got its share before it lost data or the writer role; reach a hub",
+                    false => "this member got that reservation before it lost data or the writer role; release it, count the row and reserve it again",
+                })
         };
         if let Some(problem) = problem {
             self.executor.reject(NOT_OWNER, || {
                 format!(
-                    "{} is protected, and {problem}; reach a hub, or set `override_escrow`",
+                    "{} is protected, and {problem}, or set `override_escrow`",
                     describe_stock(stock)
                 )
             });
         }
-        let needs_recount = self.executor.find_stock(stock).needs_recount();
+        let mut causes = self.executor.find_stock(stock).recount_causes();
+        if !takes_unreserved_stock {
+            // What a removed or restored member may have spent is unreserved now, so the other holders continue.
+            causes -= RecountCauses::REQUESTED;
+        }
+        let needs_recount = !causes.is_empty();
         if needs_recount {
             self.executor.reject(NOT_OWNER, || {
                 format!("{} is protected, and its quantity is in doubt; count it with `stock.count`, or set `override_escrow`", describe_stock(stock))
@@ -66,13 +115,7 @@ impl Preparer<'_> {
         planned_quantity: Option<u64>,
         observed: &mut Observed,
     ) {
-        let slot = self.executor.resolve_row(Table::Reservation, &[name]);
-        let value = self
-            .executor
-            .transaction
-            .get(slot)
-            .unwrap_or_default()
-            .to_vec();
+        let value = self.copy_reservation(name);
         let Ok(reservation) = Reservation::decode(&value) else {
             return;
         };
@@ -94,8 +137,16 @@ impl Preparer<'_> {
             observed.counter = planned_quantity.or(Some(reservation.quantity));
         }
         // Its holder may have spent it in writes that this node lacks.
-        if is_protected && !is_own {
+        if is_protected
+            && (!is_own || self.view.may_lack_own_writes || self.is_obsolete(name, &reservation))
+        {
             observed.recount_causes |= RecountCauses::REQUESTED;
         }
+    }
+
+    /// Returns the value of the reservation `name`, or no bytes.
+    fn copy_reservation(&mut self, name: &[u8]) -> Vec<u8> {
+        let slot = self.executor.resolve_row(Table::Reservation, &[name]);
+        (self.executor.transaction.get(slot).unwrap_or_default()).to_vec()
     }
 }

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
+pub(crate) use self::escrow::takes_protected_stock;
 use crate::operation::{Action, Instance, Observed, Operation, visit_entry};
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;

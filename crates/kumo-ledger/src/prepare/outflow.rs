@@ -1,6 +1,6 @@
 //! Expiry dates, and the guarantee of a draw on a confirmed reservation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use kumo_view::ViewError;
@@ -132,18 +132,19 @@ impl Preparer<'_> {
         observed: &mut Observed,
     ) -> Result<Vec<SelectedLot>, ViewError> {
         let StockKey { site, item, .. } = issue.lines[0].get_key(issue.source.unwrap_or_default());
-        let (start, mut names) = (Table::Stock.encode_key(&[site, item, b""]), Vec::new());
+        let start = Table::Stock.encode_key(&[site, item, b""]);
+        let mut keys = BTreeSet::from_iter(self.executor.transaction.list_written_keys(&start)?);
         // No key contains the byte 0xff.
         self.view.latest.scan(
             &start,
             Some(&[&start[..], &[0xff]].concat()),
             &mut |key, _| {
-                names.extend(decode_key(key).map(|[_, _, lot]| lot));
+                keys.insert(key.to_vec());
                 ControlFlow::Continue(())
             },
         )?;
         let (day, mut candidates) = (self.get_day(issue), Vec::new());
-        for name in names {
+        for [_, _, name] in keys.iter().flat_map(|key| decode_key(key)) {
             let key = StockKey {
                 site,
                 item,

@@ -353,6 +353,11 @@ impl StockRow {
         }
     }
 
+    pub(crate) fn copy_causes(&mut self, source: &Self) {
+        (self.causes, self.flag_log, self.flag_index) =
+            (source.causes, source.flag_log, source.flag_index);
+    }
+
     pub(crate) fn remove_causes(&mut self, causes: RecountCauses) {
         self.causes -= causes;
         if self.causes.is_empty() {

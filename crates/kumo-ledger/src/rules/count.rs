@@ -80,7 +80,7 @@ impl Executor<'_> {
         row.reports.current += 1;
         row.counts.current += 1;
         row.count_period = self.period;
-        self.write_stock(slot, &row);
+        self.write_stock(slot, count.stock, &mut row);
     }
 
     fn check_count(&mut self, count: &Count<'_>, is_concurrent: bool) {

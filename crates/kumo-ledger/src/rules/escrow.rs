@@ -1,6 +1,7 @@
 //! Who may claim unreserved protected stock. `journal/bugs/escrow-handover.md` explains why `site.set` alone cannot change that.
 
 use kumo_log::codec;
+use kumo_view::Slot;
 
 use super::{Executor, describe_stock, quote_name};
 use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER};
@@ -92,6 +93,25 @@ impl Executor<'_> {
         }
     }
 
+    /// A flag stops a protected row, so a removed key sets none at a site that it could not use, unless it has drawn on
+    /// a reservation there. `slot` has the state before `row`.
+    #[cold]
+    pub(super) fn discard_foreign_causes(
+        &mut self,
+        slot: Slot,
+        key: StockKey<'_>,
+        row: &mut StockRow,
+    ) {
+        let old_row = self.read_stock(slot);
+        if self.has_rules_6()
+            && row.reserved == old_row.reserved
+            && self.is_escrow_owner(key).is_some()
+            && !self.is_site_allowed(key.site)
+        {
+            row.copy_causes(&old_row);
+        }
+    }
+
     /// Rejects a claim on `key` that exceeds the writer's share by `quantity`.
     #[cold]
     pub(super) fn reject_escrow(&mut self, key: StockKey<'_>, quantity: u64) {
@@ -101,8 +121,11 @@ impl Executor<'_> {
         let slot = self.resolve_row(Table::MemberSites, &[writer]);
         let is_limited = self.transaction.get(slot).is_some();
         let owner = quote_name(self.find_escrow(key.site).map_or(b"", |row| row.owner));
+        let needs_recount =
+            self.mode == super::Mode::Precheck && self.find_stock(key).needs_recount();
         self.reject(NOT_OWNER, || {
             let advice = match is_successor {
+                _ if needs_recount => "no share is refilled while its quantity is in doubt; count it with `stock.count`".into(),
                 true => format!("wait until the previous escrow owner {owner} has reconnected or is removed"),
                 false if is_limited => format!("ask the site's escrow owner {owner}"),
                 false => format!("ask the site's escrow owner {owner}, or an admin for `member.set_sites`, which ensures a share"),

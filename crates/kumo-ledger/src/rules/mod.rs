@@ -420,7 +420,10 @@ impl<'a> Executor<'a> {
     }
 
     #[inline(always)]
-    fn write_stock(&mut self, slot: Slot, row: &StockRow) {
+    fn write_stock(&mut self, slot: Slot, key: StockKey<'_>, row: &mut StockRow) {
+        if self.context.writer.is_revoked {
+            self.discard_foreign_causes(slot, key, row);
+        }
         self.transaction.put(slot, row.encode(&mut [0; _]));
     }
 
@@ -437,7 +440,7 @@ impl<'a> Executor<'a> {
         let old_row = row;
         update(self, &mut row);
         if row != old_row {
-            self.write_stock(slot, &row);
+            self.write_stock(slot, key, &mut row);
         }
     }
 

@@ -1,5 +1,7 @@
 //! The stock postings of movements, and the checks of claims.
 
+use std::collections::BTreeMap;
+
 use kumo_view::Reason;
 
 use super::{Executor, Mode, describe_stock};
@@ -7,7 +9,7 @@ use crate::operation::{
     EARLIER_RULES_PERIOD, Movement, MovementKind, MovementOptions, Operation, Posting,
 };
 use crate::reason::INSUFFICIENT_STOCK;
-use crate::rows::{Recording, RecountCauses, StockRow};
+use crate::rows::{Recording, RecountCauses, Reservation, StockRow};
 use crate::tag;
 
 impl Executor<'_> {
@@ -23,7 +25,17 @@ impl Executor<'_> {
         {
             causes |= RecountCauses::REJECTED_ENTRY;
         }
-        self.check_movement_sites(movement);
+        // A node's own request for a recount moves nothing, and must apply at every site.
+        if operation.type_tag != tag::STOCK_ADJUST || movement.lines[0].quantity > 0 {
+            if !(operation.observed.is_guaranteed && self.is_covered_issue(movement, operation)) {
+                self.check_movement_sites(movement);
+            }
+        } else if !self.has_rules_6() {
+            self.skip_slots(operation);
+            return self.reject(Reason::MALFORMED, || {
+                "a `delta` of 0 needs rules version 6".into()
+            });
+        }
         if !matches!(movement.kind, MovementKind::Stock) {
             causes = self.execute_other_postings(movement, operation, causes);
         }
@@ -35,6 +47,28 @@ impl Executor<'_> {
                 self.execute_posting(posting, movement, operation, causes);
             }
         }
+    }
+
+    /// Whether a merge applies `movement` although its writer has lost the site, because it only draws on that member's
+    /// own reservations.
+    #[inline(never)]
+    fn is_covered_issue(&mut self, movement: &Movement<'_>, operation: &Operation<'_>) -> bool {
+        let is_merged_issue = operation.type_tag == tag::STOCK_ISSUE
+            && self.mode == Mode::Apply
+            && !self.transaction.is_rejected_by_writer();
+        let site = movement.source.unwrap_or_default();
+        if !is_merged_issue || !self.has_rules_6() || self.is_site_allowed(site) {
+            return false;
+        }
+        let (writer, mut quantities) = (self.writer(), BTreeMap::<_, u64>::new());
+        movement.lines.iter().all(|line| {
+            let key = line.get_key(site);
+            let quantity = quantities.entry(key).or_default();
+            *quantity = quantity.saturating_add(line.quantity);
+            let slot = (self.transaction).resolve_key(&self.encode_reservation_key(movement.reservation, key));
+            let reservation = self.transaction.get(slot).map(Reservation::decode);
+            matches!(reservation, Some(Ok(row)) if (row.holder, row.stock) == (writer, key) && row.quantity >= *quantity)
+        })
     }
 
     #[inline(always)]
@@ -78,7 +112,7 @@ impl Executor<'_> {
             row.balance = self.add_quantity(row.balance, posting.delta);
             self.record_effect(posting.key, [posting.nominal_delta, posting.delta]);
         }
-        self.write_stock(slot, &row);
+        self.write_stock(slot, posting.key, &mut row);
     }
 
     /// Compares `posting` with the last count of `row`, which its writer saw. Adds to `causes` if their order is unknown.
@@ -135,10 +169,7 @@ impl Executor<'_> {
             None => self.draw_share(posting),
         };
         row.reserved = row.reserved.saturating_sub(drawn_quantity);
-        match drawn_quantity > 0 || is_owner || !self.context.writer.is_revoked {
-            true => RecountCauses::REJECTED_ENTRY,
-            false => RecountCauses::empty(),
-        }
+        RecountCauses::REJECTED_ENTRY
     }
 
     /// Draws an outflow from the writer's reservation, and checks the rest if it is a claim.

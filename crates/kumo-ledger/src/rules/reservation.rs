@@ -34,7 +34,7 @@ impl Executor<'_> {
             quantity,
             stock,
             holder,
-            granted_at: if is_share {
+            granted_at: if is_share || self.has_rules_6() {
                 self.context.checkpoint_count
             } else {
                 0
@@ -101,8 +101,10 @@ impl Executor<'_> {
         self.reduce_reservation(slot, &mut reservation, quantity);
         self.update_stock(reservation.stock, &mut |this, row| {
             row.reserved = row.reserved.saturating_sub(quantity);
-            if this.has_rules_6() {
+            if this.has_rules_6() && !observed.recount_causes.is_empty() {
                 row.add_causes(observed.recount_causes, this.context.id);
+                // A count that has not seen the flag may precede the unknown writes, so it must not clear it.
+                row.reports.current += 1;
             }
         });
     }

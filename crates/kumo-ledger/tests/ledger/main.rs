@@ -11,6 +11,7 @@ mod migration;
 mod periods;
 mod pinned;
 mod policies;
+mod protected_rows;
 mod receipts;
 mod rejected_dispatches;
 mod repeated_deliveries;

@@ -68,7 +68,7 @@ fn run_planners(view: &mut View, devices: &[&str]) {
             };
             let now_ms = view.timestamp_ms + 60 * DAY_MS * i64::from(name == "bo");
             for bytes in Ledger
-                .plan_automatic_writes(&view.replay, &membership, &writer, now_ms)
+                .plan_automatic_writes(&view.replay, &membership, &writer, 0, now_ms)
                 .unwrap()
             {
                 let signed = view.sign_bytes(name, bytes);

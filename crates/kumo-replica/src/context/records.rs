@@ -80,6 +80,8 @@ pub(crate) enum RecordKind {
     DataLoss = b'w',
     /// The kind of a loss that a start has found, until the node has caught up after it.
     PendingLoss = b'W',
+    /// The checkpoint count at the end of the last loss that may have destroyed writes of this node.
+    LossEnd = b'Z',
     /// The id and the bytes of a waived operation that this node stored, by that id, until it is saved as a late copy.
     LateCopy = b'C',
 }

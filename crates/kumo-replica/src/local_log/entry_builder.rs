@@ -38,7 +38,9 @@ pub(super) fn build_entries(
             let candidates = list_member_logs(guard.view().tail(), guard.writer().key);
             return Err(RequestError::RetryUndecidable { candidates });
         }
-        if write.precheck {
+        let is_applied_despite_refusal =
+            evaluation.outcome.is_applied() && evaluation.refusal.is_some();
+        if write.precheck || (is_applied_despite_refusal && guard.requires_precheck(bytes)?) {
             check_evaluation(guard, &evaluation, bytes, index)?;
         }
         (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_log::{EntryId, Head, Payload, codec};
-use kumo_store::{RecordChange, Storage};
+use kumo_store::{RecordChange, Storage, StoreError};
 use kumo_view::{ViewHandle, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,8 @@ pub(crate) struct LossRecovery {
 }
 
 impl LossRecovery {
-    pub fn open(storage: &Storage) -> Self {
+    pub fn open(storage: &Storage, view: &ViewHandle) -> Self {
+        view.set_loss_checkpoint_count(RecordKind::LossEnd.read(storage, &[]).unwrap_or(0));
         Self {
             peer_ends: PeerLogEnds::read(storage),
             repaired_count: None,
@@ -92,11 +93,12 @@ impl LossRecovery {
         if is_recovered {
             readiness.pending_loss = None;
             context.env.wake_now();
-            let deletions = vec![
+            let mut changes = vec![
                 RecordChange::delete(&RecordKind::PendingLoss.build_key(&[])),
                 PeerLogEnds::build_record_deletion(),
             ];
-            if let Err(error) = context.storage.change_records(deletions) {
+            changes.extend((kind == LossKind::Restore).then(|| publish_loss_end(view, view_count)));
+            if let Err(error) = context.storage.change_records(changes) {
                 tracing::warn!(
                     "cannot record the end of the catch-up, so the next start repeats it: {error}"
                 );
@@ -135,6 +137,27 @@ impl LossRecovery {
         }
         false
     }
+}
+
+/// Tells `view` that writes before `checkpoint_count` may be destroyed, and returns the record of that.
+fn publish_loss_end(view: &ViewHandle, checkpoint_count: u64) -> RecordChange {
+    view.set_loss_checkpoint_count(checkpoint_count);
+    RecordChange::put(
+        &RecordKind::LossEnd.build_key(&[]),
+        codec::encode(&checkpoint_count),
+    )
+}
+
+/// Ends the reported losses, as an operator asks.
+pub(crate) fn acknowledge_losses(
+    storage: &mut ChainStorage,
+    view: &ViewHandle,
+) -> Result<(), StoreError> {
+    if !storage.list_losses().is_empty() {
+        let record = publish_loss_end(view, storage.checkpoint_count());
+        storage.change_records(vec![record])?;
+    }
+    storage.acknowledge_losses()
 }
 
 /// Whether the disk may lack a write that this node has saved, whatever the cause.

@@ -120,7 +120,7 @@ impl Replica {
             import_notices: ImportNotices::default(),
             lag: CheckpointLag::default(),
             links: LinkMonitor::default(),
-            loss_recovery: LossRecovery::open(&storage),
+            loss_recovery: LossRecovery::open(&storage, &view),
             maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),

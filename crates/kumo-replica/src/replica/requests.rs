@@ -37,7 +37,10 @@ impl Replica {
         let immediate_reply = match request {
             Request::GetStatus => Reply::Status(Box::new(self.get_status())),
             Request::AcknowledgeLoss => {
-                context.storage.acknowledge_losses()?;
+                crate::local_log::pending_loss::acknowledge_losses(
+                    &mut context.storage,
+                    &self.view,
+                )?;
                 if self
                     .loss_recovery
                     .describe_problem(&self.view, &self.readiness)

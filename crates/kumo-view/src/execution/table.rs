@@ -1,7 +1,7 @@
 //! Interns keys as slots, each with one current value.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hasher},
     ops::Range,
 };
@@ -154,9 +154,21 @@ pub(crate) struct SlotTable {
     hashes: Vec<u32>,
     /// The slots from this one on have not been loaded.
     loaded_count: usize,
+    /// The keys of the slots that existed at the last [`Self::list_keys`], which are distinct.
+    sorted_keys: BTreeSet<Vec<u8>>,
 }
 
 impl SlotTable {
+    /// Returns the keys with `prefix` that have a slot.
+    pub fn list_keys(&mut self, prefix: &[u8]) -> Vec<Vec<u8>> {
+        for slot in self.sorted_keys.len()..self.slots.len() {
+            self.sorted_keys
+                .insert(self.get_key(slot as SlotId).to_vec());
+        }
+        let keys = self.sorted_keys.range(prefix.to_vec()..);
+        (keys.take_while(|key| key.starts_with(prefix)).cloned()).collect()
+    }
+
     #[inline]
     pub fn slot_count(&self) -> usize {
         self.slots.len()

@@ -1,6 +1,6 @@
 //! The rows as one entry sees them, over a slot table.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 use super::{Access, KeyKind, SlotId, SlotTable, Value};
 use crate::{
@@ -122,6 +122,19 @@ impl<'a> SlotTransaction<'a> {
 impl Transaction for SlotTransaction<'_> {
     fn is_rejected_by_writer(&self) -> bool {
         self.is_rejected_by_writer
+    }
+
+    fn list_written_keys(&mut self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
+        let mut keys = self.table.list_keys(prefix);
+        // A large write has moved its earlier changes from the table to `base`.
+        Rows::scan(self.base, prefix, None, &mut |key, _| {
+            if !key.starts_with(prefix) {
+                return ControlFlow::Break(());
+            }
+            keys.push(key.to_vec());
+            ControlFlow::Continue(())
+        })?;
+        Ok(keys)
     }
 
     fn resolve_key(&mut self, key: &[u8]) -> Slot {

@@ -1,0 +1,160 @@
+//! Protected stock after a removal or a restore, and without the precheck, on running nodes.
+
+use serde_json::{Value, json};
+
+use crate::support::{
+    TestNode, build_issue, build_receive, copy_directory, format_lines, wait_until,
+};
+
+/// Starts a hub, and the members `names` of the site `depot`, which has `quantity` protected units.
+fn start_depot<const N: usize>(names: [&str; N], quantity: u64) -> (TestNode, [TestNode; N]) {
+    let hub = TestNode::start_founder();
+    let devices = names.map(|name| {
+        hub.write(json!({"type": "member.set_sites", "member": name, "sites": ["depot"]}));
+        hub.start_member(name, &["writer"])
+    });
+    hub.write_confirmed(&[
+        build_receive("depot", "insulin", quantity),
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
+    ]);
+    for device in &devices {
+        wait_until("each device has a share", || {
+            device
+                .get_items("/v1/reservations?view=confirmed")
+                .as_array()
+                .unwrap()
+                .len()
+                == N
+        });
+    }
+    (hub, devices)
+}
+
+fn build_depot_issue(quantity: u64) -> Value {
+    build_issue("depot", "insulin", quantity)
+}
+
+fn wait_for_recount_request(node: &TestNode) {
+    wait_until("the row needs a recount", || {
+        node.get_items("/v1/stock?view=confirmed")[0]["needs_recount"] == true
+    });
+}
+
+fn count_depot(node: &TestNode, counted: u64) {
+    node.write_confirmed(&[
+        json!({"type": "stock.count", "site": "depot", "item": "insulin", "counted": counted}),
+    ]);
+}
+
+fn wait_for_issue(node: &TestNode, quantity: u64) {
+    let mut issue = build_depot_issue(quantity);
+    issue["before_count"] = json!([]);
+    wait_until("the issue is accepted", || {
+        node.post("/v1/operations", &issue).status == 200
+    });
+}
+
+#[test]
+fn share_whose_issue_a_restore_destroyed_is_not_spent_again() {
+    let (hub, [mut ana]) = start_depot(["ana"], 10);
+    let (data_path, backup_path) = (ana.data_directory().join("data"), ana.get_path("backup"));
+    assert!(ana.terminate());
+    copy_directory(&data_path, &backup_path);
+    ana.start(&[]);
+    ana.disconnect();
+    ana.write(build_depot_issue(6));
+    assert!(ana.terminate());
+    std::fs::remove_dir_all(&data_path).unwrap();
+    copy_directory(&backup_path, &data_path);
+    ana.start(&[]);
+    ana.reconnect(&hub);
+
+    wait_for_recount_request(&ana);
+    ana.post("/v1/operations", &build_depot_issue(5))
+        .assert_error(409, "not_owner", "count it");
+    count_depot(&ana, 4);
+    wait_for_issue(&ana, 4);
+}
+
+#[test]
+fn successor_of_a_removed_owner_spends_only_after_a_count() {
+    let (hub, [mut ana, bo]) = start_depot(["ana", "bo"], 10);
+    let build_site = |owner| json!({"type": "site.set", "site": "depot", "escrow_owner": owner});
+    hub.write(build_site("ana"));
+    wait_until("the owner's share is unreserved", || {
+        ana.get_items("/v1/reservations?view=confirmed")
+            .as_array()
+            .unwrap()
+            .len()
+            == 1
+    });
+    ana.disconnect();
+    ana.write(build_depot_issue(5));
+    hub.run_text(&["member", "remove", "ana"], b"");
+
+    wait_for_recount_request(&bo);
+    // The removed owner could not spend this share.
+    bo.write_confirmed(&[build_depot_issue(2)]);
+    hub.write(build_site("bo"));
+    wait_until("the successor's share is unreserved", || {
+        bo.get_items("/v1/reservations?view=confirmed") == json!([])
+    });
+    bo.post("/v1/operations", &build_depot_issue(4))
+        .assert_error(409, "not_owner", "count it");
+    count_depot(&bo, 3);
+    wait_for_issue(&bo, 3);
+
+    hub.wait_for_same_view(&bo);
+    let card = hub.get_items("/v1/stock-card?site=depot&item=insulin");
+    assert!(
+        card.to_string().contains("automatic recount request"),
+        "{card}"
+    );
+    assert!(!card.to_string().contains("unexplained"), "{card}");
+}
+
+#[test]
+fn write_without_the_precheck_takes_no_share_of_another_member() {
+    let (hub, [ana, _bo]) = start_depot(["ana", "bo"], 10);
+    let path = "/v1/operations?precheck=false";
+    let mut issue = build_depot_issue(6);
+    issue["completed"] = true.into();
+    ana.post(path, &issue)
+        .assert_error(409, "not_owner", "override_escrow");
+    let share = &hub.get_items("/v1/reservations")[0]["reservation"];
+    hub.post(
+        path,
+        &json!({"type": "stock.release", "reservation": share}),
+    )
+    .assert_error(409, "not_owner", "may still spend");
+    issue["override_escrow"] = true.into();
+    ana.post(path, &issue).expect_ok();
+    issue = build_issue("depot", "water", 1);
+    issue["completed"] = true.into();
+    ana.post(path, &issue).expect_ok();
+}
+
+#[test]
+fn first_expiring_takes_a_lot_that_the_same_write_has_received() {
+    let hub = TestNode::start_founder();
+    for item in ["batch", "lines"] {
+        let build_lot =
+            |lot, date| json!({"type": "lot.set", "item": item, "lot": lot, "expires_on": date});
+        let build_receipt = |lot| json!({"type": "stock.receive", "site": "depot", "item": item, "lot": lot, "quantity": 9});
+        hub.write_confirmed(&[
+            build_lot("early", "2098-01-31"),
+            build_lot("late", "2099-01-31"),
+            build_receipt("late"),
+        ]);
+        let mut operations = [build_receipt("early"), build_issue("depot", item, 4)];
+        operations[1]["first_expiring"] = true.into();
+        match item {
+            "batch" => hub.write(json!({"type": "batch", "operations": operations})),
+            _ => hub.post_lines("", format_lines(&operations)).expect_ok(),
+        };
+    }
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"depot/batch/early": 5, "depot/batch/late": 9, "depot/lines/early": 5, "depot/lines/late": 9})
+    );
+}

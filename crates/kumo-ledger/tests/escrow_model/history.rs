@@ -1,0 +1,511 @@
+//! One random history: the work of clerks and admins, faults, and a final stocktake.
+
+use kumo_ledger::{FIRST_PERIOD_RULES_VERSION, query};
+use kumo_view::Conflict;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::fleet::{Disk, EntrySet, Fleet, HUB_COUNT, LEADER, NODE_COUNT, build_id, format_name};
+use crate::shelves::{ITEM, ROWS, Shelves, build_operation, list_named_reservations};
+
+const STEP_COUNT: usize = 90;
+const DAY_MS: i64 = 86_400_000;
+const NORTH_DEVICES: [usize; 3] = [2, 3, 4];
+/// It works at `south`, which has no limited member.
+const UNLIMITED_DEVICE: usize = 5;
+/// With at least this quantity on its shelf, each device of a site must have a part.
+const MIN_DIVIDED_QUANTITY: u64 = 12;
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    Send,
+    Connect,
+    Synchronize,
+    Confirm,
+    Plan,
+    Receive,
+    Issue,
+    Count,
+    Reserve,
+    Release,
+    Decide,
+    BackUp,
+    Mistype,
+    Steal,
+    Override,
+    Dispatch,
+    ToggleHold,
+    SetOwner,
+    ToggleSite,
+    ToggleRole,
+    Restore,
+    ToggleClock,
+    StartPeriod,
+}
+
+#[rustfmt::skip]
+const COMMON_ACTIONS: [(Action, u32); 12] = [
+    (Action::Send, 22), (Action::Connect, 12), (Action::Synchronize, 4), (Action::Confirm, 3), (Action::Plan, 20),
+    (Action::Receive, 6), (Action::Issue, 15), (Action::Count, 8), (Action::Reserve, 2), (Action::Release, 2),
+    (Action::Decide, 4), (Action::BackUp, 2),
+];
+/// Each history has about a third of these.
+#[rustfmt::skip]
+const OPTIONAL_ACTIONS: [(Action, u32); 11] = [
+    (Action::Mistype, 3), (Action::Steal, 2), (Action::Override, 2), (Action::Dispatch, 4), (Action::ToggleHold, 4),
+    (Action::SetOwner, 3), (Action::ToggleSite, 3), (Action::ToggleRole, 2), (Action::Restore, 3),
+    (Action::ToggleClock, 2), (Action::StartPeriod, 1),
+];
+
+/// A receipt that records `error` more than `quantity`.
+#[derive(Clone, Copy)]
+struct MistypedReceipt {
+    index: usize,
+    row: usize,
+    quantity: u64,
+    error: u64,
+}
+
+pub struct History {
+    pub fleet: Fleet,
+    shelves: Shelves,
+    random: ChaCha8Rng,
+    backups: [Disk; NODE_COUNT],
+    mistyped_receipts: Vec<MistypedReceipt>,
+    /// The receipt of each shipment that is on its way to `north`, and its quantity.
+    deliveries: Vec<(Value, u64)>,
+    /// The checkpoint count after each node's last demotion.
+    demotion_counts: [usize; NODE_COUNT],
+    /// The entries that a restored node lacked, and that no hub had.
+    forgotten_entries: EntrySet,
+}
+
+impl History {
+    /// Starts under the rules of release 0.3.0, and raises them to `rules_version` once the first shares exist.
+    pub fn new(seed: u64, rules_version: u32) -> Self {
+        let mut history = Self {
+            fleet: Fleet::new(FIRST_PERIOD_RULES_VERSION),
+            shelves: Shelves::default(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            backups: Default::default(),
+            mistyped_receipts: Vec::new(),
+            deliveries: Vec::new(),
+            demotion_counts: [0; _],
+            forgotten_entries: EntrySet::new(),
+        };
+        let admin = history.random.random_range(0..HUB_COUNT);
+        let expires_on =
+            kumo_schema::format_date((history.fleet.get_time_ms() / DAY_MS + 100) as u64);
+        history.write_policy(
+            admin,
+            json!({"type": "item.set", "item": ITEM, "protected": true}),
+        );
+        history.write_policy(
+            admin,
+            json!({"type": "lot.set", "item": ITEM, "lot": "A", "expires_on": expires_on}),
+        );
+        for node in NORTH_DEVICES {
+            history.set_site(admin, node, "north");
+        }
+        for row in 0..ROWS.len() {
+            let quantity = history.random.random_range(1..=30);
+            history.receive_goods(admin, row, quantity, 0);
+            if history.random.random_bool(0.4) {
+                history.set_owner(admin, row);
+            }
+        }
+        history.fleet.run_until_idle().unwrap();
+        history.fleet.raise_rules(rules_version);
+        history.fleet.run_until_idle().unwrap();
+        history.backups = history.fleet.disks.clone();
+        history
+    }
+
+    /// Returns the first property that the history violates.
+    pub fn run(&mut self) -> Result<(), String> {
+        let mut weights = Vec::from(COMMON_ACTIONS);
+        weights.extend(
+            OPTIONAL_ACTIONS
+                .iter()
+                .filter(|_| self.random.random_bool(0.35)),
+        );
+        for (_, weight) in &mut weights {
+            *weight *= [1, 1, 3].choose(&mut self.random).unwrap();
+        }
+        for _ in 0..STEP_COUNT {
+            let (action, _) = *weights
+                .choose_weighted(&mut self.random, |item| item.1)
+                .unwrap();
+            self.run_action(action);
+            self.check_spenders()?;
+        }
+        self.fleet.run_until_idle()?;
+        self.check_spenders()?;
+        self.end_restrictions()?;
+        self.spend_shelves()
+    }
+
+    /// Returns the writers that know of their last demotion, if they had one.
+    fn list_members(&self) -> Vec<usize> {
+        let mut members = self.fleet.list_writers();
+        members
+            .retain(|&node| self.fleet.disks[node].checkpoint_count >= self.demotion_counts[node]);
+        members
+    }
+
+    /// A holder cannot know that the writer of an unconfirmed grant has been demoted, or has forgotten it.
+    fn check_spenders(&mut self) -> Result<(), String> {
+        let (members, fleet) = (self.list_members(), &self.fleet);
+        let is_doubtful = |&(index, entry): &(usize, &crate::fleet::Entry)| {
+            let demotion_count = self.demotion_counts[entry.writer];
+            members.iter().map(|&node| &fleet.disks[node]).any(|disk| {
+                disk.entries.contains(&index)
+                    && !fleet.checkpoints[disk.checkpoint_count]
+                        .entries
+                        .contains(&index)
+                    && (self.forgotten_entries.contains(&index)
+                        || disk.checkpoint_count < demotion_count)
+            })
+        };
+        let excused_quantity = (fleet.entries.iter().enumerate())
+            .filter(|(_, entry)| entry.json["type"] == "stock.reserve")
+            .filter(is_doubtful)
+            .map(|(_, entry)| entry.json["quantity"].as_u64().unwrap())
+            .sum();
+        (self.shelves).check_spenders(&mut self.fleet, &members, excused_quantity)
+    }
+
+    fn write_policy(&mut self, admin: usize, operation: Value) {
+        self.fleet.write_operation(admin, &operation);
+    }
+
+    fn set_site(&mut self, admin: usize, node: usize, site: &str) {
+        self.write_policy(
+            admin,
+            json!({"type": "member.set_sites", "member": format_name(node), "sites": [site]}),
+        );
+    }
+
+    fn set_owner(&mut self, admin: usize, row: usize) {
+        let owner = match ROWS[row].0 {
+            "north" => self.random.random_range(0..NODE_COUNT),
+            _ => *[0, 1, UNLIMITED_DEVICE].choose(&mut self.random).unwrap(),
+        };
+        self.write_policy(
+            admin,
+            json!({"type": "site.set", "site": ROWS[row].0, "escrow_owner": format_name(owner)}),
+        );
+    }
+
+    fn receive_goods(&mut self, node: usize, row: usize, quantity: u64, error: u64) {
+        let receipt = build_operation("receive", row, json!({"quantity": quantity + error}));
+        let Some(index) = self.fleet.write_operation(node, &receipt) else {
+            return;
+        };
+        self.shelves.quantities[row] += quantity;
+        if error > 0 {
+            self.shelves
+                .record_missing_goods(row, error, index + 1, None);
+            self.mistyped_receipts.push(MistypedReceipt {
+                index,
+                row,
+                quantity,
+                error,
+            });
+        }
+    }
+
+    /// Saves `operation`, which takes the quantities in `lines` from their rows. Returns whether the precheck accepts it.
+    fn take_goods(&mut self, node: usize, operation: &Value, lines: &[(usize, u64)]) -> bool {
+        let Some(index) = self.fleet.write_operation(node, operation) else {
+            return false;
+        };
+        let is_member = self.list_members().contains(&node);
+        for &(row, quantity) in lines {
+            self.shelves.record_outflow(index, row, quantity);
+            if !is_member || operation["override_escrow"] == true {
+                let record = Some(index).filter(|_| is_member);
+                self.shelves
+                    .record_missing_goods(row, quantity, index, record);
+            }
+        }
+        true
+    }
+
+    fn count_shelf(&mut self, node: usize, row: usize) {
+        let count = build_operation(
+            "count",
+            row,
+            json!({"counted": self.shelves.quantities[row]}),
+        );
+        if let Some(index) = self.fleet.write_operation(node, &count) {
+            self.shelves.record_count(index, row);
+        }
+    }
+
+    /// Issues from one row, or from two in a batch.
+    fn issue_goods(&mut self, node: usize, first_row: usize, max_quantity: u64) {
+        let (mut operations, mut lines) = (Vec::new(), Vec::new());
+        for row in (first_row..ROWS.len()).take(self.random.random_range(1..=2)) {
+            let outflows = self
+                .shelves
+                .list_accepted_outflows(&mut self.fleet, node, row);
+            if let Some((name, limit)) = outflows.choose(&mut self.random) {
+                let (quantity, is_completed) =
+                    (max_quantity.min(*limit), self.random.random_bool(0.4));
+                let fields =
+                    json!({"quantity": quantity, "reservation": name, "completed": is_completed});
+                operations.push(build_operation("issue", row, fields));
+                lines.push((row, quantity));
+            }
+        }
+        match &operations[..] {
+            [] => false,
+            [issue] => self.take_goods(node, issue, &lines),
+            _ => self.take_goods(
+                node,
+                &json!({"type": "batch", "operations": operations}),
+                &lines,
+            ),
+        };
+    }
+
+    /// Receives the oldest shipment from `south` at `north`, or else dispatches one.
+    fn ship_goods(&mut self, node: usize, quantity: u64) {
+        if let Some((receipt, quantity)) = self.deliveries.first() {
+            if self.fleet.write_operation(node, receipt).is_some() {
+                self.shelves.quantities[0] += quantity;
+                self.deliveries.remove(0);
+            }
+            return;
+        }
+        let mut operation = json!({"type": "shipment.dispatch", "shipment": format!("trip-{}", self.fleet.entries.len()),
+            "from": "south", "to": "north", "lines": [{"item": ITEM, "lot": "A", "quantity": quantity}]});
+        if quantity <= self.shelves.quantities[2]
+            && self.take_goods(UNLIMITED_DEVICE, &operation, &[(2, quantity)])
+        {
+            (operation["type"], operation["site"]) = ("shipment.receive".into(), "north".into());
+            operation["lines"][0]["expected"] = quantity.into();
+            self.deliveries.push((operation, quantity));
+        }
+    }
+
+    /// Amends a mistyped receipt, or else corrects a conflict of goods.
+    fn decide_entry(&mut self, node: usize) {
+        if let Some(&MistypedReceipt {
+            index,
+            row,
+            quantity,
+            error,
+        }) = self.mistyped_receipts.first()
+        {
+            let amendment = json!({"type": "entry.amend", "id": build_id(index).to_string(), "item": ITEM, "lot": ROWS[row].1, "quantity": quantity});
+            if let Some(amendment) = self.fleet.write_operation(node, &amendment) {
+                self.shelves
+                    .record_amendment(row, index + 1, error, amendment);
+                self.mistyped_receipts.remove(0);
+            }
+            return;
+        }
+        let view = self.fleet.read_view(node);
+        let is_conflict = |&index: &usize| {
+            view.rows
+                .rows()
+                .contains_key(&Conflict::encode_key(build_id(index))[..])
+        };
+        let conflicts = Vec::from_iter(view.entries.iter().copied().filter(is_conflict));
+        if let Some(&index) = conflicts.choose(&mut self.random) {
+            let correction = json!({"type": "conflict.correct", "id": build_id(index).to_string()});
+            self.fleet.write_operation(node, &correction);
+        }
+    }
+
+    fn restore_node(&mut self, node: usize) {
+        let (disks, backup) = (&self.fleet.disks, self.backups[node].clone());
+        let is_forgotten = |index: &&usize| {
+            self.fleet.entries[**index].writer == node && !disks[LEADER].entries.contains(index)
+        };
+        (self.forgotten_entries).extend(
+            disks[node]
+                .entries
+                .difference(&backup.entries)
+                .filter(is_forgotten),
+        );
+        self.fleet.restore_disk(node, backup);
+    }
+
+    fn toggle_role(&mut self, node: usize) {
+        let writers = self.fleet.list_writers();
+        if !writers.contains(&node) {
+            self.fleet.set_writer_role(node, true);
+        } else if writers.len() > NODE_COUNT - 2 {
+            self.fleet.set_writer_role(node, false);
+            self.demotion_counts[node] = self.fleet.checkpoints.len() - 1;
+        }
+    }
+
+    fn run_action(&mut self, action: Action) {
+        let [node, peer] = [(); 2].map(|()| self.random.random_range(0..NODE_COUNT));
+        let (admin, follower) = (
+            node % HUB_COUNT,
+            self.random.random_range(LEADER + 1..NODE_COUNT),
+        );
+        let (row, quantity) = (
+            *[0, 0, 0, 1, 2].choose(&mut self.random).unwrap(),
+            self.random.random_range(1..=12),
+        );
+        match action {
+            Action::Send => {
+                let tail_length = *[usize::MAX, usize::MAX, 1, 2, 4]
+                    .choose(&mut self.random)
+                    .unwrap();
+                self.fleet.send_entries(node, peer, tail_length);
+            }
+            Action::Connect => self.fleet.connect_nodes(&[follower]),
+            Action::Synchronize => self.fleet.connect_nodes(&self.fleet.list_writers()),
+            Action::Confirm => self.fleet.confirm_entries(),
+            Action::Plan => [node, peer]
+                .into_iter()
+                .for_each(|node| self.fleet.run_planner(node)),
+            Action::Receive => self.receive_goods(node, row, quantity, 0),
+            Action::Mistype => self.receive_goods(node, row, quantity, 3 * quantity),
+            Action::Issue => self.issue_goods(node, row, quantity),
+            Action::Count => self.count_shelf(node, row),
+            Action::Reserve => {
+                let name = format!("order-{}", self.fleet.entries.len());
+                let fields = json!({"reservation": name, "quantity": quantity.div_ceil(2), "holder": format_name(peer)});
+                // Only the owner's precheck accepts it.
+                let reservation = build_operation("reserve", row, fields);
+                (0..NODE_COUNT).find_map(|node| self.fleet.write_operation(node, &reservation));
+            }
+            Action::Release => {
+                let reservations = list_named_reservations(&self.fleet.read_view(node));
+                if let Some((name, _)) = reservations.choose(&mut self.random) {
+                    self.fleet.write_operation(
+                        node,
+                        &json!({"type": "stock.release", "reservation": name}),
+                    );
+                }
+            }
+            Action::Decide => self.decide_entry(node),
+            Action::BackUp => self.backups[follower] = self.fleet.disks[follower].clone(),
+            Action::Steal => {
+                let quantity = quantity.min(self.shelves.quantities[row]);
+                self.fleet
+                    .trace
+                    .push(format!("{quantity} of {:?} are stolen", ROWS[row]));
+                self.shelves.quantities[row] -= quantity;
+                self.shelves
+                    .record_missing_goods(row, quantity, self.fleet.entries.len(), None);
+            }
+            Action::Override => {
+                let issue = build_operation(
+                    "issue",
+                    row,
+                    json!({"quantity": quantity, "override_escrow": true}),
+                );
+                self.take_goods(node, &issue, &[(row, quantity)]);
+            }
+            Action::Dispatch => self.ship_goods(node, quantity.div_ceil(3)),
+            Action::ToggleHold => {
+                let hold = json!({"type": "lot.hold", "hold": "recall", "item": ITEM, "lot": "A"});
+                if self.fleet.write_operation(admin, &hold).is_none() {
+                    self.write_policy(admin, json!({"type": "lot.release", "hold": "recall"}));
+                }
+            }
+            Action::SetOwner => self.set_owner(admin, row),
+            Action::ToggleSite => self.set_site(
+                admin,
+                NORTH_DEVICES[peer % 2],
+                ["north", "east"][quantity as usize % 2],
+            ),
+            Action::ToggleRole => self.toggle_role(follower),
+            Action::Restore => self.restore_node(follower),
+            Action::ToggleClock => self.fleet.clock_errors_ms[follower] ^= 200 * DAY_MS,
+            Action::StartPeriod => self.fleet.start_period(),
+        }
+    }
+
+    /// Ends all that may rightly keep stock from being issued, and counts each row.
+    fn end_restrictions(&mut self) -> Result<(), String> {
+        self.fleet.clock_errors_ms = [0; _];
+        self.write_policy(LEADER, json!({"type": "lot.release", "hold": "recall"}));
+        for node in NORTH_DEVICES {
+            self.set_site(LEADER, node, "north");
+        }
+        self.fleet.run_until_idle()?;
+        for (name, _) in list_named_reservations(&self.fleet.read_view(LEADER)) {
+            let release = json!({"type": "stock.release", "reservation": name});
+            (self.fleet.list_writers().into_iter())
+                .find_map(|node| self.fleet.write_operation(node, &release))
+                .ok_or(format!("no node can release {name}"))?;
+        }
+        self.fleet.run_until_idle()?;
+        (0..ROWS.len()).for_each(|row| self.count_shelf(LEADER, row));
+        Ok(())
+    }
+
+    /// Returns the writers that work at `site`: its devices, or else the hubs, and the owner that an admin has named.
+    fn list_site_members(&mut self, site: &str) -> Vec<usize> {
+        let site_row = query::get_site(&self.fleet.read_view(LEADER).rows, site).unwrap();
+        let is_device =
+            |name: &String| (HUB_COUNT..NODE_COUNT).any(|node| format_name(node) == *name);
+        // A device remains the owner while its successor cannot write.
+        let owner = site_row.and_then(|row| {
+            row.previous_escrow_owner
+                .filter(is_device)
+                .or(row.escrow_owner)
+        });
+        let mut writers = self.fleet.list_writers();
+        let has_south_device = writers.contains(&UNLIMITED_DEVICE);
+        writers.retain(|&node| {
+            owner == Some(format_name(node))
+                || match site {
+                    "north" => NORTH_DEVICES.contains(&node),
+                    _ => node == UNLIMITED_DEVICE || (node < HUB_COUNT && !has_south_device),
+                }
+        });
+        writers
+    }
+
+    /// Fails unless the connected members of each site can issue exactly what its shelves have.
+    fn spend_shelves(&mut self) -> Result<(), String> {
+        while self.shelves.quantities.iter().any(|&quantity| quantity > 0) {
+            self.fleet.run_until_idle()?;
+            self.check_spenders()?;
+            for (row, (site, _)) in ROWS.into_iter().enumerate() {
+                let old_quantity = self.shelves.quantities[row];
+                for node in self.list_site_members(site) {
+                    let outflows = self
+                        .shelves
+                        .list_accepted_outflows(&mut self.fleet, node, row);
+                    if outflows.is_empty()
+                        && node >= HUB_COUNT
+                        && old_quantity >= MIN_DIVIDED_QUANTITY
+                    {
+                        return Err(format!(
+                            "node {node} has no part of {old_quantity} of {:?}",
+                            ROWS[row]
+                        ));
+                    }
+                    for (_, quantity) in outflows {
+                        self.take_goods(
+                            node,
+                            &build_operation("issue", row, json!({"quantity": quantity})),
+                            &[(row, quantity)],
+                        );
+                    }
+                }
+                if old_quantity > 0 && self.shelves.quantities[row] == old_quantity {
+                    return Err(format!(
+                        "nobody can issue the last {old_quantity} of {:?}",
+                        ROWS[row]
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}

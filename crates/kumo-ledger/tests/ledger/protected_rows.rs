@@ -1,0 +1,129 @@
+//! What the entries of a member that has lost its site or its role do to protected stock.
+
+use kumo_ledger::rows::{RecountCauses, StockKey, format_share_name};
+use kumo_ledger::{parse_operation, parse_recorded_operation};
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+/// Returns a view in which `bo` has a share of 6 of 10 protected units.
+fn build_view(rules_version: u32) -> View {
+    let mut view = View::with_version(rules_version).with_stock(10);
+    let share = format_share_name(
+        b"bo",
+        StockKey {
+            site: b"north",
+            item: b"rice",
+            lot: b"",
+        },
+    );
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "rice", "protected": true}),
+    );
+    view.write(
+        "admin",
+        build_stock(
+            "reserve",
+            json!({"reservation": share, "quantity": 6, "holder": "bo"}),
+        ),
+    );
+    view.confirm_entries();
+    view
+}
+
+fn limit_to_south(view: &mut View, member: &str) {
+    view.write(
+        "admin",
+        json!({"type": "member.set_sites", "member": member, "sites": ["south"]}),
+    );
+}
+
+fn build_override() -> Value {
+    build_stock("issue", json!({"quantity": 1, "override_escrow": true}))
+}
+
+#[test]
+fn guaranteed_issue_applies_after_its_writer_has_lost_the_site() {
+    for (rules_version, outcome) in [(5, "site_not_allowed"), (6, APPLIED)] {
+        let mut view = build_view(rules_version);
+        let [issue, cloned_issue] = [(); 2].map(|()| view.write_offline("bo", build_issue(4)));
+        limit_to_south(&mut view, "bo");
+        view.assert_refused("bo", build_issue(1), "site_not_allowed");
+        assert_eq!(
+            view.clone().force("bo", build_issue(1)).1,
+            "site_not_allowed"
+        );
+        assert_eq!(view.merge(&issue), outcome);
+        assert_eq!(view.merge(&cloned_issue), "site_not_allowed");
+    }
+}
+
+#[test]
+fn override_of_a_removed_member_stops_the_row_of_its_site() {
+    let mut view = build_view(6);
+    let issue = view.write_offline("ana", build_override());
+    view.revoked_writer = Some("ana");
+    assert_eq!(view.merge(&issue), "writer_revoked");
+    view.assert_refused("bo", build_issue(1), "not_owner");
+}
+
+#[test]
+fn removed_key_stops_no_protected_row_of_another_site() {
+    let mut view = build_view(6);
+    let request = build_stock("receive", json!({"quantity": 1, "requests_recount": true}));
+    let entries = [build_override(), build_count(0), request]
+        .map(|operation| view.write_offline("ana", operation));
+    let draw = view.write_offline("bo", build_issue(1));
+    limit_to_south(&mut view, "ana");
+    limit_to_south(&mut view, "bo");
+    view.revoked_writer = Some("ana");
+    for entry in entries {
+        assert_eq!(view.merge(&entry), "writer_revoked");
+        assert_eq!(view.get_state("north"), (10, RecountCauses::empty()));
+    }
+    view.revoked_writer = Some("bo");
+    view.merge(&draw);
+    assert!(
+        view.get_state("north")
+            .1
+            .contains(RecountCauses::REJECTED_ENTRY)
+    );
+}
+
+#[test]
+fn count_that_has_missed_the_release_of_a_removed_holder_clears_no_flag() {
+    let mut view = build_view(6);
+    let count = view.write_offline("ana", build_count(10));
+    view.revoked_writer = Some("bo");
+    let share = format_share_name(
+        b"bo",
+        StockKey {
+            site: b"north",
+            item: b"rice",
+            lot: b"",
+        },
+    );
+    view.write(
+        "admin",
+        json!({"type": "stock.release", "reservation": share}),
+    );
+    view.merge(&count);
+    view.assert_refused("admin", build_issue(1), "not_owner");
+}
+
+#[test]
+fn only_a_node_under_rules_6_requests_a_recount_without_a_movement() {
+    let json = build_stock("adjust", json!({"delta": 0, "requests_recount": true})).to_string();
+    assert!(parse_operation(json.as_bytes()).is_err());
+    for (rules_version, outcome) in [(5, "malformed"), (6, APPLIED)] {
+        let mut view = build_view(rules_version);
+        limit_to_south(&mut view, "admin");
+        let request = view.sign_bytes("admin", parse_recorded_operation(json.as_bytes()).unwrap());
+        assert_eq!(view.merge(&request), outcome);
+        assert_eq!(
+            view.get_row(["north", "rice", ""]).needs_recount(),
+            outcome == APPLIED
+        );
+    }
+}
