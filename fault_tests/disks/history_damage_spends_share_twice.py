@@ -12,10 +12,11 @@ from disks_support import *
 def check_damage(root):
     (hub,) = start_hubs(root)
     device = start_device(root, "tablet", [hub], site="north")
+    # The only member of a site gets every unit, so no refill follows its issue.
+    write_confirmed(hub, {"type": "member.set_sites", "member": device.name, "sites": ["north"]})
     issue = grant_share(hub, device)
-    write_confirmed(
-        hub, {"type": "stock.issue", "site": "north", "item": "insulin", "quantity": 100 - issue["quantity"]}
-    )
+    if issue["quantity"] != 100:
+        raise RuntimeError(f"the share has {issue['quantity']} of 100 units")
     time.sleep(2)
     (history_path,) = (device.data_directory / "history").glob("*.active")
     start_offset = history_path.stat().st_size

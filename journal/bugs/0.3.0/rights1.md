@@ -10,5 +10,5 @@ A model tester found it on 2dee6307.
   with the owner's refill, so a holder returns only once the owner has nothing to refill.
 - **Tests.** `spenders.rs` in the ledger tests: `holders_deduct_the_deficit_and_return_their_excess`,
   `later_device_gets_an_equal_part`.
-- **Cost and limits.** Every flag stops a protected row until a count, a reconcile or an override. `precheck=false` still bypasses
-  these refusals (D4).
+- **Cost and limits.** A flag stops a protected row until a count, a reconcile or an override. [D4](D4.md) exempts holders from
+  a requested recount.

@@ -158,3 +158,58 @@ fn first_expiring_takes_a_lot_that_the_same_write_has_received() {
         json!({"depot/batch/early": 5, "depot/batch/late": 9, "depot/lines/early": 5, "depot/lines/late": 9})
     );
 }
+
+#[test]
+fn unconfirmed_transfer_of_one_site_stops_no_refill_of_another() {
+    let mut hub = TestNode::start_founder();
+    let ana = hub.start_member("ana", &["writer"]);
+    let mut admin = hub.start_member("admin", &["writer", "admin"]);
+    let build_site = |site| json!({"type": "site.set", "site": site, "escrow_owner": "ana"});
+    admin.write_confirmed(&[
+        build_site("pharmacy"),
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
+    ]);
+    ana.wait_for_same_view(&admin);
+    assert!(hub.terminate() && admin.terminate());
+    admin.start(&["--peer", &ana.listen_address]);
+    admin.wait_until_ready();
+    admin.write(build_site("store"));
+    wait_until("the unconfirmed transfer", || {
+        ana.get_items("/v1/sites")[1] == json!({"site": "store", "escrow_owner": "ana"})
+    });
+
+    let receipts = ["pharmacy", "store"].map(|site| build_receive(site, "insulin", 30));
+    ana.write(json!({"type": "batch", "operations": receipts}));
+    wait_until("the first share", || {
+        ana.get_items("/v1/reservations") != json!([])
+    });
+    let shares = ana.get_items("/v1/reservations");
+    assert!(
+        shares
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|share| share["site"] == "pharmacy"),
+        "{shares}"
+    );
+}
+
+#[test]
+fn offline_import_of_a_barcode_keeps_a_protection_that_it_has_not_seen() {
+    let hub = TestNode::start_founder();
+    let mut admin = hub.start_member("admin", &["writer", "admin"]);
+    admin.write_confirmed(&[json!({"type": "item.set", "item": "insulin", "name": "Insulin"})]);
+    admin.disconnect();
+    hub.write_confirmed(&[
+        json!({"type": "item.set", "item": "insulin", "name": "Insulin", "protected": true}),
+    ]);
+    let path = admin.get_path("items.csv");
+    std::fs::write(&path, "item,barcode\ninsulin,B-17\n").unwrap();
+    admin.run_text(&["import", "items", path.to_str().unwrap()], b"");
+    admin.reconnect(&hub);
+    let item = &hub.get_items("/v1/items")[0];
+    assert_eq!(
+        (&item["barcode"], &item["protected"]),
+        (&json!("B-17"), &json!(true))
+    );
+}
