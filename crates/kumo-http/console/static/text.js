@@ -52,6 +52,8 @@ export function describeReason(reason, operation = {}, fallback = reason) {
   if (reason === "not_found" && type === "handoff.accept" && operation.from) {
     return `this waybill is already accepted${operation.observed_to ? " or cancelled, or its offer was rejected" : ""}`;
   }
+  if (reason === "not_owner" && / is protected, .* its quantity is in doubt/.test(fallback))
+    return "the item is protected, and its quantity is in doubt; count it first";
   if (reason === "not_owner" && / is protected/.test(fallback))
     return "the item is protected, and this device's share is too small; wait for a refill, or ask an admin";
   return REASONS[reason] ?? fallback;

@@ -5,7 +5,7 @@ use kumo_view::Slot;
 
 use super::{Executor, describe_stock, quote_name};
 use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER};
-use crate::rows::{EscrowRow, ItemRow, SiteRow, StockKey, StockRow, Table};
+use crate::rows::{EscrowRow, ItemRow, RecountCauses, SiteRow, StockKey, StockRow, Table};
 
 impl Executor<'_> {
     /// Whether only another member may claim the unreserved stock of `key`.
@@ -93,8 +93,8 @@ impl Executor<'_> {
         }
     }
 
-    /// A flag stops a protected row, so a removed key sets none at a site that it could not use, unless it has drawn on
-    /// a reservation there. `slot` has the state before `row`.
+    /// A flag stops a protected row, so a removed key sets none at a site that it could not use. It does if it has
+    /// rights in the row, or their release still awaits a count. `slot` has the state before `row`.
     #[cold]
     pub(super) fn discard_foreign_causes(
         &mut self,
@@ -107,6 +107,8 @@ impl Executor<'_> {
             && row.reserved == old_row.reserved
             && self.is_escrow_owner(key).is_some()
             && !self.is_site_allowed(key.site)
+            && !old_row.causes.contains(RecountCauses::REQUESTED)
+            && self.read_reserved_quantity(None, key) == 0
         {
             row.copy_causes(&old_row);
         }

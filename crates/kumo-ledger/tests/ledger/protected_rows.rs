@@ -127,3 +127,33 @@ fn only_a_node_under_rules_6_requests_a_recount_without_a_movement() {
         );
     }
 }
+
+#[test]
+fn rejected_count_of_a_holder_that_lost_its_site_and_its_role_flags_the_row() {
+    for is_released in [false, true] {
+        let mut view = build_view(6);
+        let count = view.write_offline("bo", build_count(0));
+        limit_to_south(&mut view, "bo");
+        view.revoked_writer = Some("bo");
+        if is_released {
+            let share = format_share_name(
+                b"bo",
+                StockKey {
+                    site: b"north",
+                    item: b"rice",
+                    lot: b"",
+                },
+            );
+            view.write(
+                "admin",
+                json!({"type": "stock.release", "reservation": share}),
+            );
+        }
+        view.merge(&count);
+        assert!(
+            view.get_state("north")
+                .1
+                .contains(RecountCauses::REJECTED_ENTRY)
+        );
+    }
+}
