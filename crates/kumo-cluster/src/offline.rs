@@ -83,6 +83,7 @@ impl OfflineWriter {
         };
         let bytes = kumo_ledger::parse_operation(line.as_bytes())?;
         let writer_view = WriterView {
+            has_precheck: false,
             clock_offset_ms: 0,
             can_write: &|_| true,
             may_lack_own_writes: false,

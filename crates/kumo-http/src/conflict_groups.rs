@@ -108,6 +108,7 @@ pub async fn list_conflict_groups(
         })?;
         for group in &mut page.items {
             group.instance = group.instance.filter(|_| filter.instances);
+            group.truncate_changes();
         }
         Ok(page)
     })

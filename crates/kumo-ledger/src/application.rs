@@ -343,6 +343,10 @@ impl Application for Ledger {
         FrozenLedger.find_refusal(bytes, read_row)
     }
 
+    fn list_member_names(&self, bytes: &[u8]) -> Vec<String> {
+        names::list_member_names(bytes)
+    }
+
     fn may_exceed_row_limit(
         &self,
         bytes: &[u8],

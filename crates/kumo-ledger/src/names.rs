@@ -10,9 +10,24 @@ use kumo_log::field::{Value, read_field, write_bytes, write_integer};
 use kumo_schema::{Field, Kind};
 use kumo_view::{Rows, ViewError};
 
+use crate::operation::{Action, Policy, TaskChange, decode_operations};
 use crate::rows::{StockRow, Table, TransitRow};
 use crate::shipment_code::ShipmentCode;
 use crate::{json, tag};
+
+/// Returns the members that the operations of the entry `bytes` name. Malformed bytes name none.
+pub(crate) fn list_member_names(bytes: &[u8]) -> Vec<String> {
+    let operations = decode_operations(bytes).unwrap_or_default().into_iter();
+    let names = operations.flat_map(|operation| match operation.action {
+        Action::Reserve { holder, .. } => [holder, None],
+        Action::ChangeTask(_, TaskChange::HandOff(member))
+        | Action::SetPolicy(Policy::SetMemberSites { member, .. }) => [Some(member), None],
+        Action::SetPolicy(Policy::SetSite(_, row)) => [row.escrow_owner, None],
+        Action::TransferEscrow { from, to, .. } => [Some(from), Some(to)],
+        _ => [None, None],
+    });
+    Vec::from_iter((names.flatten()).map(|name| String::from_utf8_lossy(name).into_owned()))
+}
 
 /// Returns the text of a field that holds a name. A key is a program's identifier, and stays exact.
 fn get_name<'a>((field_tag, value): (u8, Value<'a>)) -> Option<&'a str> {

@@ -21,6 +21,7 @@ pub fn precheck_policy(
 ) -> Result<Option<Refusal>, ViewError> {
     let mut overlay = RowOverlay::new(reader);
     let view = WriterView {
+        has_precheck: true,
         latest: reader,
         confirmed: reader,
         has_unconfirmed_clock: false,

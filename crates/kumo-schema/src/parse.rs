@@ -6,7 +6,7 @@ use std::fmt;
 use jiff::Timestamp;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
-use serde::de::{MapAccess, Visitor};
+use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
@@ -330,9 +330,9 @@ impl Encoder<'_> {
             Kind::Operations => 1,
             _ => 0,
         };
-        let elements: Vec<&RawValue> =
-            serde_json::from_str(json).map_err(|_| ParseError::from_mismatch("an array", json))?;
-        let length = elements.len();
+        let (elements, length) = serde_json::Deserializer::from_str(json)
+            .deserialize_seq(ElementVisitor)
+            .map_err(|_| ParseError::from_mismatch("an array", json))?;
         if !(min_length..=MAX_LIST_LENGTH).contains(&length) {
             let problem =
                 format!("must have {min_length} to {MAX_LIST_LENGTH} elements, not {length}");
@@ -418,6 +418,28 @@ impl<'a> Members<'a> {
     pub fn take(&mut self, name: &str) -> Option<&'a str> {
         let index = self.0.iter().position(|member| member.0 == name)?;
         Some(self.0.swap_remove(index).1)
+    }
+}
+
+/// Returns the first [`MAX_LIST_LENGTH`] elements of an array, and its length.
+struct ElementVisitor;
+
+impl<'de> Visitor<'de> for ElementVisitor {
+    type Value = (Vec<&'de RawValue>, usize);
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Self::Value, A::Error> {
+        let (mut elements, mut length) = (Vec::new(), 0);
+        while let Some(element) = array.next_element()? {
+            length += 1;
+            if length <= MAX_LIST_LENGTH {
+                elements.push(element);
+            }
+        }
+        Ok((elements, length))
     }
 }
 

@@ -219,6 +219,12 @@ pub trait Application: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// Returns the names of the members to which `operation` gives or limits rights. The merge of a lost chain stops if
+    /// one of them belongs to another key on the chosen chain.
+    fn list_member_names(&self, _operation: &[u8]) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Whether a merge may make `operation` use far more stored values than it did on its writer's node, which then
     /// refuses to save it. `outcome` is the one that `writer` sees, and `rows` are those before the write. Only its
     /// writer asks, so this is no part of the rules.

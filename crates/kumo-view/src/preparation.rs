@@ -11,6 +11,8 @@ pub struct WriterView<'a> {
     pub latest: &'a dyn Rows,
     /// The confirmed rows.
     pub confirmed: &'a dyn Rows,
+    /// Whether the first refusal ends the write. Otherwise each entry may have one, so its message must be cheap.
+    pub has_precheck: bool,
     /// Whether the wall clock that stamps the entry may be wrong, because no other machine is known to agree with it.
     pub has_unconfirmed_clock: bool,
     /// What a hub's wall clock showed more than the one that stamps the entry, if they disagreed at their last contact.

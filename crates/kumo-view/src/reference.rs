@@ -272,6 +272,7 @@ impl<'a> Replay<'a> {
     /// Returns the bytes that a writer would sign for `operation`, if it has these rows as confirmed ones and no history.
     pub fn prepare_operation(&self, context: &Context<'_>, operation: &[u8]) -> Vec<u8> {
         let view = WriterView {
+            has_precheck: true,
             clock_offset_ms: 0,
             can_write: &|_| true,
             may_lack_own_writes: false,

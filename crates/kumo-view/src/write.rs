@@ -43,6 +43,7 @@ pub struct WriteGuard<'a> {
     /// The latest and the confirmed view before the write.
     readers: [ViewReader; 2],
     timestamp_ms: i64,
+    has_precheck: bool,
     has_unconfirmed_clock: bool,
     clock_offset_ms: i64,
     may_lack_own_writes: bool,
@@ -82,6 +83,7 @@ impl<'a> WriteGuard<'a> {
         Some(Self {
             shared,
             timestamp_ms: 0,
+            has_precheck: true,
             has_unconfirmed_clock: false,
             clock_offset_ms: 0,
             may_lack_own_writes,
@@ -225,6 +227,11 @@ impl<'a> WriteGuard<'a> {
         self.timestamp_ms = timestamp_ms;
     }
 
+    /// Sets [`WriterView::has_precheck`] for the next entries, which is `true` at first.
+    pub fn set_has_precheck(&mut self, has_precheck: bool) {
+        self.has_precheck = has_precheck;
+    }
+
     /// Sets the clock that stamps the next entries. That of an only confirmer needs no confirmation.
     pub fn set_clock(&mut self, clock: Option<kumo_clock::ClockState>) {
         self.has_unconfirmed_clock = clock.is_some_and(|clock| !clock.is_confirmed)
@@ -358,6 +365,7 @@ impl<'a> WriteGuard<'a> {
         let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
         let [latest, confirmed] = &self.readers;
         let view = WriterView {
+            has_precheck: self.has_precheck,
             clock_offset_ms: self.clock_offset_ms,
             can_write: &|name| latest.chain().membership().can_write(name),
             has_unconfirmed_clock: self.has_unconfirmed_clock,

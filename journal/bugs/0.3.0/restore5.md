@@ -1,10 +1,15 @@
-# restore5: after `choose-chain` renames a member, its rights pass to its namesake (open)
+# restore5: After `choose-chain` renamed a member, its rights passed to its namesake
 
-A model tester found it on 2dee6307. Merged entries are signed, and name members by text, so a renamed member's site limit and
-reservations apply to the other key of that name.
+A model tester found it on 2dee6307.
 
-- Refusing the merge once an entry names that member comes too late: the bundle is a stream, and the enrolment is already merged.
-- Refusing every collision would make the operator remove a working device before any merge.
-- A fix needs either a first pass over the bundle, or an alias that the rules apply to merged entries.
-
-`fault_tests/restore/merge_gives_rights_to_namesake.py` shows it.
+- **How it showed.** Both chains had enrolled a `tablet-7`. The chosen chain's got the other's site limit and reservation.
+- **Cause.** The merge renamed the member, but signed operations name members by text.
+- **Fix.** The hub reads the whole bundle first. It refuses the merge if an unmerged operation names a member whose name the
+  bundle gives to another key, or for which an earlier merge has made a suffixed name. The message says how to free the name.
+- **Rejected.** A check while merging comes too late, since the enrolment or the operation is merged by then. Refusing every
+  collision would remove working devices needlessly. An alias in the rules would not protect a fleet before its raise.
+- **Tests.** `crates/kumo-cli/tests/interface/disasters/merged_members.rs`: the two tests that end in
+  `to_another_key_of_the_same_name`.
+- **Cost and limits.** A temporary copy of the bundle, and a second pass. An interrupted upload merges nothing. The operator must
+  enrol one device again. If an earlier bundle has renamed the member already, the later operations apply to neither key, so an
+  admin sets that member's sites again. While both names exist, the merge of a later split can be refused needlessly.

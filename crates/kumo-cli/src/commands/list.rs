@@ -138,6 +138,7 @@ pub const CONFLICT_GROUPS: List = List::new(
         "changes",
         "cause",
         "other_changes",
+        "omitted_change_count",
     ],
 );
 pub const KEY_VALUES: List = List::new("/v1/kv", &["key", "value"]);

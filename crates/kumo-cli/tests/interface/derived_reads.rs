@@ -386,3 +386,37 @@ fn the_correction_of_a_pruned_conflict_competes_only_for_its_own_stock() {
     assert_eq!(competitors[0]["operation"]["id"], related["id"]);
     assert_eq!(competitors[1]["operation"], add_empty_state(issue_rice(1)));
 }
+
+#[test]
+fn the_preview_of_a_large_group_counts_the_changes_that_it_omits() {
+    let items = Vec::from_iter((0..1000).map(|index| format!("item-{index}")));
+    let stock = Vec::from_iter(items.iter().map(|item| build_receive("depot", item, 11)));
+    let lines = Vec::from_iter(
+        items
+            .iter()
+            .map(|item| json!({"item": item, "quantity": 1})),
+    );
+    let (hub, [mut device]) = start_partitioned(&stock);
+    for index in 0..11 {
+        let shipment = format!("WB-{index}");
+        device.write(json!({"type": "shipment.dispatch", "shipment": shipment, "from": "depot", "to": "north", "lines": lines}));
+    }
+    hub.write_confirmed(&[build_issue("depot", &items[0], 11)]);
+    device.reconnect(&hub);
+    let group = hub.get_items("/v1/conflict-groups")[0].take();
+    assert_eq!(group["conflict_count"], 11);
+    assert_eq!(group["other_changes"].as_array().unwrap().len(), 10_000);
+    assert_eq!(group["omitted_change_count"], 1000);
+}
+
+#[test]
+fn a_report_refuses_a_date_with_a_two_digit_year() {
+    let hub = TestNode::start_founder();
+    for date in ["27-01-10", "10-01-27"] {
+        hub.assert_command_fails(
+            &["report", "--site", "north", "--to", date],
+            b"",
+            "YYYY-MM-DD",
+        );
+    }
+}

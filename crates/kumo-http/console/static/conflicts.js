@@ -190,6 +190,9 @@ async function renderGroup({ value: group, latest, confirmed }) {
   const preview = [
     createElement("h3", {}, "If the goods did move, recording that gives"),
     createTable(["Site", "Item", "Now", "Afterwards"], changes, "No figure changes."),
+    group.omitted_change_count
+      ? createElement("p", {}, `Further changes, not listed: ${group.omitted_change_count}`)
+      : "",
   ];
   return createElement(
     "article",

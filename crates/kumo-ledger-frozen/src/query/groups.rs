@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
 use super::ended_offers::EndedOffers;
 use super::grouping::{ConflictRecord, list_resource_keys, read_groups, sort_for_resolution};
-use super::items::{ConflictGroupItem, OtherChangeItem, StockChangeItem};
+use super::items::{ConflictGroupItem, StockChangeItem};
 use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, count_json_bytes};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
@@ -80,13 +80,15 @@ pub fn list_conflict_groups(
             conflicts,
             changes: Vec::new(),
             other_changes: Vec::new(),
+            omitted_change_count: 0,
             instance: Some(hash_conflict_ids(&group)),
         };
-        (item.changes, item.other_changes) = preview_correction(
+        preview_correction(
             rows,
             rules_version,
             ended_offers,
             &sort_for_correction(group),
+            &mut item,
         )?;
         let byte_count = count_json_bytes(&item);
         if page.push(item, byte_count, || id.to_string()).is_break() {
@@ -206,7 +208,8 @@ fn preview_correction(
     rules_version: u32,
     ended_offers: &EndedOffers,
     group: &[ConflictRecord],
-) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
+    group_item: &mut ConflictGroupItem,
+) -> Result<(), ViewError> {
     let mut overlay = RowOverlay::new(rows);
     for record in group {
         overlay.keys.clear();
@@ -222,14 +225,11 @@ fn preview_correction(
         };
     }
     overlay.failure.map_or(Ok(()), Err)?;
-    let (mut changes, mut other_changes) = (Vec::new(), Vec::new());
     for (key, value) in overlay.rows {
         if key[0] != Table::Stock as u8 {
-            other_changes.extend(list_other_changes(
-                &key,
-                rows.get(&key)?.as_deref(),
-                value.as_deref(),
-            )?);
+            for change in list_other_changes(&key, rows.get(&key)?.as_deref(), value.as_deref())? {
+                group_item.add_other_change(change);
+            }
             continue;
         }
         let decode = |value: Option<Vec<u8>>| {
@@ -241,7 +241,7 @@ fn preview_correction(
             .saturating_sub(before.get_unseen_shortfall(0));
         if shortfall > 0 || before.quantity != after.quantity || after.needs_recount {
             let [site, item, lot] = decode_key(&key)?;
-            changes.push(StockChangeItem {
+            group_item.changes.push(StockChangeItem {
                 site,
                 item,
                 lot,
@@ -253,5 +253,5 @@ fn preview_correction(
             });
         }
     }
-    Ok((changes, other_changes))
+    Ok(())
 }

@@ -173,9 +173,31 @@ pub struct ConflictGroupItem {
     /// What it does to handoffs, losses and reservations. Omitted if empty.
     #[serde(default, skip_serializing_if = "is_default")]
     pub other_changes: Vec<OtherChangeItem>,
+    /// The number of changes beyond the first 10,000 of either list. A correction makes them too. Omitted if 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub omitted_change_count: u64,
     /// With `instances=true`, the value that restricts an action to exactly these conflicts.
     #[serde(default, skip_serializing_if = "is_default")]
     pub instance: Option<u64>,
+}
+
+impl ConflictGroupItem {
+    const MAX_LISTED_CHANGE_COUNT: usize = 10_000;
+
+    /// Appends `change` to `other_changes`, or only counts it if that list is full.
+    pub fn add_other_change(&mut self, change: OtherChangeItem) {
+        match self.other_changes.len() < Self::MAX_LISTED_CHANGE_COUNT {
+            true => self.other_changes.push(change),
+            false => self.omitted_change_count += 1,
+        }
+    }
+
+    /// Limits `changes` like `other_changes`. A search needs all of them, so this follows it.
+    pub fn truncate_changes(&mut self) {
+        let excess_count = (self.changes.len()).saturating_sub(Self::MAX_LISTED_CHANGE_COUNT);
+        self.omitted_change_count += excess_count as u64;
+        self.changes.truncate(Self::MAX_LISTED_CHANGE_COUNT);
+    }
 }
 
 /// What a correction does to one handoff, loss or reservation.

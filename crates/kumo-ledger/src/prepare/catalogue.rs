@@ -87,7 +87,11 @@ impl Preparer<'_> {
         } else {
             (UNKNOWN_SITE, "site")
         };
-        let advice = match &self.list_similar_names(table, &String::from_utf8_lossy(name))?[..] {
+        let similar_names = match self.view.has_precheck {
+            true => self.list_similar_names(table, &String::from_utf8_lossy(name))?,
+            false => Vec::new(),
+        };
+        let advice = match &similar_names[..] {
             [] => format!("an admin adds it with `{kind}.set`"),
             names => format!("did you mean {}?", names.join(" or ")),
         };

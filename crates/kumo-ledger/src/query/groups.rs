@@ -215,16 +215,18 @@ fn describe_group(
         }
     }
     let group = sort_for_correction(group);
-    let (changes, other_changes) = preview_correction(reader, &group)?;
     let writers = BTreeSet::from_iter(group.iter().map(|record| &record.writer));
-    Ok(ConflictGroupItem {
+    let mut item = ConflictGroupItem {
         id: conflicts[0].id.clone(),
         cause: conflicts[0].clone(),
         conflict_count: group.len() as u64,
         writers: writers.into_iter().cloned().collect(),
         conflicts,
-        changes,
-        other_changes,
+        changes: Vec::new(),
+        other_changes: Vec::new(),
+        omitted_change_count: 0,
         instance: Some(frozen::hash_conflict_ids(&group)),
-    })
+    };
+    preview_correction(reader, &group, &mut item)?;
+    Ok(item)
 }

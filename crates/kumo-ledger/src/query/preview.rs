@@ -8,7 +8,7 @@ use kumo_view::{Context, Rows, Transaction, ViewError, ViewReader, Writer, Write
 use serde_json::{Value, json};
 
 use super::groups::split_deliveries::draft_amendments;
-use super::{OtherChangeItem, StockChangeItem, convert_text};
+use super::{ConflictGroupItem, OtherChangeItem, StockChangeItem, convert_text};
 use crate::prepare::prepare_entry;
 use crate::reason::NOT_FOUND;
 use crate::rows::{StockRow, Table, TransitRow, decode_key, decode_record};
@@ -29,6 +29,7 @@ pub(super) fn simulate_correction<'a>(
     let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
     let writer = Writer::from_chain(chain, Default::default(), chain.checkpoint_count());
     let view = WriterView {
+        has_precheck: false,
         latest: reader,
         confirmed: reader,
         has_unconfirmed_clock: false,
@@ -68,27 +69,32 @@ pub(super) fn simulate_correction<'a>(
     })
 }
 
-/// Returns what correcting `group` in its order does to stock, and to shipments and losses.
+/// Adds to `item` what correcting `group` in its order does to stock, and to shipments and losses.
 pub(super) fn preview_correction(
     reader: &ViewReader,
     group: &[ConflictRecord],
-) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
+    item: &mut ConflictGroupItem,
+) -> Result<(), ViewError> {
     let overlay = simulate_correction(reader, group)?.overlay;
-    let (mut changes, mut other_changes) = (Vec::new(), Vec::new());
     for (key, after) in &overlay.rows {
         let before = reader.get(key)?;
         let values = [before.as_deref(), after.as_deref()];
-        match key[0] {
-            table if table == Table::Stock as u8 => changes.extend(describe_stock(key, values)?),
-            table if table == Table::Transit as u8 => {
-                other_changes.extend(describe_transit(key, values)?)
+        let other_changes = match key[0] {
+            table if table == Table::Stock as u8 => {
+                item.changes.extend(describe_stock(key, values)?);
+                continue;
             }
-            table if table == Table::Loss as u8 => other_changes.push(describe_loss(key, values)?),
-            _ => {}
+            table if table == Table::Transit as u8 => describe_transit(key, values)?,
+            table if table == Table::Loss as u8 => vec![describe_loss(key, values)?],
+            _ => continue,
+        };
+        for change in other_changes {
+            if change.quantity_before != change.quantity_after {
+                item.add_other_change(change);
+            }
         }
     }
-    other_changes.retain(|change| change.quantity_before != change.quantity_after);
-    Ok((changes, other_changes))
+    Ok(())
 }
 
 fn describe_stock(

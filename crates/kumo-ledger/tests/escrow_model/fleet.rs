@@ -219,6 +219,7 @@ impl Fleet {
             }))
         };
         let writer_view = WriterView {
+            has_precheck: true,
             clock_offset_ms: 0,
             can_write: &|name| view.membership.can_write(name),
             may_lack_own_writes: disk.is_suspended,

@@ -43,6 +43,7 @@ pub struct View {
     pub replay: Replay<'static>,
     pub timestamp_ms: i64,
     pub clock_offset_ms: i64,
+    pub has_precheck: bool,
     /// The request that the next entries carry under rules versions 3 and 4.
     pub request: Option<RequestPart>,
     pub revoked_writer: Option<&'static str>,
@@ -67,6 +68,7 @@ impl View {
             replay,
             timestamp_ms: START_TIME_MS,
             clock_offset_ms: 0,
+            has_precheck: true,
             request: None,
             revoked_writer: None,
             history: BTreeMap::new(),
@@ -110,6 +112,7 @@ impl View {
             .unwrap()
             .unwrap_or(bytes);
         let view = WriterView {
+            has_precheck: self.has_precheck,
             clock_offset_ms: self.clock_offset_ms,
             can_write: &|name| self.revoked_writer != Some(name),
             may_lack_own_writes: false,

@@ -194,3 +194,18 @@ fn catalogue_refuses_new_names_and_suggests_similar_ones() {
         ]),
     );
 }
+
+#[test]
+fn the_catalogue_is_searched_for_similar_names_only_with_a_precheck() {
+    let mut view = View::new();
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "insulin", "unit": "vial"}),
+    );
+    for has_precheck in [true, false] {
+        view.has_precheck = has_precheck;
+        let receipt = build_stock("receive", json!({"item": "insuline", "quantity": 1}));
+        let message = view.assert_refused("ana", receipt, "unknown_item");
+        assert_eq!(message.contains("did you mean"), has_precheck, "{message}");
+    }
+}

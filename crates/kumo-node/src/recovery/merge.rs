@@ -10,12 +10,12 @@ use kumo_order::recovery::{
 use kumo_replica::{OperatorRequest, Request, is_legacy_page};
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncSeekExt, BufReader};
 
 use super::merged_prefixes::{read_merged_prefixes, save_merged_prefix};
 use super::{CONFIRMATION_TIMEOUT, RecoveryError};
 use crate::bundle::BundleReader;
-use crate::{Node, NodeError, RequestError};
+use crate::{BundleError, Node, NodeError, RequestError};
 
 /// How long a leader has to confirm one part before it is submitted again.
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(5);
@@ -57,11 +57,26 @@ impl Node {
         self.merge_bundle(input, true).await
     }
 
+    /// Checks all of `input` before any of it is merged, and returns a temporary copy.
+    async fn stage_bundle(
+        &self,
+        mut input: impl AsyncRead + Unpin,
+    ) -> Result<BufReader<tokio::fs::File>, RecoveryError> {
+        let file = tempfile::tempfile_in(self.data_path()).map_err(BundleError::Io)?;
+        let mut file = BufReader::new(tokio::fs::File::from_std(file));
+        (tokio::io::copy(&mut input, &mut file).await).map_err(BundleError::Io)?;
+        file.rewind().await.map_err(BundleError::Io)?;
+        self.check_name_collisions(&mut file).await?;
+        file.rewind().await.map_err(BundleError::Io)?;
+        Ok(file)
+    }
+
     async fn merge_bundle(
         &self,
         input: impl AsyncRead + Unpin,
         allows_missing: bool,
     ) -> Result<MergeSummary, RecoveryError> {
+        let input = self.stage_bundle(input).await?;
         let mut bundle = BundleReader::open(input, self.database()).await?;
         let takeovers = self.settings().accepted_takeovers.clone();
         let mut reader = LostChainReader::new(takeovers, read_merged_prefixes(self.data_path()));

@@ -5,6 +5,7 @@ mod follow;
 mod keyless_export;
 mod merge;
 mod merged_prefixes;
+mod name_collisions;
 mod takeover;
 mod unmerged_writes;
 
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kumo_chain::Role;
+use kumo_log::EntryId;
 use kumo_order::recovery::LostChainError;
 use kumo_replica::{OperatorRequest, Reply, Request};
 use kumo_view::{ViewKind, ViewReader};
@@ -62,6 +64,18 @@ pub enum RecoveryError {
         summary: MergeSummary,
         /// Names what is missing.
         cause: LostChainError,
+    },
+    /// A merged operation would give one member's rights to another.
+    #[error(
+        "entry {id} names the member {name:?}, and this chain has given that name to another key, so the bundle is not \
+         merged; on this chain, let that member upload its writes and release its reservations and tasks, remove it, \
+         enrol its device with a new key and name, and repeat the command"
+    )]
+    AmbiguousName {
+        /// An entry of the bundle.
+        id: EntryId,
+        /// The name that both chains have assigned.
+        name: String,
     },
     /// The peer's chain could not be downloaded, for this reason.
     #[error("cannot download the peer's chain: {0}")]

@@ -519,11 +519,14 @@ fn adapt_change(
 
 /// Returns `name`, with the start of `key` appended if another member has it.
 fn find_free_name(membership: &Membership, name: &str, key: &PublicKey) -> String {
-    let suffix = format!("-{key:.8}");
     match membership.find_member(name) {
         None => name.to_owned(),
-        Some(_) => {
-            name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix
-        }
+        Some(_) => append_key_suffix(name, key),
     }
+}
+
+/// Returns the name that a merge gives to the member with `key` if another member has `name`.
+pub fn append_key_suffix(name: &str, key: &PublicKey) -> String {
+    let suffix = format!("-{key:.8}");
+    name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix
 }

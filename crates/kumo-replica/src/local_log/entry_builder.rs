@@ -20,6 +20,7 @@ pub(super) fn build_entries(
 ) -> Result<Entries, RequestError> {
     guard.check_memory_budget()?;
     guard.set_timestamp_ms(timestamp_ms);
+    guard.set_has_precheck(write.precheck);
     guard.prefetch(write.operations.iter().map(Vec::as_slice))?;
     let mut builder = EntriesBuilder::default();
     for (index, operation) in write.operations.iter().enumerate() {

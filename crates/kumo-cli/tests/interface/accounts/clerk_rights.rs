@@ -109,3 +109,19 @@ fn sites_of_an_invitation_bind_only_the_device_that_joins() {
     hub.run_text(&["member", "remove", "tablet"], b"");
     join(invite(&[])).write(receipt);
 }
+
+#[test]
+fn wrong_pins_are_counted_across_restarts() {
+    let mut hub = TestNode::start_founder();
+    sign_in(&hub);
+    let send_pin =
+        |hub: &TestNode, pin| hub.post("/v1/session", &json!({"name": "amina", "pin": pin}));
+    for attempt_count in [3, 2] {
+        for _ in 0..attempt_count {
+            send_pin(&hub, "0000").assert_error(403, "wrong_pin", "amina");
+        }
+        hub.kill();
+        hub.start(&[]);
+    }
+    send_pin(&hub, "4711").assert_error(429, "locked_out", "retry in");
+}

@@ -247,3 +247,66 @@ fn a_revocation_ends_on_a_shorter_chain_without_the_removal() {
     restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
     wait_for_reason(&tablet, "insufficient_stock");
 }
+
+#[test]
+fn a_merge_gives_no_site_limit_or_reservation_to_another_key_of_the_same_name() {
+    let limit = json!({"type": "member.set_sites", "member": "tablet", "sites": ["north"]});
+    let reservation = json!({
+        "type": "stock.reserve", "reservation": "r", "site": "north", "item": "rice", "quantity": 1, "holder": "tablet",
+    });
+    for (operation, path) in [
+        (limit, "/v1/site-rights"),
+        (reservation, "/v1/reservations"),
+    ] {
+        let mut hub = TestNode::start_founder();
+        let [first, second] = [(); 2].map(|()| hub.initialize_peer());
+        back_up_hub(&mut hub);
+        confirm_write(&hub, build_receive("north", "rice", 100));
+        confirm_write(&hub, json!({"type": "batch", "operations": [operation]}));
+        enrol_writer(&hub, &first, "tablet");
+        let (expected, bundle) = (hub.get_items(path), export_bundle(&hub));
+        start_second_chain(&mut hub);
+        enrol_writer(&hub, &second, "tablet");
+        hub.assert_command_fails(
+            &["recover", "choose-chain", &bundle, "--yes"],
+            b"",
+            "has given that name to another key",
+        );
+        assert_eq!(hub.get_items(path), json!([]));
+
+        hub.run_json(&["member", "remove", "tablet"]);
+        run_recovery(&hub, &["choose-chain", &bundle]);
+        assert_eq!(hub.get_items(path), expected);
+        assert!(has_member(&hub, &first));
+        assert_eq!(get_roles(&hub, "tablet"), json!(["writer"]));
+    }
+}
+
+#[test]
+fn a_later_bundle_gives_no_site_limit_to_another_key_of_the_same_name() {
+    let mut hub = TestNode::start_founder();
+    back_up_hub(&mut hub);
+    enrol_writer(&hub, &hub.initialize_peer(), "tablet");
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    let count = get_status(&hub)["checkpoint_count"].to_string();
+    let first_bundle = export_bundle(&hub);
+    let limit = json!({"type": "member.set_sites", "member": "tablet", "sites": ["north"]});
+    confirm_write(&hub, limit);
+    let second_bundle = hub.get_path("second.kumo").to_str().unwrap().to_owned();
+    hub.run_json(&[
+        "bundle",
+        "export",
+        &second_bundle,
+        "--from-checkpoint",
+        &count,
+    ]);
+    start_second_chain(&mut hub);
+    enrol_writer(&hub, &hub.initialize_peer(), "tablet");
+    run_recovery(&hub, &["choose-chain", &first_bundle]);
+    hub.assert_command_fails(
+        &["recover", "choose-chain", &second_bundle, "--yes"],
+        b"",
+        "has given that name to another key",
+    );
+    assert_eq!(hub.get_items("/v1/site-rights"), json!([]));
+}

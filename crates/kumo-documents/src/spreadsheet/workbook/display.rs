@@ -31,6 +31,12 @@ impl FormattedCell {
         let code = String::from_iter(code.split(['"', '[', ']']).step_by(2));
         self.date.is_some() && code.contains('y') && code.contains('m') && !code.contains('d')
     }
+
+    /// Whether the format has a section for zero that shows nothing, as in `0;-0;;@`.
+    fn hides_zero(&self) -> bool {
+        let section = self.format_code.split(';').nth(2);
+        section.is_some_and(|section| section.trim_matches(['"', ' ']).is_empty())
+    }
 }
 
 /// Whether `text` is a date whose meaning depends on the order of day and month.
@@ -93,6 +99,9 @@ impl Worksheet {
                 ("expires_on", _) => {}
                 ("counted_at", Some(_)) => bail!(
                     "row {number}: counted_at is a date cell, which has no time zone; type it as text, such as 2027-01-31T17:00:00+03:00"
+                ),
+                ("counted", None) if text == "0" && cell.hides_zero() => bail!(
+                    "row {number}: counted looks empty, but is a 0 that its format hides; clear the cell, or give it the format General"
                 ),
                 _ if VALUE_COLUMNS.contains(&column) => {}
                 (_, None)

@@ -2,14 +2,14 @@ use std::io::{Cursor, Write};
 
 use zip::write::SimpleFileOptions;
 
-use crate::spreadsheet::{FileOptions, Schema, read_rows};
+use crate::spreadsheet::{FileOptions, Schema, parse_quantity, read_rows};
 
 const SCHEMA: Schema = Schema {
     required: &["item", "quantity"],
     optional: &["lot", "expires_on"],
 };
 /// The formats of the styles from 1 on.
-const FORMATS: [&str; 5] = ["00000", "0.00", "mmm-yy", "mm/dd/yyyy", "G/標準"];
+const FORMATS: [&str; 6] = ["00000", "0.00", "mmm-yy", "mm/dd/yyyy", "G/標準", "0;-0;;@"];
 /// 2038-07-01.
 const FIRST_OF_JULY: u32 = 50_587;
 
@@ -30,9 +30,16 @@ fn format_row(attributes: &str, cells: &str) -> String {
     )
 }
 
-/// Writes the archive as a stream, so that its entries have data descriptors.
 fn build_workbook(rows: &str, suffix: &str, padding_mib: usize) -> Vec<u8> {
-    let header = String::from_iter(["item", "quantity", "lot", "expires_on"].map(format_text));
+    let columns = ["item", "quantity", "lot", "expires_on"];
+    build_archive(&columns, rows, suffix, padding_mib)
+}
+
+/// Writes the archive as a stream, so that its entries have data descriptors. Its second worksheet is a log with 365
+/// columns.
+fn build_archive(columns: &[&str], rows: &str, suffix: &str, padding_mib: usize) -> Vec<u8> {
+    let header = String::from_iter(columns.iter().copied().map(format_text));
+    let log_cells = format_number(0, 4).repeat(365);
     let formats = String::from_iter(
         (200..)
             .zip(FORMATS)
@@ -40,16 +47,17 @@ fn build_workbook(rows: &str, suffix: &str, padding_mib: usize) -> Vec<u8> {
     );
     let styles = String::from_iter(
         [0].into_iter()
-            .chain(200..205)
+            .chain(200..206)
             .map(|id| format!(r#"<xf numFmtId="{id}"/>"#)),
     );
     let mut bytes = Vec::new();
     let mut archive = zip::ZipWriter::new_stream(Cursor::new(&mut bytes));
     for (path, content) in [
         ("_rels/.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/officeDocument" Target="xl/workbook.xml"/></Relationships>"#.to_owned()),
-        ("xl/workbook.xml", r#"<workbook><sheets><sheet name="S" sheetId="1" r:id="a"/></sheets></workbook>"#.to_owned()),
-        ("xl/_rels/workbook.xml.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet" Target="worksheets/1.xml"/></Relationships>"#.to_owned()),
+        ("xl/workbook.xml", r#"<workbook><sheets><sheet name="S" sheetId="1" r:id="a"/><sheet name="Log" sheetId="2" r:id="b"/></sheets></workbook>"#.to_owned()),
+        ("xl/_rels/workbook.xml.rels", r#"<Relationships><Relationship Id="a" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet" Target="worksheets/1.xml"/><Relationship Id="b" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet" Target="worksheets/2.xml"/></Relationships>"#.to_owned()),
         ("xl/styles.xml", format!("<styleSheet><numFmts>{formats}</numFmts><cellXfs>{styles}</cellXfs></styleSheet>")),
+        ("xl/worksheets/2.xml", format!("<worksheet><sheetData><row>{log_cells}</row></sheetData></worksheet>")),
         ("xl/worksheets/1.xml", format!("<worksheet><sheetData><row>{header}</row>{rows}</sheetData>{suffix}</worksheet>")),
     ] {
         (archive.start_file(path, SimpleFileOptions::default().compression_level(Some(1)))).unwrap();
@@ -149,4 +157,53 @@ fn files_past_a_limit_are_refused() {
 #[test]
 fn quoted_cell_after_a_space_is_refused() {
     assert!(describe_file(b"quantity,item\n1, \"rice\"").contains("remove the space"));
+}
+
+#[test]
+fn column_limit_applies_only_to_the_imported_worksheet() {
+    let text = describe_file(&build_workbook(&format_row("", &format_text("A")), "", 0));
+    assert!(text.starts_with("A ;") && text.contains("Log"), "{text}");
+    let row = format_row("", &format_text("A").repeat(300));
+    assert_read(&[row], "", "row 2 has a cell beyond column 256");
+}
+
+#[test]
+fn decimal_separator_applies_to_text_and_to_no_number() {
+    let options = FileOptions {
+        decimal_separator: Some(','),
+        ..FileOptions::default()
+    };
+    let read_quantity = |cell: String| {
+        let row = format!("<row>{}{cell}</row>", format_text("rice"));
+        let sheet = read_rows(&build_workbook(&row, "", 0), &SCHEMA, &options)?;
+        parse_quantity(sheet.rows[0].get_cell("quantity"), sheet.decimal_separator)
+    };
+    assert_eq!(read_quantity(format_text("1.200")).unwrap(), 1200);
+    let error = read_quantity(format_number(0, 1.234)).unwrap_err();
+    assert!(error.to_string().contains("not a whole number"), "{error}");
+}
+
+#[test]
+fn count_with_a_hidden_zero_or_a_date_cell_is_refused() {
+    let schema = Schema {
+        required: &["item", "counted"],
+        optional: &["counted_at"],
+    };
+    for (cells, expected) in [
+        (format_number(6, 7), "7"),
+        (format_number(0, 0), "0"),
+        (format_number(6, 0), "row 2: counted looks empty"),
+        (
+            format_number(0, 7) + &format_number(4, 50_587.5),
+            "row 2: counted_at is a date cell, which has no time zone",
+        ),
+    ] {
+        let row = format!("<row>{}{cells}</row>", format_text("rice"));
+        let bytes = build_archive(&["item", "counted", "counted_at"], &row, "", 0);
+        let text = match read_rows(&bytes, &schema, &FileOptions::default()) {
+            Ok(sheet) => sheet.rows[0].get_cell("counted").to_owned(),
+            Err(error) => error.to_string(),
+        };
+        assert!(text.starts_with(expected), "{text}");
+    }
 }

@@ -180,6 +180,7 @@ impl Fleet {
     ) -> Option<(Vec<u8>, Outcome)> {
         let operation = write.operation;
         let writer_view = WriterView {
+            has_precheck: true,
             clock_offset_ms: 0,
             can_write: &|_| true,
             may_lack_own_writes: false,
