@@ -139,7 +139,9 @@ impl From<RequestError> for ApiError {
                 (StatusCode::BAD_REQUEST, "invalid_bundle")
             }
             RequestError::HubNotCurrent(_) => (StatusCode::SERVICE_UNAVAILABLE, "hub_unreachable"),
-            RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),
+            RequestError::NotConfirmer(_) | RequestError::BackupOutdated => {
+                (StatusCode::FORBIDDEN, "not_confirmer")
+            }
             RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),
             RequestError::ImportUnfinished | RequestError::PeerImportUnfinished(_) => {
                 (StatusCode::CONFLICT, "import_unfinished")

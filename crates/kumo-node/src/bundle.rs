@@ -146,7 +146,7 @@ impl Node {
         let mut bundle = BundleReader::open(input, self.database()).await?;
         self.send_request(Request::BeginImport).await?;
         let mut deferred_batches = RecordStack::new(self.data_path());
-        let (mut is_chain_imported, mut backfills) = (false, RecordStack::new(self.data_path()));
+        let (mut bundle_checkpoint_count, mut backfills) = (0, RecordStack::new(self.data_path()));
         while let Some(record) = bundle.read_record().await? {
             let record = Bytes::from(record);
             let result = self
@@ -163,17 +163,17 @@ impl Node {
             if must_defer {
                 deferred_batches.push_record(&record).await?;
             }
-            if must_defer || is_lost_by_exporter(&result, is_chain_imported) {
+            if must_defer || is_lost_by_exporter(&result, bundle_checkpoint_count > 0) {
                 continue;
             }
             let Reply::Imported {
-                has_checkpoints,
+                checkpoint_count,
                 needs_backfill,
             } = result?
             else {
                 unreachable!("the reply to ImportRecord is Imported");
             };
-            is_chain_imported |= has_checkpoints;
+            bundle_checkpoint_count = checkpoint_count.max(bundle_checkpoint_count);
             if needs_backfill {
                 backfills.push_record(&record).await?;
             }
@@ -192,13 +192,13 @@ impl Node {
             }
         }
         self.send_request(Request::FinishImport {
-            has_checkpoints: is_chain_imported,
+            checkpoint_count: bundle_checkpoint_count,
         })
         .await?;
         let mut deferred_batches = deferred_batches.reverse_records().await?;
         while let Some(record) = deferred_batches.pop_record().await? {
             let result = self.import_record(&record).await;
-            if !is_lost_by_exporter(&result, is_chain_imported) {
+            if !is_lost_by_exporter(&result, bundle_checkpoint_count > 0) {
                 result?;
             }
         }

@@ -230,8 +230,8 @@ pub enum Request {
     BackfillRecord(Bytes),
     /// Reports that every record of a bundle was imported.
     FinishImport {
-        /// Whether one of them had checkpoints.
-        has_checkpoints: bool,
+        /// The greatest `checkpoint_count` of their replies.
+        checkpoint_count: u64,
     },
     /// Sends an [`RpcRequest`](crate::RpcRequest) to another member. Answered with [`Reply::Answer`].
     Call(crate::OutgoingCall),
@@ -275,8 +275,8 @@ pub enum Reply {
     },
     /// A record of a bundle is stored.
     Imported {
-        /// Whether it had checkpoints.
-        has_checkpoints: bool,
+        /// The index after its last checkpoint, or 0 if it had none.
+        checkpoint_count: u64,
         /// Whether some of them are not stored yet, so that [`Request::BackfillRecord`] must follow.
         needs_backfill: bool,
     },
@@ -490,6 +490,11 @@ pub enum RequestError {
         "this hub has lost data, so its backup may lack confirmed entries; export on another hub, or pass --from-checkpoint 0 to copy what it has"
     )]
     BackupIncomplete,
+    /// A removed confirmer receives no checkpoints, so it exports no backup.
+    #[error(
+        "this hub was removed, so its backup would lack later entries; export on another hub, or pass --from-checkpoint 0 to copy what it has"
+    )]
+    BackupOutdated,
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),

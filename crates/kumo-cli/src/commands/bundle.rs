@@ -95,20 +95,30 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
     let path = std::path::absolute(path)?;
     let directory = path.parent().context("the path has no file name")?;
     let file = download_bundle(client, directory, from_checkpoint).await?;
-    check_replacement(&path, file.path()).await?;
+    check_replacement(&path, file.path(), from_checkpoint).await?;
     let byte_count = file.persist(&path)?.metadata()?.len();
     kumo_platform::sync_directory(directory)?;
     Ok(byte_count)
 }
 
-/// Fails if the bundle at `new_path` shows that its node lacks the last readable checkpoint of a bundle at `path`.
-async fn check_replacement(path: &Path, new_path: &Path) -> Result<()> {
+/// Fails if the bundle at `new_path` shows that its node lacks the last readable checkpoint of a bundle at `path`. Without
+/// `from_checkpoint`, a bundle with all history is also not replaced by one that a pruned node has exported.
+async fn check_replacement(
+    path: &Path,
+    new_path: &Path,
+    from_checkpoint: Option<u64>,
+) -> Result<()> {
     if !path.is_file() {
         return Ok(());
     }
-    let mut last = None;
+    let (mut last, mut had_all_history) = (None, false);
     let file = tokio::fs::File::open(path).await?;
-    match Node::visit_bundle_checkpoints(file, |index, hash| last = Some((index, hash))).await {
+    match Node::visit_bundle_checkpoints(file, |index, hash| {
+        had_all_history |= index == 0;
+        last = Some((index, hash));
+    })
+    .await
+    {
         Ok(())
         | Err(BundleError::NotABundle | BundleError::Truncated | BundleError::Damaged(_)) => {}
         Err(error) => {
@@ -119,8 +129,9 @@ async fn check_replacement(path: &Path, new_path: &Path) -> Result<()> {
         return Ok(());
     };
     // A bundle that starts after `last_index` cannot be compared, but its node is not behind.
-    let mut is_covered = None;
+    let (mut is_covered, mut has_all_history) = (None, false);
     Node::visit_bundle_checkpoints(tokio::fs::File::open(new_path).await?, |index, hash| {
+        has_all_history |= index == 0;
         if index >= last_index {
             is_covered.get_or_insert(index > last_index || hash == last_hash);
         }
@@ -130,6 +141,10 @@ async fn check_replacement(path: &Path, new_path: &Path) -> Result<()> {
         is_covered == Some(true),
         "the node lacks checkpoint {last_index} of the bundle that this file has, so it is behind, or has another chain \
          or database; import that bundle first, or export to another file"
+    );
+    anyhow::ensure!(
+        has_all_history || !had_all_history || from_checkpoint.is_some(),
+        "the bundle in this file has all history, which the node has pruned; export on a hub, or to another file"
     );
     Ok(())
 }

@@ -250,3 +250,74 @@ fn a_device_that_reboots_before_its_first_start_has_lost_nothing() {
     device.wait_until_ready();
     assert_eq!(device.write(issue)["guaranteed"], true);
 }
+
+#[test]
+fn an_older_bundle_does_not_finish_the_import_of_a_backup() {
+    let mut hub = TestNode::start_founder();
+    let [old_path, path, truncated_path] =
+        ["old.kumo", "backup.kumo", "truncated.kumo"].map(|name| format_path(&hub, name));
+    for path in [&old_path, &path] {
+        receive_rice(&hub);
+        hub.run_json(&["bundle", "export", path]);
+    }
+    let content = fs::read(&path).unwrap();
+    fs::write(&truncated_path, &content[..content.len() - 1]).unwrap();
+    power_off(&mut hub);
+    wipe_data(&hub);
+    hub.start(&[]);
+    hub.assert_command_fails(&["bundle", "import", &truncated_path], b"", "truncated");
+    hub.run_json(&["bundle", "import", &old_path]);
+    hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    hub.run_json(&["bundle", "import", &path]);
+    hub.run_json(&ACCEPT_LOSS);
+}
+
+#[test]
+fn a_pruned_node_does_not_replace_a_backup_that_has_all_history() {
+    let hub = TestNode::start_founder();
+    receive_rice(&hub);
+    let path = format_path(&hub, "backup.kumo");
+    hub.run_json(&["bundle", "export", &path]);
+    hub.write_until_snapshot();
+    let device = hub.start_member("device", &["writer"]);
+    device.write_confirmed(&[build_receive("north", "rice", 1)]);
+    device.assert_command_fails(&["bundle", "export", &path], b"", "has all history");
+}
+
+#[test]
+fn an_export_does_not_continue_a_series_with_a_truncated_file() {
+    let hub = TestNode::start_founder();
+    let directory = format_path(&hub, "backup");
+    fs::create_dir(&directory).unwrap();
+    let arguments = ["bundle", "export", &directory];
+    let increments = [(); 2].map(|()| {
+        receive_rice(&hub);
+        hub.run_json(&arguments)["file"].take()
+    });
+    for path in increments.iter().map(|path| path.as_str().unwrap()) {
+        let content = fs::read(path).unwrap();
+        for length in [0, content.len() - 1] {
+            fs::write(path, &content[..length]).unwrap();
+            hub.assert_command_fails(&arguments, b"", "is truncated or damaged");
+        }
+        fs::write(path, content).unwrap();
+    }
+    hub.run_json(&arguments);
+}
+
+#[test]
+fn a_removed_hub_exports_no_backup() {
+    let founder = TestNode::start_founder();
+    let [_other, removed] = add_two_hubs(&founder);
+    let [directory, path] = ["backup", "backup.kumo"].map(|name| format_path(&removed, name));
+    fs::create_dir(&directory).unwrap();
+    removed.run_json(&["bundle", "export", &directory]);
+    founder.run_json(&["member", "remove", "hub-2"]);
+    wait_until("the hub reports its removal", || {
+        get_status(&removed).to_string().contains("removed")
+    });
+    for path in [&directory, &path] {
+        removed.assert_command_fails(&["bundle", "export", path], b"", "this hub was removed");
+    }
+    removed.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
+}

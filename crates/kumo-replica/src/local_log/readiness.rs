@@ -93,8 +93,8 @@ enum ImportState {
     Finished,
     /// None has reached a checkpoint, so any whole bundle replaces them.
     Started,
-    /// The chain may be a prefix of a bundle's.
-    PartialChain,
+    /// The chain may be a prefix of a bundle's, which has at least this many checkpoints.
+    PartialChain(u64),
 }
 
 #[derive(Debug)]
@@ -204,9 +204,14 @@ impl Readiness {
         self.import_state = self.import_state.max(ImportState::Started);
     }
 
-    /// Reports a record with checkpoints.
-    pub fn record_imported_checkpoints(&mut self) {
-        self.import_state = ImportState::PartialChain;
+    /// Reports a record with the checkpoints before `checkpoint_count`.
+    pub fn record_imported_checkpoints(&mut self, checkpoint_count: u64) {
+        self.import_state = (self.import_state).max(ImportState::PartialChain(checkpoint_count));
+    }
+
+    /// Whether a whole bundle that ends at `checkpoint_count` may have all that the unfinished ones have.
+    pub fn covers_partial_chain(&self, checkpoint_count: u64) -> bool {
+        self.import_state <= ImportState::PartialChain(checkpoint_count)
     }
 
     /// Reports the end of that bundle, after which the chain has `checkpoint_count` checkpoints.
@@ -454,7 +459,7 @@ mod tests {
         for has_checkpoints in [false, true] {
             readiness.begin_import();
             if has_checkpoints {
-                readiness.record_imported_checkpoints();
+                readiness.record_imported_checkpoints(1);
             }
             readiness.begin_import();
             readiness.finish_entry_import();

@@ -75,8 +75,8 @@ impl Replica {
                 self.readiness.begin_import();
                 Reply::Done
             }
-            Request::FinishImport { has_checkpoints } => {
-                finish_import(&mut context.storage, &mut self.readiness, has_checkpoints)?;
+            Request::FinishImport { checkpoint_count } => {
+                finish_import(context, &mut self.readiness, checkpoint_count)?;
                 return Ok(Some(Reply::Done));
             }
             Request::TrustDisk { accepts_data_loss } => {
@@ -178,12 +178,7 @@ impl Replica {
                 first_checkpoint,
             } => {
                 if cursor.is_none() && !self.is_observer {
-                    check_export(
-                        &context.storage,
-                        &self.readiness,
-                        &context.env.key(),
-                        first_checkpoint,
-                    )?;
+                    check_export(context, &self.readiness, first_checkpoint)?;
                 }
                 let legacy_pages = cursor
                     .is_none()

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kumo_chain::Genesis;
+use kumo_chain::{Genesis, Role};
 use kumo_log::{
     DatabaseId, EntryId, LogId, PublicKey,
     batch::{Batch, split_runs},
@@ -17,12 +17,12 @@ use kumo_log::{
 use kumo_order::recovery::ChainPosition;
 use kumo_store::StoreError;
 use kumo_sync::replication::{
-    CheckpointItem, EntryExchange, Message, checkpoint_limits::check_message_limits,
+    Access, CheckpointItem, EntryExchange, Message, checkpoint_limits::check_message_limits,
 };
 
 use crate::{
     Reply, RequestError,
-    context::{records::RecordKind, storage::ChainStorage},
+    context::{Context, records::RecordKind, storage::ChainStorage},
     local_log::{readiness::Readiness, written_chain::find_lost_position},
     replication::checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
 };
@@ -85,13 +85,27 @@ impl BundleRecord {
     }
 }
 
-/// Fails if the bundle of the node with `key` would lack data that its user expects.
+/// Fails if the bundle of this node would lack data that its user expects.
 pub(crate) fn check_export(
-    storage: &ChainStorage,
+    Context {
+        storage,
+        peers,
+        env,
+    }: &Context,
     readiness: &Readiness,
-    key: &PublicKey,
     first_checkpoint: Option<u64>,
 ) -> Result<(), RequestError> {
+    let key = &env.key();
+    let is_removed = storage.get_roles(key).is_empty()
+        || peers.iter().any(|(_, peer)| {
+            peer.access == Access::Member
+                && peer.status.is_some_and(|status| status.is_receiver_removed)
+        });
+    let was_confirmer = (storage.chain().membership()).has_ever_had_role(key, Role::Confirmer);
+    // The increments of a backup start at a later checkpoint.
+    if is_removed && was_confirmer && first_checkpoint != Some(0) {
+        return Err(RequestError::BackupOutdated);
+    }
     let is_backup = first_checkpoint.is_none() && storage.is_confirmer(key);
     if !readiness.has_view() || (is_backup && !readiness.is_readable()) {
         return Err(RequestError::CatchingUp);

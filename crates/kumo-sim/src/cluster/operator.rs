@@ -69,18 +69,14 @@ impl Cluster {
     ) -> Result<Result<(), RequestError>, Violation> {
         tracing::info!(now = ?self.now, "node {node} imports {record_count} of {} records", records.len());
         self.get_process(node).has_imported = true;
-        let mut is_chain_imported = false;
+        let mut checkpoint_count = 0;
         for (index, record) in records[..record_count].iter().enumerate() {
             match self.run_command(node, Request::ImportRecord(record.clone()))? {
-                Ok(reply) => {
-                    is_chain_imported |= matches!(
-                        reply,
-                        Reply::Imported {
-                            has_checkpoints: true,
-                            ..
-                        }
-                    )
-                }
+                Ok(Reply::Imported {
+                    checkpoint_count: count,
+                    ..
+                }) => checkpoint_count = count.max(checkpoint_count),
+                Ok(_) => {}
                 Err(error) => return Ok(Err(error)),
             }
             self.statistics.count_event("imported record");
@@ -88,16 +84,11 @@ impl Cluster {
                 self.run_for(interval)?;
             }
         }
-        if !is_chain_imported || record_count < records.len() {
+        if checkpoint_count == 0 || record_count < records.len() {
             return Ok(Ok(()));
         }
         Ok(self
-            .run_command(
-                node,
-                Request::FinishImport {
-                    has_checkpoints: true,
-                },
-            )?
+            .run_command(node, Request::FinishImport { checkpoint_count })?
             .map(drop))
     }
 

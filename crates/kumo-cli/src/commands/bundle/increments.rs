@@ -68,6 +68,15 @@ pub(super) async fn export_increment(client: &Client, directory: &Path) -> Resul
         .try_lock()
         .context("cannot lock the directory; another export may be running")?;
     let increments = list_increments(directory)?;
+    for name in increments.iter().map(Increment::format_name) {
+        let file = tokio::fs::File::open(directory.join(&name)).await?;
+        Node::verify_bundle(tokio::io::BufReader::with_capacity(BUFFER_BYTES, file)).await.map_err(|error| match error {
+            BundleError::Truncated | BundleError::Damaged(_) | BundleError::NotABundle => anyhow!(
+                "{name} is truncated or damaged, so no later bundle could be restored; replace it by an intact copy, or export to an empty directory"
+            ),
+            error => anyhow!("{name}: {error}"),
+        })?;
+    }
     let previous = increments.last();
     let file = download_bundle(
         client,

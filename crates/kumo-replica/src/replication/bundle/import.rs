@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Reply, RequestError,
-    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
+    context::{Context, environment::Environment, records::RecordKind},
     local_log::readiness::Readiness,
     replication::Replicator,
 };
@@ -21,16 +21,23 @@ pub(crate) fn import_record(
     import_legacy_page: impl FnOnce(&Environment, &[u8]) -> Result<(), RequestError>,
     record: BundleRecord,
 ) -> Result<Reply, RequestError> {
-    let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
-    let mut needs_backfill = false;
+    let (mut checkpoint_count, mut needs_backfill) = (0, false);
     let has_chain = context.storage.has_chain();
     match record {
         BundleRecord::Genesis(genesis) => context.storage.start_chain(&mut context.env, genesis)?,
         _ if !has_chain => return Err(to_invalid_record(StoreError::NoGenesis)),
         BundleRecord::Checkpoints(items) => {
-            readiness.record_imported_checkpoints();
-            compare_checkpoints(&context.storage, &mut context.env, &items)?;
-            replicator.import_checkpoints(context, items.clone())?;
+            checkpoint_count = items
+                .last()
+                .map_or(0, |item| item.checkpoint.index.saturating_add(1));
+            let result = compare_checkpoints(&context.storage, &mut context.env, &items)
+                .and_then(|()| replicator.import_checkpoints(context, items.clone()));
+            // A refused record proves no checkpoint that the node lacks.
+            readiness.record_imported_checkpoints(match result {
+                Ok(_) => checkpoint_count,
+                Err(_) => checkpoint_count.min(context.storage.checkpoint_count()),
+            });
+            result?;
             needs_backfill = (items.iter())
                 .any(|item| lacks_checkpoint(&context.storage, &context.env, &item.checkpoint));
         }
@@ -44,7 +51,7 @@ pub(crate) fn import_record(
         BundleRecord::LegacyPage(bytes) => import_legacy_page(&context.env, &bytes)?,
     }
     Ok(Reply::Imported {
-        has_checkpoints,
+        checkpoint_count,
         needs_backfill,
     })
 }
@@ -63,13 +70,19 @@ pub(crate) fn backfill_record(
 
 /// A whole bundle with checkpoints ends the catch-up, also if the process stops before its view has applied them.
 pub(crate) fn finish_import(
-    storage: &mut ChainStorage,
+    Context { storage, env, .. }: &mut Context,
     readiness: &mut Readiness,
-    has_checkpoints: bool,
+    bundle_checkpoint_count: u64,
 ) -> Result<(), StoreError> {
-    if !has_checkpoints {
+    if bundle_checkpoint_count == 0 {
         readiness.finish_entry_import();
     } else if storage.has_chain() {
+        // A device must work on any whole bundle, and has no vote with which to confirm over the rest of another.
+        if storage.is_confirmer(&env.key())
+            && !readiness.covers_partial_chain(bundle_checkpoint_count)
+        {
+            return Ok(());
+        }
         let count = storage.checkpoint_count();
         readiness.finish_import(count);
         if !readiness.has_view() {
