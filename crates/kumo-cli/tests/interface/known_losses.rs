@@ -196,12 +196,9 @@ fn a_file_that_is_no_bundle_does_not_stop_a_rebooted_hub() {
 fn hubs_that_have_copied_part_of_a_backup_wait_for_its_whole_import() {
     let mut founder = TestNode::start_founder();
     let mut hubs = add_two_hubs(&founder);
-    let directory = format_path(&founder, "backup");
-    fs::create_dir(&directory).unwrap();
-    let [_, last_increment] = [(); 2].map(|()| {
-        receive_rice(&founder);
-        founder.run_json(&["bundle", "export", &directory])["file"].take()
-    });
+    // An import of a directory stops its upload at the damaged file, so the hub may lack the checkpoints that enrol the others.
+    let path = &format_path(&founder, "backup.kumo");
+    founder.run_json(&["bundle", "export", path]);
     let expected_quantities = founder.get_quantities("");
     for hub in hubs.iter_mut().chain([&mut founder]) {
         power_off(hub);
@@ -211,17 +208,16 @@ fn hubs_that_have_copied_part_of_a_backup_wait_for_its_whole_import() {
     for hub in &mut hubs {
         hub.start(&["--peer", &founder.listen_address]);
     }
-    let path = last_increment.as_str().unwrap();
     let content = fs::read(path).unwrap();
-    fs::write(path, &content[..content.len() - 100]).unwrap();
-    founder.assert_command_fails(&["bundle", "import", &directory], b"", "truncated");
+    fs::write(path, &content[..content.len() - 1]).unwrap();
+    founder.assert_command_fails(&["bundle", "import", path], b"", "truncated");
     for hub in &hubs {
         wait_for_explanation(hub, r#"hub "hub" has imported only part"#);
         hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
     }
 
     fs::write(path, content).unwrap();
-    founder.run_json(&["bundle", "import", &directory]);
+    founder.run_json(&["bundle", "import", path]);
     for hub in hubs.iter().chain([&founder]) {
         wait_until("the hub has the whole backup, and trusts it", || {
             hub.run_command(&ACCEPT_LOSS, b"").status.success()
