@@ -228,5 +228,11 @@ export async function renderConflicts(query) {
   // The node limits concurrent history searches, so the groups are read one at a time.
   for (const row of rows) elements.push(setKey(await renderGroup(row), row.key));
   const emptyText = `There is no conflict${query.site || query.search || query.after ? " that matches" : ""}.`;
-  return { elements: rows.length > 0 ? elements : [createElement("p", {}, emptyText)], next };
+  if (rows.length === 0) elements.push(createElement("p", {}, emptyText));
+  // The tab counts the conflicts of every site.
+  if (rows.length === 0 && query.site && (await getJson("/v1/conflicts", { limit: 1 })).items.length > 0)
+    elements.push(
+      createElement("p", { className: "remark" }, "The filter hides open conflicts. Clear it to see them."),
+    );
+  return { elements, next };
 }

@@ -13,8 +13,9 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
+import { createField, ITEM_FIELD, readFields, SITE_FIELD } from "./fields.js";
 import { createMistakeActions } from "./mistakes.js";
-import { describeDetails, loadItemNames } from "./names.js";
+import { describeDetails, loadItemNames, resolveItem } from "./names.js";
 import { createOutcome } from "./receipts.js";
 import { patchChildren } from "./redraw.js";
 import {
@@ -167,6 +168,28 @@ function openStockCard(site, item, flaggedBy) {
 /** @param {string} site @param {string} item @param {string} [flaggedBy] The id of the entry to mark. */
 export function createStockCardButton(site, item, flaggedBy) {
   return createButton("Card", () => openStockCard(site, item, flaggedBy));
+}
+
+/** The stock page has no row, and so no Card button, for stock that is used up. */
+export function createCardSearchButton() {
+  const fillContainer = async (/** @type {HTMLElement} */ container) => {
+    const fields = [SITE_FIELD, ITEM_FIELD];
+    const form = createElement(
+      "form",
+      { className: "fields" },
+      ...fields.map(createField),
+      createElement("button", {}, "Open"),
+    );
+    form.onsubmit = async (event) => {
+      event.preventDefault();
+      const { site, item } = readFields(form, fields);
+      container.closest("dialog")?.close();
+      // The card's own request reports a failure of the node.
+      openStockCard(site, await resolveItem(item).catch(() => item));
+    };
+    container.append(form);
+  };
+  return createButton("Find an item that is used up", () => openListDialog("Open a stock card", "", fillContainer));
 }
 
 /** Whether `operation` has only the name or id of what it acts on. @param {Operation} operation @returns {boolean} */

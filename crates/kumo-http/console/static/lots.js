@@ -56,6 +56,7 @@ async function listUsableLots(site, item) {
     .map((row) => ({
       ...row,
       expires_on: row.expires_on ?? "9999",
+      hasShare: findShare(row, shares) !== undefined,
       quantity: findShare(row, shares)?.quantity ?? row.quantity - row.reserved,
     }))
     .filter((row) => row.quantity > 0 && !row.held && row.expires_on >= formatUtcDate())
@@ -93,7 +94,10 @@ export async function checkExpiryOrder({ site, item, expires_on: expiresOn }) {
  */
 export async function proposeLots(site, item, quantity) {
   let remainingQuantity = quantity;
-  const lots = (await listUsableLots(site, item)).map((stock) => {
+  const usableLots = await listUsableLots(site, item);
+  // A protected lot without a share needs an override, so it comes last. The sort is stable.
+  usableLots.sort((first, second) => Number(second.hasShare) - Number(first.hasShare));
+  const lots = usableLots.map((stock) => {
     const takenQuantity = Math.min(remainingQuantity, stock.quantity);
     remainingQuantity -= takenQuantity;
     return { item, lot: stock.lot, quantity: takenQuantity };

@@ -13,6 +13,7 @@ import {
   createRowBadge,
   createTable,
   createWarning,
+  setKey,
 } from "./dom.js";
 import {
   EXPIRY_FIELD,
@@ -24,7 +25,7 @@ import {
   SITE_FIELD,
   TIME_FIELD,
 } from "./fields.js";
-import { createStockCardButton } from "./history.js";
+import { createCardSearchButton, createStockCardButton } from "./history.js";
 import { checkExpiryOrder, findShare, listShares, proposeLots } from "./lots.js";
 import { listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
@@ -229,6 +230,7 @@ export async function renderStock(query, status) {
         createReceiveButton("Receive a waybill", ownSites),
       ),
       table,
+      setKey(createActions(createCardSearchButton()), "card search"),
     ],
     next,
   };

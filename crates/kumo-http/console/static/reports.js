@@ -2,9 +2,10 @@
 
 /** @import {FleetMember} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { ApiError, downloadFile, getJson } from "./api.js";
+import { ApiError, downloadFile, getAllItems, getJson } from "./api.js";
 import { addDetail, createActions, createButton, createElement, createTable, getElement, readForm } from "./dom.js";
 import { showPageFailure } from "./header.js";
+import { isPlausibleName } from "./names.js";
 import { describeAge, describeProduct, isolateName } from "./text.js";
 
 const MAX_NAMED_WRITER_COUNT = 10;
@@ -53,6 +54,14 @@ export async function renderReport({ site, after, limit }) {
     if (!(error instanceof ApiError && error.code === "pruned")) throw error;
     return showText(
       `This report needs a link to a hub. Offline, a device has the last 90 days of its own site. Cause: ${error.message.split(";")[0]}.`,
+    );
+  }
+  if (report.items.length === 0 && !(await isPlausibleName("site", site))) {
+    const entry = (await getAllItems("/v1/sites")).find(({ name }) => name?.toLowerCase() === site.toLowerCase());
+    return showText(
+      entry
+        ? `Enter the code of ${isolateName(entry.name)}, which is “${isolateName(entry.site)}”.`
+        : `This device knows no site named “${isolateName(site)}”.`,
     );
   }
   const [start, writers] = [Number(after), report.unsynchronized_writers];

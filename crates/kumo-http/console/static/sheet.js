@@ -1,8 +1,8 @@
 // A table of lots with one quantity field each, for a dispatch, a receipt or a stocktake.
 
-import { addDetail, createButton, createElement } from "./dom.js";
+import { addDetail, createButton, createElement, readForm } from "./dom.js";
 import { createField, InputError, ITEM_FIELD, LOT_FIELD } from "./fields.js";
-import { isPlausibleName, MIN_BARCODE_LENGTH, resolveItem } from "./names.js";
+import { isBarcode, isPlausibleName, MIN_BARCODE_LENGTH, resolveItem } from "./names.js";
 import { describeFailure, describeItem, describeProduct, isolateName, parseQuantity } from "./text.js";
 
 /**
@@ -33,6 +33,14 @@ function foldText(text) {
     .normalize("NFKD")
     .replace(/\p{Diacritic}/gu, "")
     .toLowerCase();
+}
+
+/** Throws if a scanner has typed the quantity of one of `lines`. @param {{item: string, lot: string, quantity: number}[]} lines */
+export async function checkScannedQuantities(lines) {
+  for (const line of lines) {
+    if (await isBarcode(line.quantity))
+      throw new InputError(`the quantity of ${describeItem(line)} is an item's barcode`);
+  }
 }
 
 export class QuantitySheet {
@@ -69,6 +77,9 @@ export class QuantitySheet {
 
   /** Returns the lines whose field is not empty. */
   readQuantities() {
+    const pendingItem = readForm(this.element).new_item?.trim();
+    if (pendingItem)
+      throw new InputError(`“${isolateName(pendingItem)}” is not added; press Add the line, or clear that field`);
     return this.lines
       .filter(({ text }) => text !== "")
       .map((line) => {

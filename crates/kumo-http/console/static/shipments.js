@@ -150,7 +150,11 @@ function createShipmentActions(row, strayNames, ownSites) {
       createOperationButton(
         `Match with ${isolateName(receipt)}`,
         { type: "shipment.join", shipment, receipt },
-        { className: "match" },
+        {
+          title: `Match the receipt ${isolateName(receipt)} with waybill ${isolateName(row.waybill ?? shipment)}, which has ${describeLines(row.lines)}. This cannot be reversed.`,
+          fields: [NOTE_FIELD],
+          className: "match",
+        },
       ),
     ),
   );

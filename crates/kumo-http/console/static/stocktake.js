@@ -10,7 +10,7 @@ import { openFileDialog, renderWarnings } from "./files.js";
 import { showPageFailure } from "./header.js";
 import { openListDialog } from "./history.js";
 import { isKnownName } from "./names.js";
-import { QuantitySheet } from "./sheet.js";
+import { checkScannedQuantities, QuantitySheet } from "./sheet.js";
 import { describeChange, describeFailure, describeItem, describeProduct, describeTime, isolateName } from "./text.js";
 import { openWriteDialog } from "./writes.js";
 
@@ -84,6 +84,12 @@ function openSheet(site) {
     "The sheet is not available",
     async (container, signal) => {
       const storageKey = `kumo.stocktake.${site}`;
+      // Other tabs write the same key, so each change starts from the stored lines.
+      const readStoredLines = () => /** @type {SheetLine[]} */ (JSON.parse(localStorage.getItem(storageKey) ?? "[]"));
+      const storeLines = (/** @type {SheetLine[]} */ lines) =>
+        lines.length > 0
+          ? localStorage.setItem(storageKey, JSON.stringify(lines))
+          : localStorage.removeItem(storageKey);
       const { items, time } = await getJson("/v1/stocktake-sheet", { site }, signal);
       // The node compares the times with its own clock.
       const clockOffsetMs = Date.parse(time) - Date.now();
@@ -96,18 +102,20 @@ function openSheet(site) {
           const row = items.find((/** @type {SheetLine} */ { item, lot }) => item === line.item && lot === line.lot);
           Object.assign(line, { stamp: row?.stamp, reference: row?.ledger ?? 0 });
           line.countedAt = new Date(Date.now() + clockOffsetMs).toISOString();
-          localStorage.setItem(storageKey, JSON.stringify(sheet.lines.filter(({ text }) => text !== "")));
+          const otherLines = readStoredLines().filter(({ item, lot }) => item !== line.item || lot !== line.lot);
+          storeLines(line.text === "" ? otherLines : [...otherLines, line]);
         },
       });
-      /** @type {SheetLine[]} */
-      const storedLines = JSON.parse(localStorage.getItem(storageKey) ?? "[]");
+      const storedLines = readStoredLines();
       const lines = [
         ...items.map((/** @type {any} */ line) => ({ ...line, reference: line.ledger, text: "" })),
         ...storedLines,
       ];
       sheet.setLines([...new Map(lines.map((line) => [JSON.stringify([line.item, line.lot]), line])).values()]);
       const discardSheet = () => {
-        localStorage.removeItem(storageKey);
+        const formatFigure = (/** @type {SheetLine} */ { item, lot, text }) => JSON.stringify([item, lot, text]);
+        const ownFigures = new Set(sheet.lines.map(formatFigure));
+        storeLines(readStoredLines().filter((line) => !ownFigures.has(formatFigure(line))));
         container.closest("dialog")?.close();
       };
       const alert = createElement("p", { role: "alert" });
@@ -117,7 +125,9 @@ function openSheet(site) {
           reviewButton.disabled = true;
           try {
             alert.textContent = "";
-            openReview(await postDraft("stocktake", formatCounts(sheet), { site }), discardSheet);
+            const counts = formatCounts(sheet);
+            await checkScannedQuantities(sheet.readQuantities());
+            openReview(await postDraft("stocktake", counts, { site }), discardSheet);
           } catch (error) {
             alert.textContent = `The review is not available: ${describeFailure(error)}.`;
           }

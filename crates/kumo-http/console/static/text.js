@@ -28,10 +28,13 @@ const REASONS = {
 };
 
 /** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */
-export function describeReason(reason, operation = {}, fallback = reason) {
+export function describeReason(reason, operation = {}, message = reason) {
+  // The caller says whether the write is saved.
+  const fallback = message.replace("nothing was saved: ", "");
   const { type } = operation;
-  if (reason === "lot_expired")
-    return fallback.replace("nothing was saved: ", "").replace(/`stock\.adjust`.*/, "dispose of it on the Lots page");
+  if (reason === "lot_expired") return fallback.replace(/`stock\.adjust`.*/, "dispose of it on the Lots page");
+  if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback))
+    return fallback.replace(/; `precheck=false`.*/, "");
   // Only the node's message names the line.
   if (
     (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&
@@ -96,8 +99,12 @@ export function describeFailure(error) {
 }
 
 /** The notes and operators of an operation, or of a stock card's line. @param {Record<string, any>} source @returns {string} */
-export function describeNotes({ note, operator, operations = [] }) {
-  const texts = [note && isolateName(note), operator && `Operator: ${isolateName(operator)}`];
+export function describeNotes({ note, operator, override_escrow: overridesEscrow, operations = [] }) {
+  const texts = [
+    note && isolateName(note),
+    operator && `Operator: ${isolateName(operator)}`,
+    overridesEscrow && "Overrides the device's share",
+  ];
   return [...new Set([...texts, ...operations.map(describeNotes)].filter(Boolean))].join(" · ");
 }
 

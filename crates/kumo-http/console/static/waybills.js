@@ -12,11 +12,14 @@ function getBaseName({ handoff }) {
   return handoff.replace(/~\d*$/, "");
 }
 
-/** Returns the letters and digits of the waybill, in lower case. @param {Handoff} row */
+/** Returns the letters and digits of `text`, in lower case. @param {string} text */
+function foldText(text) {
+  return text.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+}
+
+/** @param {Handoff} row */
 function foldName(row) {
-  return getBaseName(row)
-    .toLowerCase()
-    .replace(/[^\p{L}\p{N}]/gu, "");
+  return foldText(getBaseName(row));
 }
 
 /** @param {Handoff} first @param {Handoff} second */
@@ -26,7 +29,9 @@ function countDifferences(first, second) {
 
 /** @param {Handoff} first @param {Handoff} second */
 export function isSimilarShipment(first, second) {
-  const differenceCount = countDifferences(first, second);
+  const differenceCount = CONTENT_FIELDS.filter(
+    (name) => foldText(first[name] ?? "") !== foldText(second[name] ?? ""),
+  ).length;
   // The quantities are not compared, since goods may be lost in transit.
   return differenceCount <= (foldName(first) === foldName(second) ? 2 : 0);
 }

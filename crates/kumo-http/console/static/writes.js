@@ -39,6 +39,7 @@ import {
   suggestNames,
 } from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
+import { checkScannedQuantities } from "./sheet.js";
 import { requireSignIn } from "./signin.js";
 import { describeOperation, describeReason, isolateName } from "./text.js";
 
@@ -272,6 +273,7 @@ class WriteDialog {
   async #completeValues(values) {
     const key = JSON.stringify(Object.assign(values, this.#editor?.readValues()));
     if (await isBarcode(values.quantity ?? values.counted)) throw new InputError("the quantity is an item's barcode");
+    await checkScannedQuantities(values.lines ?? []);
     // An interrupted attempt may have changed the view, and a retry must have its body.
     const attempts = [...this.#attempts, ...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
     const source = this.#write.completeValues && `${this.#write.title} ${key}`;

@@ -294,7 +294,7 @@ test("an admin recalls a lot and protects an item, which offline devices then re
   await waitForWrite("Issue 40 × M20");
 });
 
-test("a stray receipt is matched with one tap", async () => {
+test("a stray receipt is matched after a confirmation", async () => {
   const route = { from: depot.site, to: device.site };
   const lines = ["M30", "M31"].map((item) => ({ item, lot: `A${item}`, quantity: 6 }));
   depot.writeTentative([{ type: "shipment.dispatch", shipment: "WB-7/02", ...route, lines }]);
@@ -312,6 +312,7 @@ test("a stray receipt is matched with one tap", async () => {
   await findRow("WB-7/02", "may be received already").waitFor();
   await saveScreenshot("waybills");
   await findButton(page, "Match with WB-7").tap();
+  await findButton(page, "Save").tap();
   await waitForWrite("Match the receipt");
   for (const list of ["shipments", "early-receipts"]) assert.deepEqual(device.runCommand([list]).items, []);
 });

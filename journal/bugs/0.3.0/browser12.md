@@ -1,0 +1,9 @@
+# browser12: An override of a share looked like an ordinary issue
+
+A model tester found it on 2dee6307.
+
+- **How it showed.** History and the card showed no override.
+- **Cause.** No description read `override_escrow`.
+- **Fix.** An entry's details in History name the override.
+- **Tests.** `crates/kumo-http/console/test/visibility.test.js`: "History shows that an issue overrode a share".
+- **Open:** The stock card was neither changed nor checked.

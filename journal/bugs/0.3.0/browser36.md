@@ -1,0 +1,9 @@
+# browser36: Clerks saw the node's raw messages
+
+A model tester found it on 2dee6307.
+
+- **How it showed.** Refusals read "Not saved: nothing was saved:", and named `precheck=false`.
+- **Cause.** `describeReason` passed the message on unchanged.
+- **Fix.** It drops that prefix, and the `precheck=false` advice for a shipment code.
+- **Tests.** `crates/kumo-http/console/test/typos.test.js`: "a mistyped shipment code is reported as such, ...".
+- **Open:** Other mentions of `precheck=false` and `additional`, the JSON list of columns, and UTC times remain.
