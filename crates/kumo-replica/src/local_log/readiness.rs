@@ -108,6 +108,8 @@ pub(crate) struct Readiness {
     state: State,
     /// The checkpoint count after the last whole bundle, and the time from which that stands in for a peer's report.
     imported_chain: Option<(u64, Duration)>,
+    /// The greatest checkpoint count that a ready peer has reported, and when one last did. It outlasts that link.
+    longest_report: (u64, Duration),
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
     import_state: ImportState,
@@ -131,6 +133,7 @@ impl Readiness {
             pending_loss: None,
             importing_hub: None,
             imported_chain: None,
+            longest_report: (0, now),
             entries: EntryRestoration::Complete,
             started_at: now,
             chain_changed_at: now,
@@ -225,6 +228,16 @@ impl Readiness {
         self.imported_chain = Some((checkpoint_count, self.search_deadline()));
     }
 
+    /// Reports that a linked, ready peer has `checkpoint_count` checkpoints.
+    pub fn record_peer_report(&mut self, now: Duration, checkpoint_count: u64) {
+        self.longest_report = self.longest_report.max((checkpoint_count, now));
+    }
+
+    /// When a device with a bundle stops waiting for a peer that was ahead of it, and is no longer linked.
+    pub fn get_report_deadline(&self) -> Duration {
+        self.longest_report.1 + UNKNOWN_REPORT_TIMEOUT
+    }
+
     pub fn has_imported_chain(&self) -> bool {
         self.imported_chain.is_some()
     }
@@ -258,8 +271,13 @@ impl Readiness {
         let is_restoration_over = self
             .get_restoration_deadline()
             .is_some_and(|deadline| now >= deadline);
-        // A bundle may be older than the peers' chain, so it never lowers the target.
+        if let Some(count) = observation.ready_peer_checkpoint_count {
+            self.record_peer_report(now, count);
+        }
+        // A bundle may be older than the peers' chain, so it never lowers the target. A device must work offline.
+        let is_report_expired = !observation.is_confirmer && now >= self.get_report_deadline();
         let imported_count = (self.imported_chain)
+            .filter(|(count, _)| *count >= self.longest_report.0 || is_report_expired)
             .and_then(|(count, valid_from)| (now >= valid_from).then_some(count));
         let (state, transition) = match &mut self.state {
             State::CatchingUp(target) => {
@@ -436,6 +454,22 @@ mod tests {
                 collect_transitions(&mut readiness, observe_hub(9, Some(12))),
                 [BecameWritable, BecameReady]
             );
+        }
+    }
+
+    #[test]
+    fn an_older_bundle_does_not_end_the_catch_up_when_the_links_close() {
+        for is_confirmer in [true, false] {
+            let mut readiness = Readiness::new(DAY, Origin::NoView, 0);
+            readiness.record_peer_report(DAY, 9);
+            readiness.finish_import(5);
+            let observation = Observation {
+                is_confirmer,
+                ..observe_hub(5, None)
+            };
+            assert_eq!(collect_transitions(&mut readiness, observation), []);
+            let transition = readiness.poll_transition(2 * DAY, &observation, |_| true);
+            assert_eq!(transition, (!is_confirmer).then_some(BecameWritable));
         }
     }
 

@@ -227,6 +227,9 @@ pub(crate) fn advance_readiness(
         readiness.record_download_progress(peer.bulk_progress_at);
     }
     context.env.is_due(readiness.search_deadline());
+    if readiness.has_imported_chain() {
+        context.env.is_due(readiness.get_report_deadline());
+    }
     if let Some(deadline) = readiness.get_restoration_deadline() {
         context.env.is_due(deadline);
     }

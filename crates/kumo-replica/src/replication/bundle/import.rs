@@ -22,6 +22,12 @@ pub(crate) fn import_record(
     record: BundleRecord,
 ) -> Result<Reply, RequestError> {
     let (mut checkpoint_count, mut needs_backfill) = (0, false);
+    // A node without a chain observes no peer otherwise, and the members of this record may close its links.
+    for (_, peer) in context.peers.iter() {
+        if !peer.is_diverged() && peer.status.is_some_and(|status| !status.is_catching_up) {
+            readiness.record_peer_report(context.env.now(), peer.checkpoint_count());
+        }
+    }
     let has_chain = context.storage.has_chain();
     match record {
         BundleRecord::Genesis(genesis) => context.storage.start_chain(&mut context.env, genesis)?,
