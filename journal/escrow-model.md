@@ -8,15 +8,16 @@ After each step it asks every member's precheck for all that it would accept, an
 | --- | --- |
 | A demoted member's override became a conflict without a flag. Others could take 3 of 2 units (seed 2545). | Fixed: [K52](bugs/0.3.0/K52.md) |
 | A holder lost its site and its role, and its rejected count set no flag (seed 89223). | My first fix of K52, corrected |
+| Releasing a demoted holder's share hid a deficit that it had not deducted. Others could take 2 of 1 (seed 248580). | Fixed: that release stops holders too |
 | An owner that was no longer the designated one had no part (seed 94). | My own change, fixed before it landed |
 | An override took unreserved units that a destroyed issue had already taken. A holder could take 9 of 7 (seed 433). | Excused until a count |
 | A hub that is both the default and the designated owner keeps no part. | As documented; the model requires parts only for devices |
 
-The third is the price of letting holders continue after a requested recount: if goods also go missing, their deficit is too small by
+The excused case is the price of letting holders continue after a requested recount: if goods also go missing, their deficit is too small by
 what the lost writes took. It needs two faults on one row, and the missing quantity bounds it. The alternative stops every camp when the
 default owner's disk is replaced.
 
-The 200 default seeds find a double spend under rules 5, and without any one of these: the recount request of a
+Seeds 300,000 to 399,999 then passed at their first run. The 200 default seeds find a double spend under rules 5, and without any one of these: the recount request of a
 transfer (1 seed), that of an obsolete share (3), and the deficit check (4).
 
 It omits the reconciler, the end of protection, wipes without a backup, clones, `precheck=false`, and work before the raise.

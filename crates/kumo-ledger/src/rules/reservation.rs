@@ -3,7 +3,7 @@
 use super::{Executor, Mode, describe_stock, quote_name};
 use crate::operation::{Instance, Observed, Posting};
 use crate::reason::{ALREADY_EXISTS, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER};
-use crate::rows::{Reservation, StockKey, Table, format_share_name};
+use crate::rows::{RecountCauses, Reservation, StockKey, Table, format_share_name};
 
 impl Executor<'_> {
     pub(crate) fn is_share(&self, name: &[u8], holder: Option<&[u8]>, stock: StockKey<'_>) -> bool {
@@ -100,9 +100,14 @@ impl Executor<'_> {
         });
         self.reduce_reservation(slot, &mut reservation, quantity);
         self.update_stock(reservation.stock, &mut |this, row| {
+            let mut causes = observed.recount_causes;
+            // The holder may have taken all of it without deducting the deficit, which the release would hide.
+            if !causes.is_empty() && row.deficit() > 0 {
+                causes |= RecountCauses::SHORTFALL;
+            }
             row.reserved = row.reserved.saturating_sub(quantity);
-            if this.has_rules_6() && !observed.recount_causes.is_empty() {
-                row.add_causes(observed.recount_causes, this.context.id);
+            if this.has_rules_6() && !causes.is_empty() {
+                row.add_causes(causes, this.context.id);
                 // A count that has not seen the flag may precede the unknown writes, so it must not clear it.
                 row.reports.current += 1;
             }

@@ -157,3 +157,37 @@ fn rejected_count_of_a_holder_that_lost_its_site_and_its_role_flags_the_row() {
         );
     }
 }
+
+#[test]
+fn release_of_a_removed_holder_stops_the_others_only_if_the_row_has_a_deficit() {
+    for counted in [10, 6] {
+        let mut view = build_view(6);
+        let [own_share, removed_share] = [&b"ana"[..], b"bo"].map(|name| {
+            format_share_name(
+                name,
+                StockKey {
+                    site: b"north",
+                    item: b"rice",
+                    lot: b"",
+                },
+            )
+        });
+        view.write(
+            "admin",
+            build_stock(
+                "reserve",
+                json!({"reservation": own_share, "quantity": 4, "holder": "ana"}),
+            ),
+        );
+        view.write("admin", build_count(counted));
+        view.revoked_writer = Some("bo");
+        view.write(
+            "admin",
+            json!({"type": "stock.release", "reservation": removed_share}),
+        );
+        assert_eq!(
+            view.force("ana", build_issue(4)).0.refusal.is_some(),
+            counted < 10
+        );
+    }
+}
