@@ -63,15 +63,13 @@ fn name_in_decomposed_form_can_be_removed() {
 #[test]
 fn hub_is_not_demoted_without_consent() {
     let hub = TestNode::start_founder();
-    let second_hub = hub.start_member("second", &["confirmer"]);
+    let second_hub = hub.start_member("second", &["writer"]);
+    let key = second_hub.identity["public_key"].as_str().unwrap();
+    hub.run_json(&["member", "add", key, "--name=second", "--role=confirmer"]);
     let mut admin = hub.start_member("laptop", &["admin"]);
     let member = Member {
         name: "second".to_owned(),
-        key: second_hub.identity["public_key"]
-            .as_str()
-            .unwrap()
-            .parse()
-            .unwrap(),
+        key: key.parse().unwrap(),
         roles: [Role::Writer].into(),
     };
     let message = put_member(&mut admin, &hub, member).unwrap_err();
