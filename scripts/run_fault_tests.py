@@ -57,7 +57,7 @@ def main() -> int:
         for case in names
     ]
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 4)) as executor:
-        passed_count = sum(executor.map(lambda case: check_case(*case, binary), cases))
+        passed_count = sum(executor.map(lambda case: check_case(case[0], case[1], binary), cases))
     failed_count = len(cases) - passed_count
     print(f"{passed_count} passed, {failed_count} failed")
     return int(failed_count > 0)

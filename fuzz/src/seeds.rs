@@ -415,6 +415,7 @@ fn generate_transport_steps(frames: &[u8]) -> Vec<Vec<u8>> {
     let keys = [0, 1, 3].map(|member| get_keypair(member).public_key());
     let members = MemberSet {
         is_recovering_alone: false,
+        needs_history: false,
         is_bootstrapping: false,
         is_disk_full: false,
         members: keys.into(),

@@ -16,6 +16,7 @@ pub fn check_transport(input: &[u8]) {
     let keys = [0, 1, 2, 3].map(|node| get_keypair(node).public_key());
     let members = MemberSet {
         is_recovering_alone: false,
+        needs_history: false,
         is_bootstrapping: false,
         is_disk_full: false,
         members: keys.into(),

@@ -312,6 +312,7 @@ fn has_ndjson_body(headers: &HeaderMap) -> bool {
     responses((status = 200, description = "One receipt, or one per line", body = inline(WithLengths<WriteResponse>))))]
 pub async fn post_operations(
     State(state): State<ApiState>,
+    role_refusal: Option<axum::Extension<crate::scopes::RoleRefusal>>,
     headers: HeaderMap,
     parameters: ApiResult<Parameters<WriteQuery>>,
     body: Body,
@@ -347,9 +348,22 @@ pub async fn post_operations(
         precheck: route.precheck.unwrap_or(true),
         idempotency,
     };
-    let saved = match state.node.write_operations(operations, options).await {
-        Ok(saved) => saved,
-        Err(error) => {
+    // A write without operations only looks up the idempotency key.
+    let operations = if role_refusal.is_some() {
+        Vec::new()
+    } else {
+        operations
+    };
+    let saved = match (
+        state.node.write_operations(operations, options).await,
+        role_refusal,
+    ) {
+        (Ok(saved), _) => saved,
+        (
+            Err(kumo_node::NodeError::Request(kumo_node::RequestError::ItemCount(0))),
+            Some(refusal),
+        ) => return Err(refusal.0.into()),
+        (Err(error), _) => {
             let detail = explain_rejection(&state.node, &error, body.clone(), is_ndjson).await;
             return Err(convert_write_error(error, &lines).with_detail(detail));
         }

@@ -35,6 +35,17 @@ struct Attribution {
     operations: Vec<Attribution>,
 }
 
+/// Why a clerk's operations need a role of this node. The route refuses them unless their key is saved already, since
+/// the first attempt has changed the view that decides this.
+#[derive(Clone)]
+pub struct RoleRefusal(String);
+
+impl From<RoleRefusal> for ApiError {
+    fn from(refusal: RoleRefusal) -> Self {
+        create_scope_error(refusal.0)
+    }
+}
+
 fn create_scope_error(message: impl ToString) -> ApiError {
     ApiError::new(StatusCode::FORBIDDEN, "forbidden", message)
 }
@@ -62,10 +73,15 @@ pub async fn check_scope(
                 account.name.clone(),
             );
             let node = state.node.clone();
-            let bytes = Cost::Write
-                .run(move || check_attribution(&bytes, &clerk, &node).map(|()| bytes))
+            let (bytes, refusal) = Cost::Write
+                .run(move || {
+                    check_attribution(&bytes, &clerk, &node).map(|refusal| (bytes, refusal))
+                })
                 .await?;
             request = Request::from_parts(parts, bytes.into());
+            if let Some(refusal) = refusal {
+                request.extensions_mut().insert(refusal);
+            }
         }
         (Scope::Read, _) => return Err(create_scope_error("the token is read-only")),
         (Scope::Shared, _) => {
@@ -84,7 +100,7 @@ pub async fn check_scope(
 }
 
 /// Each entry must name `clerk` and no other operator, and need no role but that of a writer.
-fn check_attribution(body: &[u8], clerk: &str, node: &Node) -> ApiResult<()> {
+fn check_attribution(body: &[u8], clerk: &str, node: &Node) -> ApiResult<Option<RoleRefusal>> {
     let body = body
         .strip_prefix("\u{feff}".as_bytes())
         .unwrap_or(body)
@@ -128,7 +144,7 @@ fn check_attribution(body: &[u8], clerk: &str, node: &Node) -> ApiResult<()> {
     check_roles(&operations, node)
 }
 
-fn check_roles(operations: &[Vec<u8>], node: &Node) -> ApiResult<()> {
+fn check_roles(operations: &[Vec<u8>], node: &Node) -> ApiResult<Option<RoleRefusal>> {
     let reader = node
         .read_stored_view(ViewKind::Latest)
         .ok_or(RequestError::CatchingUp)?;
@@ -138,13 +154,13 @@ fn check_roles(operations: &[Vec<u8>], node: &Node) -> ApiResult<()> {
         reader.chain().checkpoint_count(),
     );
     if !(writer.is_admin || writer.is_confirmer) || kumo_ledger::has_earlier_rules(&reader) {
-        return Ok(());
+        return Ok(None);
     }
-    match kumo_ledger::find_privileged_operation(&reader, &writer, operations)? {
-        Some(refusal) => Err(create_scope_error(format!(
+    let refusal = kumo_ledger::find_privileged_operation(&reader, &writer, operations)?;
+    Ok(refusal.map(|refusal| {
+        RoleRefusal(format!(
             "{}; a clerk does not have this node's roles",
             refusal.message
-        ))),
-        None => Ok(()),
-    }
+        ))
+    }))
 }

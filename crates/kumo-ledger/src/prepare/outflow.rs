@@ -49,6 +49,8 @@ impl Preparer<'_> {
         }
         if type_tag == tag::STOCK_ADJUST && self.executor.is_escrow_owner(first_key).is_some() {
             let lot = self.executor.find_lot(first_key);
+            // A client's date must not make a lot expire early.
+            let day = day.min(self.get_hub_time() / SECONDS_PER_DAY);
             if lot.hold_count > 0 || lot.expires_on.is_some_and(|expires_on| expires_on < day) {
                 // Nobody may spend the lot, so its disposal needs no share. The entry is completed instead.
                 (movement.options.overrides_escrow, observed.is_guaranteed) = (true, true);
@@ -222,11 +224,15 @@ impl Preparer<'_> {
         (self.executor.read_reserved_quantity(None, stock)).saturating_sub(row.deficit())
     }
 
-    /// Returns the day of `movement` in UTC, counted from 1970. A hub's clock prevails over this node's.
+    /// Returns the seconds since 1970 by the last sample of a hub's clock.
+    fn get_hub_time(&self) -> u64 {
+        (self.now()).saturating_add_signed(self.view.clock_offset_ms / 1000)
+    }
+
+    /// Returns the day of `movement` in UTC, counted from 1970. This node's clock or the hub's may be behind, so the
+    /// later one decides expiry.
     fn get_day(&self, movement: &Movement<'_>) -> u64 {
-        let now = self
-            .now()
-            .saturating_add_signed(self.view.clock_offset_ms / 1000);
+        let now = self.now().max(self.get_hub_time());
         movement.options.occurred_at.unwrap_or(now) / SECONDS_PER_DAY
     }
 }

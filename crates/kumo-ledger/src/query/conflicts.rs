@@ -98,11 +98,17 @@ fn get_sites<'a>(operation: &Operation<'a>) -> [Option<&'a [u8]>; 2] {
     match operation.action {
         Action::Move(ref movement) => match movement.kind {
             MovementKind::Stock => [movement.source, movement.destination],
-            MovementKind::Dispatch(shipment) => [Some(shipment.from), Some(shipment.to)],
-            MovementKind::Receipt(shipment) => [
-                Some(shipment.from),
-                movement.destination.or(Some(shipment.to)),
-            ],
+            MovementKind::Receipt(shipment)
+                if operation.type_tag == crate::tag::SHIPMENT_RECEIVE =>
+            {
+                [
+                    Some(shipment.from),
+                    movement.destination.or(Some(shipment.to)),
+                ]
+            }
+            MovementKind::Dispatch(shipment) | MovementKind::Receipt(shipment) => {
+                [Some(shipment.from), Some(shipment.to)]
+            }
             MovementKind::AcknowledgeLoss(site) => [None, Some(site)],
         },
         Action::EndHandoff(end) => [None, end.destination.map(|stock| stock.site)],

@@ -156,6 +156,35 @@ fn holder_with_a_wrong_clock_keeps_its_share_and_uses_the_time_of_a_hub() {
 }
 
 #[test]
+fn hub_clock_that_is_behind_makes_no_lot_usable() {
+    let mut view = View::new().with_stock(10);
+    view.write(
+        "admin",
+        build_expiry(&format_day(view.timestamp_ms - 30 * DAY_MS)),
+    );
+    view.clock_offset_ms = -60 * DAY_MS;
+    view.assert_refused("bo", build_issue(1), "lot_expired");
+}
+
+#[test]
+fn future_date_takes_no_share_of_a_usable_lot() {
+    let mut view = View::new().with_stock(10);
+    protect_rice(&mut view);
+    view.write(
+        "admin",
+        build_expiry(&format_day(view.timestamp_ms + 30 * DAY_MS)),
+    );
+    limit_to_north(&mut view, "bo");
+    run_planners(&mut view, &["bo"]);
+    let time = format!("{}T00:00:00Z", format_day(view.timestamp_ms + 60 * DAY_MS));
+    view.assert_refused(
+        "ana",
+        build_stock("adjust", json!({"delta": -10, "occurred_at": time})),
+        "not_owner",
+    );
+}
+
+#[test]
 fn admin_releases_the_unprotected_share_of_a_removed_member() {
     let mut view = View::new().with_stock(10);
     view.write("admin", build_grant("bo", 10));

@@ -58,6 +58,30 @@ fn clerk_uses_no_role_of_its_node_and_no_other_name() {
 }
 
 #[test]
+fn retry_of_a_clerk_returns_its_receipt() {
+    let hub = TestNode::start_founder();
+    hub.start_member("tablet", &["writer"]);
+    hub.write_confirmed(&[
+        json!({"type": "task.create", "task": "t", "site": "north", "title": ""}),
+        json!({"type": "task.claim", "task": "t"}),
+    ]);
+    let token = sign_in(&hub);
+    let post = |key: &str| {
+        let handoff =
+            json!({"type": "task.handoff", "task": "t", "to": "tablet", "operator": "amina"});
+        let request = hub
+            .build_anonymous_request(Method::POST, "/v1/operations")
+            .header("Idempotency-Key", key);
+        send_request(request.bearer_auth(token.as_str().unwrap()).json(&handoff))
+    };
+    assert_eq!(
+        post("first").expect_ok()["id"],
+        post("first").expect_ok()["id"]
+    );
+    post("second").assert_error(403, "forbidden", "clerk");
+}
+
+#[test]
 fn event_stream_ends_with_its_account() {
     let hub = TestNode::start_founder();
     let tokens = [
