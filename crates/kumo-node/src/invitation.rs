@@ -254,8 +254,7 @@ impl Node {
         self.create_invitation_with(name, roles, lifetime, Vec::new())
     }
 
-    /// As [`Self::create_invitation`]. This node saves `operations` once it has enrolled the member, and before it
-    /// answers that device.
+    /// As [`Self::create_invitation`]. This node saves `operations` when the device joins, before it enrols that.
     pub fn create_invitation_with(
         &self,
         name: &str,
@@ -347,15 +346,12 @@ impl Node {
         if !bool::from(expected.ct_eq(&authenticator)) {
             return Err(UNKNOWN_TOKEN.to_owned());
         }
-        self.enrol_member(key, terms).await?;
-        self.save_invitation_operations(&authenticator, stored)
-            .await
-    }
-
-    async fn enrol_member(&self, key: PublicKey, terms: Terms) -> Result<(), String> {
         let name = &terms.name;
         let describe_failure = |error: NodeError| format!("{error}; repeat the command later");
 
+        if !stored.operations.is_empty() {
+            (self.wait_for_known_checkpoints().await).map_err(describe_failure)?;
+        }
         let reader = self.read_view(ViewKind::Latest).map_err(describe_failure)?;
         let membership = reader.chain().membership();
         if membership
@@ -376,6 +372,9 @@ impl Node {
             return Err(format!("the token for {name:?} has expired"));
         }
         drop(reader);
+        // They come first, so that no failure leaves a member without its limits.
+        self.save_invitation_operations(&authenticator, stored)
+            .await?;
 
         // This view may be stale, so the replica compares the count again once it has caught up.
         let request = Request::EnrolMember {

@@ -32,6 +32,9 @@ const GENERAL_NAMES: [&str; 11] = [
     "generale",
     "yleinen",
 ];
+/// The built-in formats that show a whole date in some locales, and only a part of it in others.
+const EAST_ASIAN_DATE_IDS: [u32; 15] = [27, 28, 29, 34, 35, 36, 50, 51, 52, 53, 54, 55, 56, 57, 58];
+const LOCALIZED_DATE_FORMAT: &str = "[a date that depends on the locale]";
 const MAX_UNCOMPRESSED_BYTES: u64 = 256 << 20;
 const MAX_COLUMN_COUNT: usize = 256;
 /// A spreadsheet keeps 15 significant digits, so it has rounded a number of this size.
@@ -103,7 +106,10 @@ impl<'a> Workbook<'a> {
                 style
                     .number_format
                     .as_ref()
-                    .map_or(GENERAL_FORMAT, |format| &format.format_code),
+                    .map_or(GENERAL_FORMAT, |format| match format.format_id {
+                        Some(id) if EAST_ASIAN_DATE_IDS.contains(&id) => LOCALIZED_DATE_FORMAT,
+                        _ => &format.format_code,
+                    }),
             )
         }));
         // Many cells can share one long string.

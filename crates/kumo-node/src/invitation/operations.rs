@@ -5,10 +5,11 @@ use std::{fs, io};
 
 use kumo_log::{Hash, codec};
 use kumo_replica::Idempotency;
+use kumo_view::{ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 
 use super::CONFIRMATION_TIMEOUT;
-use crate::{Node, WriteOptions};
+use crate::{Node, NodeError, RequestError, WriteOptions};
 
 /// Its name has the version of its files' format.
 const DIRECTORY_NAME: &str = "invitations-1";
@@ -55,6 +56,24 @@ impl Node {
         let path =
             (self.get_invitation_directory()).join(hash_authenticator(authenticator).to_string());
         codec::decode("invitation", &fs::read(path).ok()?).ok()
+    }
+
+    /// Waits until the view has the checkpoints that the route to a quorum reports. An older view could take the name
+    /// of another admin's member for unused, and give that member the limits.
+    pub(super) async fn wait_for_known_checkpoints(&self) -> Result<(), NodeError> {
+        let status = self.get_status().await?;
+        if !status.has_quorum {
+            return Err(RequestError::NoQuorum.into());
+        }
+        let is_current = |reader: &ViewReader| {
+            reader.chain().checkpoint_count() >= status.known_checkpoint_count
+        };
+        let reader = self
+            .wait_for_view(ViewKind::Confirmed, CONFIRMATION_TIMEOUT, is_current)
+            .await?;
+        is_current(&reader)
+            .then_some(())
+            .ok_or(RequestError::CatchingUp.into())
     }
 
     /// Returns once the operations are confirmed, so that the new member's first view has them.

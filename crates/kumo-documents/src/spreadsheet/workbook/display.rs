@@ -24,12 +24,20 @@ pub struct FormattedCell {
 }
 
 impl FormattedCell {
-    /// Whether it is a date that is shown without its day.
-    fn shows_only_month(&self) -> bool {
+    /// Whether the format shows the year, the month and the day.
+    fn list_date_parts(&self) -> [bool; 3] {
         let code = self.format_code.to_lowercase();
-        // Every second part is a literal, a locale or a colour.
-        let code = String::from_iter(code.split(['"', '[', ']']).step_by(2));
-        self.date.is_some() && code.contains('y') && code.contains('m') && !code.contains('d')
+        // Every second part is a literal, a locale or a colour, and a backslash escapes one character.
+        let mut characters = code.split(['"', '[', ']']).step_by(2).flat_map(str::chars);
+        let mut parts = [false; 3];
+        while let Some(character) = characters.next() {
+            match "ymd".find(character) {
+                Some(index) => parts[index] = true,
+                None if character == '\\' => drop(characters.next()),
+                None => {}
+            }
+        }
+        parts
     }
 
     /// Whether the format has a section for zero that shows nothing, as in `0;-0;;@`.
@@ -41,8 +49,11 @@ impl FormattedCell {
 
 /// Whether `text` is a date whose meaning depends on the order of day and month.
 fn is_numeric_date(text: &str) -> bool {
-    let parts = Vec::from_iter(text.split(['/', '-', '.']));
-    parts.len() == 3
+    let parts = Vec::from_iter(
+        text.split(['/', '-', '.', ' '])
+            .filter(|part| !part.is_empty()),
+    );
+    parts.len() >= 3
         && parts[0].len() <= 2
         && parts[..2].iter().all(|part| part.parse::<u8>().is_ok())
 }
@@ -90,8 +101,18 @@ impl Worksheet {
                 continue;
             };
             match (column, cell.date) {
-                ("expires_on", Some(_)) if cell.shows_only_month() => {
+                ("expires_on", Some(_)) if cell.list_date_parts() == [true, true, false] => {
                     text.truncate("YYYY-MM".len())
+                }
+                // The library calls a built-in format of another locale General.
+                ("expires_on", Some(_))
+                    if cell.list_date_parts() != [true; 3]
+                        && *cell.format_code != *super::GENERAL_FORMAT =>
+                {
+                    bail!(
+                        "row {number}: expires_on has the format {:?}, which may show only a part of its date; format it as YYYY-MM-DD",
+                        cell.format_code
+                    )
                 }
                 ("expires_on", Some([month, day])) if day <= 12 && day != month => {
                     ambiguous_date_row = ambiguous_date_row.or(Some(number))
