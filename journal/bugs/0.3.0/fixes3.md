@@ -6,4 +6,4 @@
 - **Cause:** `observe_outflows` in `prepare/outflow.rs` lets the disposal of an expired lot override the escrow. `get_day` takes the day from `occurred_at`, which may be in the future.
 - **The same kind:** A writer can give an undated lot a past date, and then adjust away all shares. An offline holder does not know that date, and still gets `guaranteed`.
 - **Script:** `fault_tests/fixes/future_adjustment_takes_other_shares.py`
-- **Status:** Open
+- **Fix:** A client's date can only make the day of a disposal earlier. `future_date_takes_no_share_of_a_usable_lot` in `spenders.rs` tests it. A lead remains: a writer that gives an undated lot a past date can dispose of all its shares.

@@ -6,4 +6,4 @@
 - **Cause:** In `workbook/display.rs`, `shows_only_month` takes the escaped letter `\d` for a day, and gets "General" for those built-in formats. `is_numeric_date` does not split at spaces, which the date parser accepts.
 - **The same kind:** A date cell in the format `d-mmm` or `yyyy` is imported with parts that its user does not see.
 - **Script:** `fault_tests/fixes/workbook_date_differs_from_display.py`, also with `--trigger=builtin` or `--trigger=spaces`
-- **Status:** Open
+- **Fix:** Escaped characters are no date parts, a format that may hide the year or the month is refused, and text dates may have spaces. The script tests it.
