@@ -3,7 +3,7 @@
 /** @import {CatalogueItem} from "./api.js" */
 /** @import {Field} from "./fields.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { getJson } from "./api.js";
+import { getAllItems, getJson } from "./api.js";
 import { addDetail, createActions, createElement, createRowBadge, createTable } from "./dom.js";
 import { NOTE_FIELD } from "./fields.js";
 import { createImportButton } from "./files.js";
@@ -28,6 +28,20 @@ async function checkBarcode(item, barcode) {
   const entries = barcode ? (await getJson("/v1/items", { barcode })).items : [];
   const other = entries.find((entry) => entry.item !== item);
   return other && `The item ${isolateName(other.item)} has this barcode too, so a scan would select neither.`;
+}
+
+/** Returns a question if an item has the code `item` or the name `name`, in any case. @param {string} item @param {string} name */
+async function checkSecondCode(item, name) {
+  const lists = await Promise.all([item, name].map((search) => getAllItems("/v1/items", { search })));
+  const other = lists
+    .flat()
+    .find(
+      (entry) => entry.item.toLowerCase() === item.toLowerCase() || entry.name?.toLowerCase() === name.toLowerCase(),
+    );
+  return (
+    other &&
+    `The item ${isolateName(other.item)} may be the same one. A second code would split its stock and its traces.`
+  );
 }
 
 /** `item.set` replaces the whole entry, so each action repeats the fields that it does not change. @param {CatalogueItem} entry */
@@ -65,10 +79,11 @@ function createAdminButtons() {
       {
         title: "Add an item. Once there is a catalogue, new stock must be of its items.",
         fields: [{ name: "item", label: "Code" }, ...listItemFields({})],
-        findWarning: async ({ item, barcode }) =>
+        findWarning: async ({ item, name, barcode }) =>
           (await findCatalogueItem(item))
             ? `This replaces the item ${isolateName(item)}.`
-            : checkBarcode(item, barcode),
+            : [await checkSecondCode(item, name), await checkBarcode(item, barcode)].filter(Boolean).join(" ") ||
+              undefined,
         className: "primary",
       },
     ),

@@ -1,6 +1,6 @@
 // The page of expiring lots and of recalls.
 
-/** @import {Handoff, Reservation, Stock} from "./api.js" */
+/** @import {FleetMember, Handoff, Reservation, Stock} from "./api.js" */
 /** @import {CardLine} from "./history.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { getAllItems, getJson } from "./api.js";
@@ -26,6 +26,7 @@ import {
 } from "./fields.js";
 import { openListDialog } from "./history.js";
 import { isPlausibleName, listOwnSites, resolveItem, suggestNames } from "./names.js";
+import { describeMissingWork } from "./reports.js";
 import { canAdminister } from "./signin.js";
 import {
   describeFailure,
@@ -74,6 +75,20 @@ export async function listShares(rows) {
 /** @param {Stock} stock @param {Reservation[]} shares */
 export function findShare({ site, item, lot }, shares) {
   return shares.find((share) => share.site === site && share.item === item && share.lot === lot);
+}
+
+/** Returns a question if `quantity` needs goods of `stock` that this device has reserved. @param {Stock} stock @param {number} quantity */
+export async function checkOwnReservations(stock, quantity) {
+  const { site, item, lot, reserved } = stock;
+  if (!reserved || (!stock.protected && quantity <= stock.quantity - reserved)) return undefined;
+  /** @type {Reservation[]} */
+  const rows = (await getAllItems("/v1/reservations", { site, search: item })).filter(
+    (row) => row.holder === getCurrentNode()?.name && row.item === item && row.lot === lot,
+  );
+  const share = rows.find(({ reservation }) => reservation.startsWith(SHARE_PREFIX));
+  const reservation = rows.find((row) => !row.reservation.startsWith(SHARE_PREFIX));
+  if (!reservation || quantity <= (share?.quantity ?? 0)) return undefined;
+  return `This device has reserved ${reservation.quantity.toLocaleString()} of these goods, which this issue does not use. To issue them, cancel and use Issue on the Reservations page.`;
 }
 
 /** Returns a question if the site has a usable lot that expires before that of `stock`. @param {Stock} stock */
@@ -132,6 +147,16 @@ async function suggestLots(item, lot) {
   return (similarLots.length > 0 ? similarLots : lots)
     .slice(0, MAX_SUGGESTED_LOT_COUNT)
     .map((name) => ({ item, lot: name }));
+}
+
+/** A lot may be at any site, so no writer is excluded for its site. */
+async function listUnsynchronizedWriters() {
+  /** @type {FleetMember[]} */
+  const members = await getAllItems("/v1/fleet");
+  return members.filter(
+    ({ name, roles, connected, merge }) =>
+      roles.includes("writer") && name !== getCurrentNode()?.name && (!connected || merge),
+  );
 }
 
 /** @param {Recall} recall */
@@ -199,9 +224,10 @@ function openRecall(isAdmin, selection) {
       try {
         const { item: text, lot = "" } = readFields(form, fields);
         const item = await resolveItem(text);
-        const [recall, holds] = await Promise.all([
+        const [recall, holds, writers] = await Promise.all([
           getJson("/v1/reports/recall", { item, lot }, signal),
           getAllItems("/v1/holds", { item }),
+          listUnsynchronizedWriters(),
         ]);
         const isEmpty = [recall.stock, recall.in_transit, recall.outflows].every((list) => list.length === 0);
         const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
@@ -221,6 +247,7 @@ function openRecall(isAdmin, selection) {
         const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
         result.replaceChildren(
           createElement("p", {}, holds.some((hold) => hold.lot === lot) ? createWarning("on hold") : action),
+          writers.length > 0 ? createElement("p", { className: "remark" }, describeMissingWork(writers)) : "",
           ...(suggestions
             ? [
                 createElement("p", { role: "alert" }, `${warning} Check the spelling.`),

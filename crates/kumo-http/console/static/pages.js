@@ -26,7 +26,7 @@ import {
   TIME_FIELD,
 } from "./fields.js";
 import { createCardSearchButton, createStockCardButton } from "./history.js";
-import { checkExpiryOrder, findShare, listShares, proposeLots } from "./lots.js";
+import { checkExpiryOrder, checkOwnReservations, findShare, listShares, proposeLots } from "./lots.js";
 import { listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { canAdminister } from "./signin.js";
@@ -85,7 +85,9 @@ function createStockActions(stock, latest, ownSites) {
       {
         title: `Issue ${subject}`,
         fields: [QUANTITY_FIELD, NOTE_FIELD, TIME_FIELD],
-        findWarning: () => checkExpiryOrder(stock),
+        findWarning: async ({ quantity }) =>
+          [await checkOwnReservations(stock, quantity), await checkExpiryOrder(stock)].filter(Boolean).join(" ") ||
+          undefined,
       },
     ),
     createOperationButton(

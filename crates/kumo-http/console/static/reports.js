@@ -30,7 +30,7 @@ function formatMidnight(date, dayOffset) {
 }
 
 /** @param {FleetMember[]} writers */
-function describeMissingWork(writers) {
+export function describeMissingWork(writers) {
   const names = writers
     .slice(0, MAX_NAMED_WRITER_COUNT)
     .map(({ name, seconds_since_contact: seconds }) =>

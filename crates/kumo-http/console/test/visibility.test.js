@@ -8,6 +8,7 @@ import {
   device,
   findButton,
   findRow,
+  hub,
   openConsole,
   openTab,
   page,
@@ -15,6 +16,7 @@ import {
   startFixture,
   stopFixture,
   submitDialog,
+  switchConsole,
   waitUntil,
   writeConcurrently,
 } from "./support.js";
@@ -80,4 +82,36 @@ test("a phone shows a whole quantity in a sheet, and a usable Site field in Repo
   await page.locator("#filter [name=first_day]").waitFor();
   const box = await page.locator("#filter [name=site]").boundingBox();
   assert.ok(box && box.width >= 100, `the Site field has the box ${JSON.stringify(box)}`);
+});
+
+test("a trace names the device that is out of contact", NEWEST_RULES_ONLY, async () => {
+  await openConsole([{ ...buildReceive("north", "rice", 100), lot: "A" }]);
+  await switchConsole(hub);
+  await device.stop();
+  await waitUntil(
+    () => !hub.runCommand(["fleet"]).items.find((/** @type {any} */ row) => row.name === device.name).connected,
+  );
+  await openTab("Lots");
+  await findButton(page, "Trace or recall a lot").tap();
+  await page.locator("dialog [name=item]").fill("rice");
+  await page.locator("dialog [name=lot]").fill("A");
+  await findButton(page, "Trace").tap();
+  await page.getByText(`may be missing: ${device.name}`).waitFor();
+});
+
+test("a row's Issue points to the device's own reservation", async () => {
+  await openConsole([
+    buildReceive("north", "rice", 30),
+    { type: "stock.reserve", reservation: "r", site: "north", item: "rice", quantity: 24, holder: device.name },
+  ]);
+  await submitDialog(findRow("rice"), "Issue", { quantity: "10" });
+  await page.getByText("This device has reserved 24").waitFor();
+});
+
+test("a second code of an item needs a confirmation", NEWEST_RULES_ONLY, async () => {
+  await openConsole([{ type: "item.set", item: "AMOX", name: "Amoxicillin" }]);
+  await switchConsole(hub);
+  await openTab("Catalogue");
+  await submitDialog(page, "Add an item", { item: "amox", name: "Amox" });
+  await page.getByText("The item AMOX may be the same one").waitFor();
 });
