@@ -1,7 +1,7 @@
 //! The files of one node.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -264,14 +264,14 @@ impl DataDirectory {
     }
 
     /// Locks the directory, and raises its format version so that this release may change it.
-    pub(crate) fn lock(&self) -> Result<File, SetupError> {
+    pub(crate) fn lock(&self) -> Result<kumo_platform::PathLock, SetupError> {
         let lock = self.acquire_lock()?;
         crate::data_format::raise_format_version(&self.path.join(IDENTITY_FILE))?;
         Ok(lock)
     }
 
-    /// Takes the directory's exclusive lock, which lasts until the file is closed or the process ends.
-    fn acquire_lock(&self) -> Result<File, SetupError> {
+    /// Takes the directory's exclusive lock, which lasts until it is dropped or the process ends.
+    fn acquire_lock(&self) -> Result<kumo_platform::PathLock, SetupError> {
         kumo_platform::try_lock_path(&self.path)
             .map_err(SetupError::for_file(&self.path))?
             .ok_or_else(|| SetupError::Locked(self.path.clone()))

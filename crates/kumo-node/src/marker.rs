@@ -3,7 +3,6 @@
 //! The marker is named after the key and not the data directory, so a backup that is restored to
 //! another path is still recognized as old.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -174,7 +173,7 @@ pub(crate) fn open_marker(
     data_path: &Path,
     identity: &Identity,
     durable_directory: Option<&Path>,
-) -> Result<(Box<dyn BootMarker>, Option<File>), SetupError> {
+) -> Result<(Box<dyn BootMarker>, Option<kumo_platform::PathLock>), SetupError> {
     let file = kumo_platform::open_marker_file(path).map_err(SetupError::for_file(path))?;
     let Some(lock) = kumo_platform::try_lock_path(path).map_err(SetupError::for_file(path))? else {
         tracing::warn!(marker = %path.display(), "another process runs a copy of this node");

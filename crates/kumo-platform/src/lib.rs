@@ -78,12 +78,23 @@ pub fn copy_path(source: &Path, target: &Path) -> io::Result<()> {
     })
 }
 
+/// The lock of [`try_lock_path`].
+#[derive(Debug)]
+pub struct PathLock(File);
+
+impl Drop for PathLock {
+    fn drop(&mut self) {
+        // Closing the file would not suffice: a child that another thread has forked shares it until its `exec`.
+        let _ = self.0.unlock();
+    }
+}
+
 /// Takes an exclusive, advisory lock on the existing file or directory at `path`. It lasts until the
-/// returned file is closed or the process ends. Returns `None` if it is already taken.
-pub fn try_lock_path(path: &Path) -> io::Result<Option<File>> {
+/// result is dropped or the process ends. Returns `None` if it is already taken.
+pub fn try_lock_path(path: &Path) -> io::Result<Option<PathLock>> {
     let file = system::file::open_lock_file(path)?;
     match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
+        Ok(()) => Ok(Some(PathLock(file))),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(cause)) => Err(cause),
     }

@@ -25,6 +25,8 @@ fn a_lock_is_exclusive_until_dropped_and_permits_writes() {
     fs::write(&file_path, "old").unwrap();
     for path in [directory.path(), &file_path] {
         let lock = try_lock_path(path).unwrap().unwrap();
+        // A forked child has such a copy.
+        let _copy = lock.0.try_clone().unwrap();
         assert!(try_lock_path(path).unwrap().is_none());
         fs::write(&file_path, "new").unwrap();
         drop(lock);

@@ -1,6 +1,7 @@
 //! The operations that accompany an enrolment, such as the new member's limits. They are outside `data/`, so a wipe keeps them.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use kumo_log::{Hash, codec};
@@ -13,6 +14,9 @@ use crate::{Node, NodeError, RequestError, WriteOptions};
 
 /// Its name has the version of its files' format.
 const DIRECTORY_NAME: &str = "invitations-1";
+/// How long a join waits for a quorum, as during an election.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StoredOperations {
@@ -61,10 +65,14 @@ impl Node {
     /// Waits until the view has the checkpoints that the route to a quorum reports. An older view could take the name
     /// of another admin's member for unused, and give that member the limits.
     pub(super) async fn wait_for_known_checkpoints(&self) -> Result<(), NodeError> {
-        let status = self.get_status().await?;
-        if !status.has_quorum {
-            return Err(RequestError::NoQuorum.into());
-        }
+        let deadline = Instant::now() + QUORUM_TIMEOUT;
+        let status = loop {
+            match self.get_status().await? {
+                status if status.has_quorum => break status,
+                _ if Instant::now() >= deadline => return Err(RequestError::NoQuorum.into()),
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        };
         let is_current = |reader: &ViewReader| {
             reader.chain().checkpoint_count() >= status.known_checkpoint_count
         };

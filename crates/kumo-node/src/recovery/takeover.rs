@@ -1,6 +1,5 @@
 //! Forming a new confirmer set on a stopped node, and accepting it on the others.
 
-use std::fs::File;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -20,7 +19,7 @@ pub struct Takeover {
     /// Absent if the chain has this takeover already.
     record: Option<HistoryRecord>,
     code: Hash,
-    _lock: File,
+    _lock: kumo_platform::PathLock,
 }
 
 impl Takeover {

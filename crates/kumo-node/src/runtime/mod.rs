@@ -24,7 +24,6 @@ mod priority;
 mod reconciliation;
 mod startup;
 
-use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::thread::{self, JoinHandle};
@@ -101,7 +100,7 @@ pub(crate) struct Runtime {
 #[derive(Default)]
 struct Resources {
     threads: Vec<JoinHandle<()>>,
-    locks: Vec<File>,
+    locks: Vec<kumo_platform::PathLock>,
 }
 
 impl Runtime {
