@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, StatusCode};
-use kumo_ledger::{Ledger, parse_operation};
+use kumo_ledger::{Ledger, parse_recorded_operation};
 use kumo_log::LogId;
 use kumo_node::{DataDirectory, Identity, Node, NodeOptions, Settings, WriteOptions};
 use kumo_view::ViewKind;
@@ -107,7 +107,7 @@ impl Server {
             view.await.unwrap();
             // The later operations end with policies, which would refuse most writes.
             let operations = (OPERATIONS.iter().chain(&LATER_OPERATIONS[..9]))
-                .map(|json| parse_operation(json.as_bytes()).unwrap());
+                .map(|json| parse_recorded_operation(json.as_bytes()).unwrap());
             let options = WriteOptions {
                 precheck: false,
                 ..WriteOptions::default()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_chain::{Change, Genesis, Member, Role};
-use kumo_ledger::{Ledger, parse_operation};
+use kumo_ledger::{Ledger, parse_recorded_operation};
 use kumo_log::{DatabaseId, EntryId, Keypair};
 use kumo_replica::{
     ChangeOptions, Input, OpenError, Output, ReplayLimits, Replica, ReplicaConfig, Reply, Request,
@@ -277,7 +277,7 @@ impl Network {
 
     pub fn write_operation(&mut self, node: usize, json: &str) -> Option<EntryId> {
         let request = Request::Write {
-            operations: vec![parse_operation(json.as_bytes()).unwrap()],
+            operations: vec![parse_recorded_operation(json.as_bytes()).unwrap()],
             precheck: false,
             idempotency: None,
         };
