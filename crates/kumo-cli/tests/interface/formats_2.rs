@@ -37,8 +37,9 @@ fn start_fixture(name: &str) -> TestNode {
     // The copy of a fixture is a restore, which a device reports.
     let mut problems: Vec<String> =
         serde_json::from_value(get_status(&node)["problems"].take()).unwrap();
-    problems
-        .retain(|problem| !problem.starts_with("this node's disk was wiped, restored or damaged"));
+    problems.retain(|problem| {
+        name != "tablet" || !problem.starts_with("this node's disk was wiped, restored or damaged")
+    });
     assert_eq!(problems, [""; 0]);
     node
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::admin::Admins;
 use super::record::{Body, Entry, Event, Failure, Request};
-use super::recorder::{MISSING_OUTCOME_TEXT, Recorder};
+use super::recorder::{MISSING_OUTCOME_TEXT, Recorder, WITHHELD_RECEIPT_TEXT};
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Page};
 use crate::tasks::map_concurrently;
 
@@ -95,7 +95,10 @@ fn find_postponed_request(event: &Event) -> Option<PostponedRequest> {
         Request::Receipt { id } if is_postponed(failure) || failure.status == Some(404) => {
             Some(PostponedRequest::Receipt(id))
         }
-        Request::Write { key } if failure.message.contains(MISSING_OUTCOME_TEXT) => {
+        Request::Write { key }
+            if failure.message.contains(MISSING_OUTCOME_TEXT)
+                || failure.message.contains(WITHHELD_RECEIPT_TEXT) =>
+        {
             Some(PostponedRequest::Write(key))
         }
         _ => None,

@@ -53,6 +53,19 @@ test("an edited write after a wipe reports the first attempt", async () => {
   assert.deepEqual(device.listStock(), ["north/rice: 90"]);
 });
 
+test("a retry that is refused right after a wipe stays in the banner", async () => {
+  await interruptWrite(() => issueRice("60"));
+  await findButton(page, "Cancel").tap();
+  await waitForConvergence();
+  hub.runCommand(["member", "add", device.runCommand(["status"]).public_key, "--name", device.name, "--role=reader"]);
+  await wipeDevice();
+  const refusal = page.waitForResponse((response) => response.status() === 403);
+  await findButton(page, "Retry").tap();
+  await refusal;
+  await waitForBanner(/(Result unknown|Possibly saved): Issue 60/);
+  assert.doesNotMatch(await page.locator("body").innerText(), /not saved/i);
+});
+
 /** Whether the device, which is no writer, has recovered its earlier writes. Until then a refusal says `possibly_saved`. */
 function hasFinalRefusals() {
   try {

@@ -90,6 +90,16 @@ fn no_row_is_wrong_and_unflagged_after_amendments() {
 }
 
 #[test]
+fn no_row_is_wrong_and_unflagged_under_rules_5() {
+    let amendment_seeds = world::FIRST_AMENDMENT_SEED..world::FIRST_AMENDMENT_SEED + 200;
+    let pinned_seeds = [1150, 7_009_391, 7_012_399, 7_015_042, 7_039_548, 40_070_432];
+    for seed in (0..400).chain(amendment_seeds).chain(pinned_seeds) {
+        let result = World::with_max_rules_version(seed, None, 5).run_history(&BTreeSet::new());
+        result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn a_sealed_run_keeps_the_count_times_of_an_idle_row() {
     check_seeds([1150].into_iter());
 }

@@ -83,17 +83,21 @@ fn remove_recorded_fields(json: &mut Value) {
 #[test]
 fn history_has_each_operation_as_written_and_can_be_sent_again() {
     let mut view = create_counted_view();
-    for operation in list_examples()
-        .into_iter()
-        .filter(|operation| operation["type"] != "clock.verify")
-    {
-        let bytes = parse_operation(operation.to_string().as_bytes()).unwrap();
+    for operation in list_examples() {
+        // Only a node writes a `clock.verify`.
+        let is_automatic = operation["type"] == "clock.verify";
+        let parse_json = if is_automatic {
+            parse_recorded_operation
+        } else {
+            parse_operation
+        };
+        let bytes = parse_json(operation.to_string().as_bytes()).unwrap();
         assert_eq!(get_required_rules_version(&bytes), 5, "{operation}");
         let mut recorded = view.write("admin", operation.clone()).to_json();
-        let resent = parse_operation(recorded.to_string().as_bytes()).unwrap();
+        let resent = parse_operation(recorded.to_string().as_bytes());
         assert_eq!(
-            resent == bytes,
-            operation["type"] != "batch",
+            resent.ok().map(|resent| resent == bytes),
+            (!is_automatic).then_some(operation["type"] != "batch"),
             "only a count changes: {recorded}"
         );
         remove_recorded_fields(&mut recorded);

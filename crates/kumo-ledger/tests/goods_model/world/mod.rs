@@ -230,7 +230,7 @@ impl World {
         Self::with_max_rules_version(seed, fault, RULES_VERSION)
     }
 
-    fn with_max_rules_version(seed: u64, fault: Option<Fault>, max_rules_version: u32) -> Self {
+    pub fn with_max_rules_version(seed: u64, fault: Option<Fault>, max_rules_version: u32) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let mut features: BTreeSet<_> = (FEATURE_PROBABILITIES.iter())
             .filter_map(|&(feature, probability)| {
