@@ -9,7 +9,7 @@ export function waitForAlert(hasText) {
   return page.getByRole("alert").filter({ hasText }).waitFor();
 }
 
-/** @param {string} hasText */
+/** @param {string | RegExp} hasText */
 export function waitForBanner(hasText) {
   return page.locator("#attempts", { hasText }).waitFor();
 }
