@@ -6,4 +6,4 @@
 - **With a slow uplink:** The join succeeds, but the member still gets that share. It returns it only when its node first runs with a link.
 - **Cause:** `redeem_invitation` saves `member.set_sites` only after the enrolment is confirmed, and only within the join's request. The escrow owner treats the member as unlimited meanwhile.
 - **Script:** `fault_tests/fixes/interrupted_join_leaves_member_unlimited.py`, also with `--trigger=slow`
-- **Fix:** The limits are confirmed before the enrolment, once the inviter's view has the checkpoints that its route reports. If another admin enrols that name in the same moment, its member gets the limits. The script tests it.
+- **Fix:** The limits are confirmed before the enrolment, once the inviter's view has the checkpoints that its route reports. A failed join leaves them behind: see [rechecks1](rechecks1.md). The script tests it.

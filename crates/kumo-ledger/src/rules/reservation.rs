@@ -184,6 +184,12 @@ impl Executor<'_> {
         match decode_instance(&value, instance)
             .filter(|reservation| reservation.stock == posting.key)
         {
+            // A reservation that a removed key cannot have seen belongs to its successor in that name.
+            Some(reservation)
+                if self.context.writer.is_revoked
+                    && self.has_rules_6()
+                    && !must_cover
+                    && reservation.granted_at > self.context.checkpoint_count => {}
             Some(mut reservation) if reservation.holder == self.writer() => {
                 let drawn_quantity = quantity.min(reservation.quantity);
                 if must_cover && drawn_quantity < quantity {
