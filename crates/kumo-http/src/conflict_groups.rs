@@ -224,7 +224,18 @@ async fn close_group(
             idempotency,
         };
         // A write without operations only looks up the idempotency key.
-        match write_in_parts(&state.node, &operations, options, &mut writes).await {
+        let result = write_in_parts(&state.node, &operations, options, &mut writes)
+            .await
+            .map_err(|error| match error {
+                // The group's state answers this request, whether or not a lost attempt has closed it.
+                NodeError::Request(RequestError::EarlierAttemptPossible(cause))
+                    if !has_changed && matches!(*cause, RequestError::ItemCount(0)) =>
+                {
+                    (*cause).into()
+                }
+                error => error,
+            });
+        match result {
             Err(error) if !writes.is_empty() => return Err(ApiError::from(error).mark_saved()),
             Err(NodeError::Request(RequestError::ItemCount(0))) if has_saved_part => {
                 let message = "an earlier attempt closed only part of the group; list the groups for its remaining conflicts";
