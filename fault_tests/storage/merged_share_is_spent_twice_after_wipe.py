@@ -1,0 +1,40 @@
+"""Escrow: a wiped device does not issue its share again, also if `recover choose-chain` has merged that share.
+
+The share is granted on an abandoned chain of 200 checkpoints, and merged into a shorter one. The device follows, issues
+the share offline, and is wiped. With --control, the chosen chain is the longer one, and the row is counted and shared again.
+"""
+
+from storage_support import *
+
+
+def check_wipe(root):
+    (hub,) = start_hubs(root)
+    device = start_site_device(root, "tablet", hub)
+    back_up_hub(hub, root / "backup")
+    add_checkpoints(hub, 200)
+    issue = grant_share(hub, device)
+    wait_until_synchronized(hub, device)
+    device.run_command("bundle", "export", str(root / "lost.kumo"))
+    device.stop_process()
+
+    restore_only_hub(hub, root / "backup")
+    add_checkpoints(hub, 250 if IS_CONTROL else 5)
+    hub.run_command("recover", "choose-chain", str(root / "lost.kumo"), "--yes")
+    device.run_command("recover", "follow", "--peer", hub.address, "--yes")
+    device.start_process().wait_until_ready()
+    wait_for_automatic_writes(hub, device)
+    if hub.list_items("/v1/stock?view=confirmed")[0].get("needs_recount"):
+        write_confirmed(hub, {"type": "stock.count", "site": "north", "item": "insulin", "counted": 100})
+        wait_for_automatic_writes(hub, device)
+
+    disconnect_device(device)
+    issue["before_count"] = []
+    first_receipt = issue_guaranteed(device, issue)
+    shutil.rmtree(device.stop_process().data_directory)
+    device.set_connected(True)
+    device.start_process().wait_until_ready()
+    wait_for_automatic_writes(hub, device)
+    return check_second_issue(device, issue, first_receipt)
+
+
+run_scenario(check_wipe)
