@@ -11,7 +11,7 @@ use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
 use crate::operation::{
     Action, EARLIER_RULES_PERIOD, get_writer_period, is_well_formed, visit_operations,
 };
-use crate::rows::{DecisionRow, ReceiptRow, StockRow, Table, decode_record};
+use crate::rows::{DecisionRow, LossParts, ReceiptRow, StockRow, Table, decode_record};
 use crate::rules::Executor;
 use crate::{names, tag};
 
@@ -254,6 +254,7 @@ impl Application for Ledger {
         match rules_version {
             ..FIRST_PERIOD_RULES_VERSION => &[],
             _ => &[
+                Table::LossParts as u8,
                 Table::OutdatedWriter as u8,
                 Table::Receipts as u8,
                 Table::EndedWaybill as u8,
@@ -276,6 +277,9 @@ impl Application for Ledger {
             }
             table if table == Table::Decision as u8 => {
                 decode_record(value).is_ok_and(|row: DecisionRow| row.is_expired(period))
+            }
+            table if table == Table::LossParts as u8 => {
+                decode_record(value).is_ok_and(|row: LossParts| row.is_expired(period))
             }
             table if table == Table::OutdatedWriter as u8 => {
                 decode_record(value).is_ok_and(|row_period: i64| row_period < period - 1)

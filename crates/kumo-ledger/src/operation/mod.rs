@@ -53,6 +53,13 @@ impl<'a> Operation<'a> {
         )
     }
 
+    /// Whether its writer has recorded that it claims protected stock, in the quantity of the last count's variance.
+    #[inline(always)]
+    pub(crate) fn is_prompt_claim(&self) -> bool {
+        self.observed.counter.is_some()
+            && matches!(&self.action, Action::Move(movement) if movement.source.is_some())
+    }
+
     /// Returns the shipment's name and the movement, if the operation is a dispatch or an offer.
     pub(crate) fn as_dispatch(&self) -> Option<(&'a [u8], &Movement<'a>)> {
         match &self.action {

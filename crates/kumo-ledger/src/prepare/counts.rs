@@ -38,6 +38,14 @@ impl Preparer<'_> {
             counts.counts = row.count_since(row.counts, self.executor.period);
             counts.is_before_count = false;
             observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && row.was_counted();
+            // See `Operation::is_prompt_claim`.
+            if delta < 0
+                && delta == row.last_count.variance()
+                && !options.is_completed
+                && self.executor.is_escrow_owner(key).is_some()
+            {
+                observed.counter = Some(0);
+            }
             if options.precedes_count(key.site) {
                 self.check_included_change(key, &row, delta, observed);
                 return Ok::<_, Infallible>(());

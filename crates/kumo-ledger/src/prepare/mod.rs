@@ -16,7 +16,7 @@ use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
 pub(crate) use self::escrow::takes_protected_stock;
-use crate::operation::{Action, Instance, Observed, Operation, visit_entry};
+use crate::operation::{Action, Instance, MovementKind, Observed, Operation, visit_entry};
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
 use crate::tag;
@@ -112,6 +112,11 @@ impl Preparer<'_> {
                 self.observe_stock(movement, observed);
                 if operation.type_tag == tag::STOCK_ADJUST {
                     self.observe_adjustment(movement, observed);
+                }
+                if let MovementKind::AcknowledgeLoss(site) = movement.kind {
+                    observed.counter = self
+                        .executor
+                        .sum_booked_losses(movement.lines[0].get_key(site));
                 }
                 if let Some((slot, value)) = &transit {
                     self.observe_shipment(movement, *slot, value, observed);

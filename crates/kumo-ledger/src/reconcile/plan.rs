@@ -36,7 +36,7 @@ pub(super) struct Plan {
     pub deferred_keys: BTreeSet<Vec<u8>>,
     /// The number of lines of each reconcile, and their bytes.
     lines: Vec<(usize, Vec<u8>)>,
-    /// The rows whose flag is cleared, and the concurrent counts that their replays have read.
+    /// The rows whose entries have a certain order, and the concurrent counts that their replays have read.
     certain_keys: BTreeSet<Vec<u8>>,
     count_ids: BTreeSet<EntryId>,
     /// Whether a line may give a part of its delta to earlier counts.
@@ -177,6 +177,25 @@ impl Plan {
         }
         estimate.is_certain &= !records.has_duplicate;
         let unverified_clocks = std::mem::take(&mut timeline.unverified_clocks);
+        let mut earlier_parts = Vec::new();
+        if self.divides_deltas {
+            let (counts, variances) = (&records.counts, &records.variances);
+            earlier_parts = divide_delta(
+                &mut timeline,
+                counts,
+                &posted_changes,
+                variances,
+                row.balance,
+            );
+        }
+        let is_order_certain = estimate.is_certain;
+        if history.writer.rules_version >= crate::RULES_VERSION_6 {
+            let variance = i128::from(row.last_count.variance()) + estimate.balance
+                - i128::from(row.balance)
+                - earlier_parts.iter().map(|&(_, part)| part).sum::<i128>();
+            estimate.is_certain &=
+                !timeline.may_have_late_record(&records.counts, &changes, variance);
+        }
         self.unverified_clocks
             .insert(key.to_vec(), unverified_clocks);
         // Hubs with different clock samples would replace each other's estimates forever. The writer of a count that is
@@ -184,10 +203,10 @@ impl Plan {
         let has_other_estimate = has_dated_order
             || (records.last_writer)
                 .is_some_and(|(writer, is_reconcile)| is_reconcile && writer != history.writer.key);
-        if has_other_estimate && !estimate.is_certain {
+        if has_other_estimate && !is_order_certain {
             return Ok(());
         }
-        if estimate.is_certain && row.causes == RecountCauses::CONCURRENT {
+        if is_order_certain && row.causes == RecountCauses::CONCURRENT {
             self.certain_keys.insert(key.to_vec());
             // The correction of an outdated entry would flag its rows.
             let periods = &history.writer.periods;
@@ -213,22 +232,13 @@ impl Plan {
                 )
             };
             let (mut line_count, mut bytes) = (1, encode(delta)?);
-            if self.divides_deltas {
-                let (counts, variances) = (&records.counts, &records.variances);
-                for (time_ms, part) in divide_delta(
-                    &mut timeline,
-                    counts,
-                    &posted_changes,
-                    variances,
-                    row.balance,
-                ) {
-                    if part.abs() <= MAX_QUANTITY.into()
-                        && (0..=MAX_TIME as i64).contains(&(time_ms / 1000))
-                    {
-                        bytes.extend(encode(part as i64)?);
-                        write_integer(&mut bytes, tag::OCCURRED_AT, time_ms as u64 / 1000);
-                        line_count += 1;
-                    }
+            for (time_ms, part) in earlier_parts {
+                if part.abs() <= MAX_QUANTITY.into()
+                    && (0..=MAX_TIME as i64).contains(&(time_ms / 1000))
+                {
+                    bytes.extend(encode(part as i64)?);
+                    write_integer(&mut bytes, tag::OCCURRED_AT, time_ms as u64 / 1000);
+                    line_count += 1;
                 }
             }
             match self.lines.last_mut() {

@@ -159,6 +159,27 @@ impl<'a> Timeline<'a> {
         (max_counted == last.counted.into()).then_some(balance)
     }
 
+    /// Whether an undated one of `changes` that was recorded after the last of `counts` equals that count's `variance`.
+    pub fn may_have_late_record(
+        &mut self,
+        counts: &[Count],
+        changes: &[Change],
+        variance: i128,
+    ) -> bool {
+        let Some((last, _)) = self
+            .find_latest_count(counts.iter())
+            .filter(|_| variance != 0)
+        else {
+            return false;
+        };
+        changes.iter().any(|change| {
+            i128::from(change.delta) == variance
+                && change.occurred_at_ms.is_none()
+                && !(change.follows_counts && change.origin.follows(&last.origin))
+                && self.order_change(last, change).is_later
+        })
+    }
+
     /// Returns the physically latest of `counts` by the clocks' estimates, and the others that may be the latest.
     fn find_latest_count<'b>(
         &mut self,

@@ -2,6 +2,8 @@
 //!
 //! `journal/late-records.md` explains why a count without a variance needs no margin.
 
+use kumo_log::codec::{decode_zigzag, encode_zigzag};
+
 use crate::{MAX_CLOCK_DIFFERENCE_SECONDS, MAX_RECORDING_DELAY_SECONDS};
 
 /// The most that the timestamp of a movement exceeds that of a count which includes it, if both clocks are confirmed.
@@ -10,6 +12,8 @@ pub(crate) const RECORDING_MARGIN_SECONDS: u64 =
 /// The value of `time` for a count whose time is unknown.
 const UNKNOWN_TIME: u64 = 1;
 const STATE_BITS: u32 = 3;
+/// The bits of the stored details below the variance.
+const VARIANCE_OFFSET: u32 = 8;
 /// The value of `outflow_bits` for a count that may include an outflow of any quantity.
 const MAX_OUTFLOW_BITS: u32 = 15;
 /// Like [`MAX_OUTFLOW_BITS`], if the last exact count also cleared a cause that no order of the entries explains.
@@ -31,6 +35,8 @@ pub(crate) struct Recording {
     pub recorded_at: u64,
     pub occurred_at: Option<u64>,
     pub has_unconfirmed_clock: bool,
+    /// Whether it is a claim of protected stock, which is saved before the goods leave.
+    pub is_prompt: bool,
 }
 
 impl Recording {
@@ -57,6 +63,9 @@ pub(crate) struct LastCount {
     state: CountState,
     /// The [bit length](compute_outflow_bits) of the largest unrecorded outflow that the count may include.
     outflow_bits: u32,
+    /// From rules version 6 on, what the count found beyond the records, and no later entry explains. A row
+    /// keeps it for two periods.
+    variance: i64,
 }
 
 impl LastCount {
@@ -65,6 +74,7 @@ impl LastCount {
         time: UNKNOWN_TIME,
         state: CountState::empty(),
         outflow_bits: 0,
+        variance: 0,
     };
 
     #[inline(always)]
@@ -72,7 +82,8 @@ impl LastCount {
         Self {
             time,
             state: CountState::from_bits_truncate(details as u8),
-            outflow_bits: (details >> STATE_BITS) as u32,
+            outflow_bits: u32::from(details as u8 >> STATE_BITS),
+            variance: decode_zigzag(details >> VARIANCE_OFFSET),
         }
     }
 
@@ -80,7 +91,9 @@ impl LastCount {
     pub fn to_integers(self) -> [u64; 2] {
         [
             self.time,
-            u64::from(self.outflow_bits) << STATE_BITS | u64::from(self.state.bits()),
+            encode_zigzag(self.variance) << VARIANCE_OFFSET
+                | u64::from(self.outflow_bits) << STATE_BITS
+                | u64::from(self.state.bits()),
         ]
     }
 
@@ -104,6 +117,24 @@ impl LastCount {
         let max_inflow =
             max_quantity * i64::from(self.state.contains(CountState::MAY_INCLUDE_INFLOW));
         Some([-max_outflow, max_inflow]).filter(|changes| *changes != [0, 0])
+    }
+
+    #[inline(always)]
+    pub fn variance(&self) -> i64 {
+        self.variance
+    }
+
+    pub fn set_variance(&mut self, variance: i64) {
+        const LIMIT: i64 = crate::MAX_QUANTITY as i64;
+        self.variance = variance.clamp(-LIMIT, LIMIT);
+    }
+
+    /// Records that a count includes a change of `delta`. Without a variance, that is an earlier count.
+    #[inline]
+    pub fn explain_variance(&mut self, delta: i64) {
+        if self.variance != 0 {
+            self.set_variance(self.variance - delta);
+        }
     }
 
     /// Whether the count has added goods. Once it includes a movement, its variance is unknown.
@@ -135,6 +166,7 @@ impl LastCount {
             time,
             state,
             outflow_bits,
+            variance: 0,
         };
     }
 

@@ -5,6 +5,7 @@
 
 mod decision;
 mod last_count;
+mod loss;
 mod policy;
 mod receipt_digests;
 mod reservation;
@@ -19,13 +20,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decision::{AcceptanceSources, AmendedLine, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
+pub use self::loss::LossParts;
 pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
 pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
 pub(crate) use self::task::is_unique_name;
-pub use self::transit::{EndedWaybill, ReceiptRow, TransitLine, TransitRow};
+pub use self::transit::{EarlyAcceptance, EndedWaybill, ReceiptRow, TransitLine, TransitRow};
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,8 @@ pub enum Table {
     Item = b'I',
     /// By name: a [`TransitRow`] with the lines of the dispatches that are open conflicts.
     RejectedDispatch = b'J',
+    /// By destination, item and lot: the [`LossParts`].
+    LossParts = b'K',
     /// By item and lot: a [`LotRow`].
     Lot = b'L',
     /// By member: the [`SiteList`](crate::operation::SiteList) to which it is limited.
@@ -61,8 +65,8 @@ pub enum Table {
     Transit = b'h',
     /// By key: JSON text.
     Value = b'k',
-    /// By destination, item and lot: the quantity lost in transit, as a [record](decode_record) of type `i64`. It is
-    /// negative if more arrived than was dispatched.
+    /// By destination, item and lot: the quantity lost in transit, as a [record](decode_record) of type `i64`. Before
+    /// rules version 6, it can become negative.
     Loss = b'l',
     /// By name: an open [`Reservation`].
     Reservation = b'r',

@@ -326,6 +326,9 @@ impl StockRow {
                 self.last_count = LastCount::default();
                 self.count_period = period - COUNT_PERIOD_OFFSET;
             }
+            if self.count_period < period - 1 {
+                self.last_count.set_variance(0);
+            }
             self.may_have_stray_receipt &= period_count == 1 || self.early_receipt_count > 0;
         }
     }

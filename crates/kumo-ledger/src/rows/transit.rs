@@ -1,8 +1,8 @@
 //! Goods in transit, and the counters of their receipts.
 
 use kumo_ledger_frozen::formats::{Identity, Route, RowBuffer, emit_varint};
-use kumo_log::DecodeError;
 use kumo_log::codec::{decode_zigzag, encode_zigzag, read_bytes, read_varint};
+use kumo_log::{DecodeError, EntryId, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -13,6 +13,8 @@ use crate::shipment_code::ShipmentCode;
 
 /// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
 const MAX_SERIAL_DIGITS: usize = 6;
+/// Precedes an [`EarlyAcceptance`], which replaces the waybill. No UTF-8 text has this byte.
+const EARLY_ACCEPTANCE_PREFIX: u8 = 0xff;
 
 /// The balance of one transit account. A negative one is an **early receipt**.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,6 +55,15 @@ impl<'a> TransitLine<'a> {
     }
 }
 
+/// A `handoff.accept` whose offer is not ordered yet.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct EarlyAcceptance {
+    /// Its entry.
+    pub id: EntryId,
+    /// Its index in [`Target::operations`](crate::operation::Target::operations).
+    pub target_index: usize,
+}
+
 /// The transit accounts with one name.
 #[derive(Clone, Default)]
 pub struct TransitRow<'a> {
@@ -62,6 +73,8 @@ pub struct TransitRow<'a> {
     pub lines: Vec<TransitLine<'a>>,
     /// The label of the last dispatch that had one.
     pub waybill: Option<&'a [u8]>,
+    /// From rules version 6 on, the acceptance that has posted the only line.
+    pub early_acceptance: Option<EarlyAcceptance>,
 }
 
 impl<'a> TransitRow<'a> {
@@ -88,11 +101,16 @@ impl<'a> TransitRow<'a> {
             }
             lines.push(line);
         }
-        let waybill = Some(value).filter(|label| !label.is_empty());
+        let (waybill, early_acceptance) = match value {
+            [] => (None, None),
+            [EARLY_ACCEPTANCE_PREFIX, record @ ..] => (None, Some(super::decode_record(record)?)),
+            label => (Some(label), None),
+        };
         Ok(Self {
             stamp,
             lines,
             waybill,
+            early_acceptance,
         })
     }
 
@@ -118,6 +136,9 @@ impl<'a> TransitRow<'a> {
         if let Some(waybill) = self.waybill {
             value.push(0);
             value.extend_from_slice(waybill);
+        } else if let Some(acceptance) = &self.early_acceptance {
+            value.extend_from_slice(&[0, EARLY_ACCEPTANCE_PREFIX]);
+            value.extend_from_slice(&codec::encode(acceptance));
         }
         value
     }

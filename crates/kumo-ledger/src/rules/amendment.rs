@@ -1,6 +1,6 @@
 //! Amendments, which replace the figures of one line of an entry and post only the difference.
 
-use kumo_log::codec;
+use kumo_log::{EntryId, codec};
 
 use super::decision::Repost;
 use super::{Executor, quote_name};
@@ -71,7 +71,7 @@ impl Executor<'_> {
             ..Repost::new(decision, writer_period, operation_index)
         };
         if repost.sign != 0 {
-            self.post_transit_difference(&old, &new);
+            self.post_transit_difference(id, &old, &new);
             if new_line.quantity > new_line.expected && old_line.quantity <= old_line.expected {
                 self.flag_route(&new, RecountCauses::EXCESS_GOODS);
             }
@@ -142,8 +142,13 @@ impl Executor<'_> {
         }
     }
 
-    /// Changes transit and losses from the line of `old` to that of `new`.
-    fn post_transit_difference(&mut self, old: &Movement<'_>, new: &Movement<'_>) {
+    /// Changes transit and losses from the line of `old` to that of `new`, which the entry `id` records.
+    pub(super) fn post_transit_difference(
+        &mut self,
+        id: EntryId,
+        old: &Movement<'_>,
+        new: &Movement<'_>,
+    ) {
         if let Some(shipment) = old.shipment()
             && let Some((slot, _)) = self.copy_transit(shipment.name)
         {
@@ -154,8 +159,7 @@ impl Executor<'_> {
             });
             self.post_transit(slot, shipment.name, None, differences);
         }
-        self.post_losses(old, -1);
-        self.post_losses(new, 1);
+        self.amend_losses(id, old, new);
     }
 
     /// Treats the increase of an outflow as a completed movement: it draws on a share, and the precheck checks the rest,

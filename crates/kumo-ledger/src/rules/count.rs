@@ -18,6 +18,7 @@ impl Executor<'_> {
             recorded_at: (self.context.timestamp_ms / 1000).clamp(0, crate::MAX_TIME as i64) as u64,
             occurred_at,
             has_unconfirmed_clock: observed.has_unconfirmed_clock,
+            is_prompt: false,
         }
     }
 
@@ -41,10 +42,11 @@ impl Executor<'_> {
             .occurred_at
             .map(|time| time.min(recording.recorded_at));
         let previous_count = row.last_count;
+        let mut variance = 0;
         // No balance or reconcile uses any other rejected count, so it includes no movement.
-        if !(self.is_rejected() && self.has_rules_6())
-            || self.mode == Mode::Reject(CONCURRENT_COUNT)
-        {
+        let is_recorded = !(self.is_rejected() && self.has_rules_6())
+            || self.mode == Mode::Reject(CONCURRENT_COUNT);
+        if is_recorded {
             row.last_count.record_inexact_count(recording);
         }
         match self.mode {
@@ -71,10 +73,20 @@ impl Executor<'_> {
                     row.remove_causes(RecountCauses::all());
                     (row.may_have_stray_receipt, row.has_rejected_inflow) = (false, false);
                 }
-                let delta = count.counted as i64 - observed_balance;
-                row.balance = self.add_quantity(row.balance, delta);
-                self.record_effect(count.stock, [delta; 2]);
+                variance = count.counted as i64 - observed_balance;
+                row.balance = self.add_quantity(row.balance, variance);
+                self.record_effect(count.stock, [variance; 2]);
             }
+        }
+        let time = recording.occurred_at.unwrap_or(recording.recorded_at);
+        if is_recorded
+            && self.has_rules_6()
+            && row
+                .last_count
+                .time()
+                .is_none_or(|last_time| last_time == time)
+        {
+            row.last_count.set_variance(variance);
         }
         row.add_causes(causes, self.context.id);
         row.reports.current += 1;
@@ -111,7 +123,12 @@ impl Executor<'_> {
     }
 
     /// Applies the `lines` whose counters, which their writer read in `period`, have not changed.
-    pub(super) fn reconcile_stock(&mut self, period: i64, lines: &[ReconcileLine<'_>]) {
+    pub(super) fn reconcile_stock(
+        &mut self,
+        period: i64,
+        lines: &[ReconcileLine<'_>],
+        variances: &[(u64, ReconcileLine<'_>)],
+    ) {
         if !self.context.writer.is_confirmer {
             self.reject(NOT_OWNER, || {
                 "only a confirmer may write `stock.reconcile`".into()
@@ -129,6 +146,16 @@ impl Executor<'_> {
                 }
                 row.balance = this.add_quantity(row.balance, line.delta);
                 this.record_effect(line.stock, [line.delta; 2]);
+                if this.has_rules_6() && row.was_counted() {
+                    let earlier_parts = variances
+                        .iter()
+                        .filter(|(_, part)| part.stock == line.stock);
+                    let variance = earlier_parts
+                        .fold(row.last_count.variance() + line.delta, |sum, (_, part)| {
+                            sum.saturating_sub(part.delta)
+                        });
+                    row.last_count.set_variance(variance);
+                }
                 if line.needs_recount {
                     row.add_causes(RecountCauses::CONCURRENT, this.context.id);
                 } else {

@@ -1,6 +1,6 @@
 //! Corrections, which post the goods of a conflict, and voids, which leave an entry without effect on stock.
 
-use kumo_log::codec;
+use kumo_log::{EntryId, codec};
 use kumo_view::{Conflict, Reason};
 
 use super::Executor;
@@ -37,6 +37,7 @@ pub(super) struct Repost {
     /// Set on each row that the target takes goods from.
     pub outflow_causes: RecountCauses,
     pub writer_period: WriterPeriod,
+    pub target_id: EntryId,
     pub target_index: usize,
     /// When the target was recorded, in Unix seconds.
     pub target_time: Option<u64>,
@@ -53,6 +54,7 @@ impl Repost {
             has_ended_offer: false,
             outflow_causes: RecountCauses::empty(),
             writer_period,
+            target_id: decision.id,
             target_index,
             target_time: decision.target.as_ref().and_then(|target| target.timestamp),
         }
@@ -104,6 +106,9 @@ impl Executor<'_> {
                 if !self.is_rejected() {
                     self.transaction.delete(conflict_slot);
                     self.flag_acceptance_sources(decision.id, &target);
+                    if decision.kind == DecisionKind::Correct {
+                        self.write_tombstone(decision.id, &target);
+                    }
                     for operation in &target.operations {
                         self.post_rejected_dispatch(operation, -1);
                     }
@@ -147,7 +152,7 @@ impl Executor<'_> {
         let only_flags = conflict.is_some_and(|conflict| conflict.only_flags);
         let is_void = decision.kind != DecisionKind::Correct;
         let is_conflicting = old_row.as_ref().is_some_and(|row| {
-            row.is_void || (is_void && observed.counter != Some(row.decision_count))
+            row.is_void || (is_void && observed.counter.unwrap_or(0) != row.decision_count)
         });
         if is_conflicting {
             self.reject(NOT_FOUND, || {
@@ -265,7 +270,13 @@ impl Executor<'_> {
             .transaction
             .resolve_key(&DecisionRow::encode_key(decision.id));
         let is_in_effect = match self.read_decision_row(slot) {
-            Some(row) => !row.is_void,
+            Some(row) => {
+                let is_earlier = self.writer_period.period == EARLIER_RULES_PERIOD;
+                if is_earlier && decision.kind == DecisionKind::Resolve && self.has_rules_6() {
+                    self.check_earlier_decision(decision.id);
+                }
+                !row.is_void
+            }
             None => {
                 self.writer_period.period != EARLIER_RULES_PERIOD
                     || self.check_earlier_decision(decision.id)
@@ -284,7 +295,10 @@ impl Executor<'_> {
         match &operation.action {
             Action::Move(movement) => is_posted = self.repost_movement(movement, operation, repost),
             Action::Count(count) => {
-                self.check_site(count.stock.site);
+                // A confirmer's reconcile uses the counts of every site, and then closes their conflicts.
+                if repost.is_void || !(self.context.writer.is_confirmer && self.has_rules_6()) {
+                    self.check_site(count.stock.site);
+                }
                 self.repost_stock(
                     Posting {
                         key: count.stock,
@@ -355,15 +369,25 @@ impl Executor<'_> {
                 quantity: repost.sign * line.quantity,
                 ..line
             });
+            let early_acceptance = self.find_early_acceptance(slot, movement);
             self.post_transit(slot, shipment.name, operation.find_waybill(), postings);
+            if let Some((acceptance, posting)) = early_acceptance.filter(|_| repost.sign > 0) {
+                self.end_accepted_line(
+                    slot,
+                    shipment.name,
+                    acceptance,
+                    posting,
+                    Some(repost.target_index),
+                );
+            }
         }
-        if repost.sign > 0 && self.has_rules_6() && self.is_excess_acknowledgment(movement) {
+        if repost.sign > 0
+            && self.has_rules_6()
+            && self.is_excess_acknowledgment(movement, &operation.observed)
+        {
             repost.sign = 0;
         }
-        if repost.sign > 0 {
-            self.clear_negative_losses(movement);
-        }
-        self.post_losses(movement, repost.sign);
+        self.post_losses(repost.target_id, movement, &operation.observed, repost.sign);
         for line in movement.lines.iter() {
             let postings = [movement.get_outflow(line), movement.get_inflow(line)];
             for posting in postings.into_iter().flatten() {
@@ -415,6 +439,7 @@ impl Executor<'_> {
             occurred_at: movement.options.occurred_at,
             has_unconfirmed_clock: operation.observed.has_unconfirmed_clock
                 || repost.target_time.is_none(),
+            is_prompt: operation.is_prompt_claim(),
         };
         self.update_stock(postings[0].key, &mut |this, row| {
             if !row.has_missed_count(postings[0].observed_counts, repost.writer_period) {
@@ -465,6 +490,9 @@ impl Executor<'_> {
                 causes |= RecountCauses::UNCERTAIN_TIME;
             }
             row.add_causes(causes, this.context.id);
+            let posted_delta = if is_counted { 0 } else { posting.delta };
+            row.last_count
+                .explain_variance(repost.sign * (posting.nominal_delta - posted_delta));
             row.reports.current += this.report_weight * u64::from(repost.is_void);
             if repost.sign != 0 && !is_counted {
                 delta = repost.sign * posting.delta;

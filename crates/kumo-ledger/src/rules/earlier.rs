@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 
 use kumo_ledger_frozen::formats::{self as frozen, Identity, Prefix, Tombstone};
-use kumo_log::EntryId;
+use kumo_log::{EntryId, codec};
 use kumo_view::{Conflict, Reason, RequestPart, Rows, ViewError, Writer};
 
 use super::Executor;
 use crate::migration::LAST_PERIOD_WITH_EARLIER_ROWS;
-use crate::operation::{Action, Decision, Operation, Target};
+use crate::operation::{Action, Decision, EARLIER_RULES_PERIOD, Operation, Target};
 use crate::rows::{
-    AcceptanceSources, RecountCauses, StockKey, convert_identity, decode_key, decode_record,
+    AcceptanceSources, DecisionRow, RecountCauses, StockKey, Table, convert_identity, decode_key,
+    decode_record,
 };
 
 /// The key of the row in which earlier rules record `request` of the member named `writer`, and its bit in that row.
@@ -20,6 +21,10 @@ fn locate_request(writer: &[u8], request: RequestPart) -> (Vec<u8>, u64) {
         [&[frozen::Table::Request as u8][..], &identity.to_bytes()].concat(),
         1 << (request.index % 64),
     )
+}
+
+fn encode_tombstone_key(id: EntryId) -> Vec<u8> {
+    frozen::Table::ConflictTombstone.encode_key(&[id.to_string().as_bytes()])
 }
 
 /// Whether `rows` still have the record of an attempt of `request` that was written under earlier rules.
@@ -117,11 +122,43 @@ impl Executor<'_> {
         }
     }
 
-    /// Whether the conflict `id` is open, or has left its rows in a tombstone.
+    /// Stores the rows of the corrected conflict `id`, because a `conflict.resolve` of earlier rules names none.
+    pub(super) fn write_tombstone(&mut self, id: EntryId, target: &Target<'_>) {
+        if !self.has_rules_6()
+            || target.writer_period != EARLIER_RULES_PERIOD
+            || self.period > LAST_PERIOD_WITH_EARLIER_ROWS
+        {
+            return;
+        }
+        let mut stock_keys = BTreeSet::new();
+        for operation in &target.operations {
+            if let Action::Move(movement) = &operation.action {
+                stock_keys.extend(
+                    movement
+                        .postings()
+                        .map(|posting| Table::Stock.encode_key(&posting.key.names())),
+                );
+            }
+        }
+        if !stock_keys.is_empty() {
+            let tombstone = Tombstone {
+                decision: frozen::Decision::Recorded,
+                stock_keys,
+                movement_hashes: Vec::new(),
+            };
+            let slot = self.transaction.resolve_key(&encode_tombstone_key(id));
+            self.transaction.put(slot, &codec::encode(&tombstone));
+        }
+    }
+
+    /// Whether the conflict `id` is open, or earlier rules have left its rows in a tombstone.
     pub(super) fn has_earlier_target(&mut self, id: EntryId) -> bool {
         let slot = self.measure_row(|this| this.transaction.resolve_key(&Conflict::encode_key(id)));
         slot.is_some_and(|slot| self.transaction.get(slot).is_some())
-            || self.read_tombstone(id).is_some()
+            || (self.read_tombstone(id).is_some() && {
+                let slot = self.transaction.resolve_key(&DecisionRow::encode_key(id));
+                !self.has_rules_6() || self.read_decision_row(slot).is_none()
+            })
     }
 
     /// Returns whether earlier rules recorded the goods of the conflict `id`. A rejected decision flags its rows.
@@ -143,7 +180,7 @@ impl Executor<'_> {
     }
 
     fn read_tombstone(&mut self, id: EntryId) -> Option<Tombstone> {
-        let key = frozen::Table::ConflictTombstone.encode_key(&[id.to_string().as_bytes()]);
+        let key = encode_tombstone_key(id);
         let slot = self.measure_row(|this| this.transaction.resolve_key(&key))?;
         self.read_record(slot)
     }

@@ -7,8 +7,10 @@ mod amendment;
 mod count;
 mod decision;
 pub(crate) mod earlier;
+mod early_acceptance;
 mod escrow;
 mod keys;
+mod loss;
 mod movement;
 mod policy;
 mod rejected_dispatch;
@@ -83,6 +85,8 @@ pub struct Executor<'a> {
     /// What the current operation adds to the counter `reports` of each of its rows.
     report_weight: u64,
     operation_index: usize,
+    /// The number of earlier operations that report goods, which is the current one's index in a decision's target.
+    target_index: usize,
     /// The index of the next declared key, unless the current operation has declared none.
     next_slot: Option<usize>,
     policy_counts: Option<PolicyCounts>,
@@ -120,6 +124,7 @@ impl<'a> Executor<'a> {
             entry_causes,
             report_weight: 1,
             operation_index: 0,
+            target_index: 0,
             // An entry of an earlier version declares the keys of that version.
             next_slot: (recorded_period != EARLIER_RULES_PERIOD).then_some(0),
             policy_counts: None,
@@ -265,7 +270,7 @@ impl<'a> Executor<'a> {
                 }
                 // The lines find their declared slots by key.
                 self.skip_slots(operation);
-                self.reconcile_stock(*period, lines)
+                self.reconcile_stock(*period, lines, variances)
             }
             Action::Reserve {
                 reservation,
@@ -286,6 +291,7 @@ impl<'a> Executor<'a> {
             Action::VerifyClock => {}
         }
         self.operation_index += 1;
+        self.target_index += usize::from(operation.reports_goods());
     }
 
     /// Rejects the entry, unless an earlier check has. An operation is `overflow` only if no other reason applies.

@@ -82,7 +82,10 @@ impl Executor<'_> {
         let slot = self.take_slot(|| crate::rows::Table::Stock.encode_key(&posting.key.names()));
         let mut row = self.read_stock(slot);
         row.advance_to(self.period);
-        let recording = self.describe_recording(movement.options.occurred_at, &operation.observed);
+        let recording = Recording {
+            is_prompt: operation.is_prompt_claim(),
+            ..self.describe_recording(movement.options.occurred_at, &operation.observed)
+        };
         // A merged chain's entry has periods of that chain, which do not show the counts that it missed.
         if row.has_missed_count(posting.observed_counts, self.writer_period)
             || (self.context.writer.periods.is_in_gap() && row.was_counted() && self.has_rules_6())
@@ -110,6 +113,8 @@ impl Executor<'_> {
                 self.withdraw_stock(posting, movement, operation, &mut row);
             }
             row.balance = self.add_quantity(row.balance, posting.delta);
+            row.last_count
+                .explain_variance(posting.nominal_delta - posting.delta);
             self.record_effect(posting.key, [posting.nominal_delta, posting.delta]);
         }
         self.write_stock(slot, posting.key, &mut row);
@@ -133,18 +138,23 @@ impl Executor<'_> {
         {
             *causes |= RecountCauses::CONCURRENT;
         }
-        if is_included || row.last_count.is_close_to(recording) {
+        let may_be_late = !options.follows_counts() && self.mode != Mode::Reject(Reason::DUPLICATE);
+        // At any delay, the count may have found the goods of a movement that equals its variance.
+        let equals_variance = posting.delta == row.last_count.variance()
+            && posting.delta != 0
+            && may_be_late
+            && recording.occurred_at.is_none()
+            && !recording.is_prompt;
+        if is_included || equals_variance || row.last_count.is_close_to(recording) {
             let is_order_unknown = if is_included {
                 let is_derived_from_date = !options.precedes_count(posting.key.site);
                 row.last_count.record_included_movement()
                     || (is_derived_from_date && row.last_count.has_unconfirmed_clock(recording))
             } else {
-                posting.delta != 0
-                    && !options.follows_counts()
-                    && self.mode != Mode::Reject(Reason::DUPLICATE)
-                    && row
-                        .last_count
-                        .record_later_movement(recording, posting.delta)
+                equals_variance
+                    || (posting.delta != 0
+                        && may_be_late
+                        && (row.last_count).record_later_movement(recording, posting.delta))
             };
             row.record_order_check(is_order_unknown, causes);
         }

@@ -1,14 +1,14 @@
-//! The transit and loss postings of shipments.
+//! The transit postings of shipments.
 
 use kumo_ledger_frozen::formats::{RowBuffer, compute_row_stamp};
 use kumo_view::Slot;
 
-use super::{Executor, describe_stock, quote_name};
+use super::{Executor, quote_name};
 use crate::names::names_one_trip;
 use crate::operation::{
     EARLIER_RULES_PERIOD, HandoffEnd, Movement, MovementKind, Operation, Shipment,
 };
-use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, INSUFFICIENT_STOCK, NOT_FOUND, OVERFLOW};
+use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND, OVERFLOW};
 use crate::rows::{
     GoodsDigest, ReceiptDigests, ReceiptRow, RecountCauses, Table, TransitLine, TransitRow,
 };
@@ -90,12 +90,19 @@ impl Executor<'_> {
         if !self.is_rejected() {
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
                 self.check_transit(slot, shipment, movement, needs_transit);
+                let early_acceptance = self.find_early_acceptance(slot, movement);
                 self.post_transit(
                     slot,
                     shipment.name,
                     operation.find_waybill(),
                     movement.transit_postings(),
                 );
+                match early_acceptance {
+                    Some((acceptance, posting)) => {
+                        self.end_accepted_line(slot, shipment.name, acceptance, posting, None)
+                    }
+                    None => self.settle_early_acceptance(slot, operation),
+                }
                 self.mark_return(shipment, movement);
             }
             let line = movement.lines[0];
@@ -107,8 +114,7 @@ impl Executor<'_> {
                     )
                 });
             }
-            self.clear_negative_losses(movement);
-            self.post_losses(movement, 1);
+            self.post_losses(self.context.id, movement, &operation.observed, 1);
         }
         if let Some((slot, is_first_of_trip)) = receipts {
             let is_complete = is_first_of_trip
@@ -193,7 +199,7 @@ impl Executor<'_> {
             .unwrap_or_default()
     }
 
-    fn read_transit(&mut self, slot: Slot) -> TransitRow<'_> {
+    pub(super) fn read_transit(&mut self, slot: Slot) -> TransitRow<'_> {
         self.transaction
             .get(slot)
             .and_then(|value| TransitRow::decode(value).ok())
@@ -249,6 +255,7 @@ impl Executor<'_> {
         for posting in postings {
             let (old_quantity, new_quantity) = row.add_posting(posting);
             self.add_quantity(new_quantity, 0);
+            row.early_acceptance.take_if(|_| posting.quantity != 0);
             let change = i64::from(new_quantity < 0) - i64::from(old_quantity < 0);
             for key in posting.stock_keys().into_iter().filter(|_| change != 0) {
                 self.update_stock(key, &mut |_, row| {
@@ -279,45 +286,6 @@ impl Executor<'_> {
                     quote_name(name)
                 )
             }),
-        }
-    }
-
-    /// Whether `movement` acknowledges more than its row has lost.
-    pub(super) fn is_excess_acknowledgment(&mut self, movement: &Movement<'_>) -> bool {
-        matches!(movement.kind, MovementKind::AcknowledgeLoss(_))
-            && (movement.loss_postings(self.context.rules_version())).any(|(key, delta)| {
-                self.find_record::<i64>(Table::Loss, &key.names())
-                    .unwrap_or(0)
-                    + delta
-                    < 0
-            })
-    }
-
-    /// A loss that was acknowledged and then withdrawn leaves a negative row, which must not cancel those of `movement`.
-    #[inline]
-    pub(super) fn clear_negative_losses(&mut self, movement: &Movement<'_>) {
-        for (key, delta) in movement.loss_postings(self.context.rules_version()) {
-            if delta > 0 && self.has_rules_6() {
-                let slot = self.resolve_row(Table::Loss, &key.names());
-                if self.read_record(slot).is_some_and(|loss: i64| loss < 0) {
-                    self.transaction.delete(slot);
-                }
-            }
-        }
-    }
-
-    /// Adds `sign` times the loss postings of `movement`.
-    pub(super) fn post_losses(&mut self, movement: &Movement<'_>, sign: i64) {
-        for (key, delta) in movement.loss_postings(self.context.rules_version()) {
-            let slot = self.resolve_row(Table::Loss, &key.names());
-            let old_loss = self.read_record(slot).unwrap_or(0);
-            let loss = self.add_quantity(old_loss, sign * delta);
-            if matches!(movement.kind, MovementKind::AcknowledgeLoss(_)) && sign > 0 && loss < 0 {
-                self.reject(INSUFFICIENT_STOCK, || {
-                    format!("the loss of {} is {}", describe_stock(key), old_loss.max(0))
-                });
-            }
-            self.write_record(slot, loss);
         }
     }
 

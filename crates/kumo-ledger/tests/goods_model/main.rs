@@ -9,6 +9,7 @@ mod dated_counts;
 mod faults;
 mod fleet;
 mod index_batches;
+mod late_movements;
 mod scenarios;
 mod world;
 

@@ -8,16 +8,16 @@ use serde_json::{Value, json};
 use crate::fleet::{Fleet, HOUR_MS, Key, MINUTE_MS, Precheck, RULES_VERSION};
 use crate::world::{list_conflicts, read_row};
 
-const FIRST: usize = 2;
-const SECOND: usize = 3;
+pub const FIRST: usize = 2;
+pub const SECOND: usize = 3;
 
 /// Two hubs and two devices, which all see a balance of 100.
-struct Scenario {
-    fleet: Fleet,
+pub struct Scenario {
+    pub fleet: Fleet,
 }
 
 impl Scenario {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::start(RULES_VERSION, [0; 4])
     }
 
@@ -34,7 +34,7 @@ impl Scenario {
     }
 
     /// Saves `operation` on `node`, `minutes` after the last write.
-    fn write_after(
+    pub fn write_after(
         &mut self,
         minutes: i64,
         node: usize,
@@ -48,7 +48,7 @@ impl Scenario {
     }
 
     /// Merges the entries of `nodes` in that order, and reconciles. Returns the balance and the flag.
-    fn reconcile_row(&mut self, nodes: &[usize]) -> (i64, bool) {
+    pub fn reconcile_row(&mut self, nodes: &[usize]) -> (i64, bool) {
         nodes
             .iter()
             .for_each(|&node| self.fleet.synchronize_with_hub(node));
@@ -58,13 +58,13 @@ impl Scenario {
     }
 
     /// Returns the balance and the flag that `node` shows.
-    fn read_latest_row(&mut self, node: usize) -> (i64, bool) {
+    pub fn read_latest_row(&mut self, node: usize) -> (i64, bool) {
         let row = read_row(self.fleet.read_view(node), "camp", "rice");
         (row.balance, row.needs_recount())
     }
 
     /// Returns an issue of 30 that has the present time as its `occurred_at`.
-    fn build_paper_record(&self) -> Value {
+    pub fn build_paper_record(&self) -> Value {
         let mut issue = build_issue();
         issue["occurred_at"] = json!(
             jiff::Timestamp::from_millisecond(self.fleet.now_ms)
@@ -75,11 +75,11 @@ impl Scenario {
     }
 }
 
-fn build_issue() -> Value {
+pub fn build_issue() -> Value {
     json!({"type": "stock.issue", "site": "camp", "item": "rice", "quantity": 30})
 }
 
-fn build_count(counted: i64) -> Value {
+pub fn build_count(counted: i64) -> Value {
     json!({"type": "stock.count", "site": "camp", "item": "rice", "counted": counted})
 }
 
@@ -122,15 +122,15 @@ fn a_movement_that_a_visible_count_may_include_flags_its_row_under_any_clocks() 
     for error_hours in [[0; 4], [0, 0, 5, 0], [0, 0, 0, -5]] {
         for minutes in [0, 9, 60] {
             let mut scenario = Scenario::start(RULES_VERSION, error_hours);
-            scenario.write_after(60, SECOND, build_count(70), None);
+            scenario.write_after(60, SECOND, build_count(69), None);
             scenario.reconcile_row(&[SECOND, FIRST]);
             scenario.write_after(minutes, FIRST, build_issue(), None);
             let is_ambiguous = minutes < 10;
             assert_eq!(
                 scenario.read_latest_row(FIRST),
-                (40, is_ambiguous || error_hours != [0; 4])
+                (39, is_ambiguous || error_hours != [0; 4])
             );
-            assert_eq!(scenario.reconcile_row(&[FIRST]), (40, is_ambiguous));
+            assert_eq!(scenario.reconcile_row(&[FIRST]), (39, is_ambiguous));
         }
     }
 }

@@ -128,7 +128,8 @@ fn amendment_flags_its_row_if_the_new_quantity_fits_the_variance_of_a_recent_cou
         (json!({}), 1, 5, true),
         (json!({}), 1, 10, false),
         (json!({}), 1, 0, false),
-        (json!({}), 14, 5, false),
+        (json!({}), 14, 5, true),
+        (json!({}), 14, 4, false),
         (json!({"before_count": []}), 1, 5, false),
     ] {
         let mut view = View::new().with_stock(100);

@@ -227,7 +227,8 @@ fn movement_that_fits_the_variance_of_a_recent_count_flags_its_row_on_any_device
         (build_issue(5), 1, true),
         (build_issue(2), 13, true),
         (build_stock("receive", json!({"quantity": 20})), 1, true),
-        (build_issue(5), 14, false),
+        (build_issue(5), 14, true),
+        (build_issue(4), 14, false),
         (build_issue(10), 1, false),
         (
             build_stock("issue", json!({"quantity": 5, "before_count": []})),
@@ -245,5 +246,25 @@ fn movement_that_fits_the_variance_of_a_recent_count_flags_its_row_on_any_device
                 "{writer}: {operation}"
             );
         }
+    }
+}
+
+#[test]
+fn claim_of_protected_stock_that_equals_the_variance_sets_no_flag() {
+    let mut view = View::new().with_stock(100);
+    view.write(
+        "admin",
+        json!({"type": "item.set", "item": "rice", "protected": true}),
+    );
+    view.write("admin", build_count(95));
+    view.timestamp_ms += 3_600_000;
+    view.confirm_entries();
+    for is_completed in [false, true] {
+        let mut view = view.clone();
+        view.write(
+            "admin",
+            build_stock("issue", json!({"quantity": 5, "completed": is_completed})),
+        );
+        assert_eq!(!view.get_state("north").1.is_empty(), is_completed);
     }
 }

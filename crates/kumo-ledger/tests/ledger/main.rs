@@ -7,6 +7,7 @@ mod encoding;
 mod escrow;
 mod fixture;
 mod late_decisions;
+mod losses;
 mod migration;
 mod periods;
 mod pinned;

@@ -230,12 +230,97 @@ fn correction_flags_the_uncounted_row_of_an_outdated_receipt_that_it_omits() {
 }
 
 #[test]
-#[should_panic(expected = "the handoff stays open")]
-fn known_issue_a_short_early_acceptance_leaves_its_handoff_open() {
+fn short_early_acceptance_ends_its_handoff_in_either_order() {
+    for is_offer_first in [true, false] {
+        let mut view = View::new().with_stock(100);
+        let mut device = view.clone();
+        let batch = build_batch([
+            json!({"type": "kv.put", "key": "gate", "value": 1}),
+            build_handoff("accept", "S", 27),
+        ]);
+        let acceptance = device.write("bo", batch);
+        let offer = view.write_offline("ana", build_handoff("offer", "S", 30));
+        let mut entries = [&acceptance, &offer];
+        entries.rotate_left(is_offer_first.into());
+        assert_eq!(entries.map(|entry| view.merge(entry)), [APPLIED; 2]);
+        assert_eq!((view.list_transit("S"), view.get_loss()), (vec![], Some(3)));
+        assert_eq!(view.get_exact_balances(), [70, 27]);
+
+        for (decision, transit, loss, balance) in [
+            (build_amendment(&acceptance, 29), vec![], Some(1), 29),
+            (
+                build_decision("entry.reverse", &acceptance),
+                vec![30],
+                None,
+                0,
+            ),
+        ] {
+            let mut view = view.clone();
+            assert_eq!(view.merge(&device.write_offline("bo", decision)), APPLIED);
+            assert_eq!((view.list_transit("S"), view.get_loss()), (transit, loss));
+            assert_eq!(view.get_exact_balances(), [70, balance]);
+        }
+    }
+}
+
+#[test]
+fn correction_of_an_offer_ends_the_handoff_of_a_short_early_acceptance() {
+    let mut view = View::new().with_stock(30);
+    let offer = view.write_offline("cy", build_handoff("offer", "S", 30));
+    view.write("ana", build_issue(1));
+    view.write("bo", build_handoff("accept", "S", 27));
+    assert_eq!(view.merge(&offer), "insufficient_stock");
+    view.write("ana", build_decision("conflict.correct", &offer));
+    assert_eq!((view.list_transit("S"), view.get_loss()), (vec![], Some(3)));
+}
+
+#[test]
+fn early_part_leaves_the_rest_in_transit() {
+    let additional = merge_objects(
+        build_handoff("accept", "S", 27),
+        json!({"additional": true}),
+    );
+    for receipt in [additional, build_receipt("rice", 27, 27)] {
+        let mut view = View::new().with_stock(100);
+        view.write("bo", receipt);
+        view.write("ana", build_handoff("offer", "S", 30));
+        assert_eq!((view.list_transit("S"), view.get_loss()), (vec![3], None));
+    }
+}
+
+#[test]
+fn earlier_resolve_that_contradicts_a_correction_flags_the_rows_of_its_target() {
+    let mut view = View::with_version(4).with_stock(50);
+    let transfer = json!({"type": "stock.move", "from": "north", "to": "south", "item": "rice", "quantity": 40});
+    let conflict = view.write_offline("bo", transfer);
+    view.write("ana", build_issue(30));
+    assert_eq!(view.merge(&conflict), "insufficient_stock");
+    let mut view = view.with_stock(100);
+    let resolve = view.write_offline("bo", build_decision("conflict.resolve", &conflict));
+    view.raise_rules();
+    view.write("ana", build_decision("conflict.correct", &conflict));
+    assert_eq!(view.get_state("south"), (40, RecountCauses::empty()));
+    assert_eq!(view.merge(&resolve), "not_found");
+    assert!(view.get_state("north").1.contains(RecountCauses::DECISION));
+    assert_eq!(view.get_state("south"), (40, RecountCauses::DECISION));
+}
+
+#[test]
+fn limited_confirmer_closes_the_conflict_of_a_count_at_another_site() {
     let mut view = View::new().with_stock(100);
-    let acceptance = view.write_offline("bo", build_handoff("accept", "S", 27));
-    view.write("ana", build_handoff("offer", "S", 30));
-    assert_eq!(view.merge(&acceptance), APPLIED);
-    assert!(view.list_transit("S").is_empty(), "the handoff stays open");
-    assert_eq!(view.get_loss(), Some(3));
+    for member in ["hub", "cy"] {
+        let limit = json!({"type": "member.set_sites", "member": member, "sites": ["east"]});
+        view.write("admin", limit);
+    }
+    let count = view.write_offline("bo", build_count(90));
+    view.write("ana", build_count(95));
+    assert_eq!(view.merge(&count), "concurrent_count");
+    let correction = build_decision("conflict.correct", &count);
+    view.assert_refused("cy", correction.clone(), "site_not_allowed");
+    view.assert_refused(
+        "hub",
+        build_decision("conflict.resolve", &count),
+        "site_not_allowed",
+    );
+    view.write("hub", correction);
 }

@@ -74,7 +74,9 @@ fn partial_deliveries_leave_a_loss_that_can_be_acknowledged() {
     let acknowledge = |quantity| json!({"type": "loss.acknowledge", "site": "south", "item": "rice", "quantity": quantity});
     view.assert_refused("bo", acknowledge(4), "insufficient_stock");
     view.write("bo", acknowledge(3));
-    assert_eq!(view.list_tables(), "Rss");
+    assert_eq!(view.list_tables(), "KRss");
+    view.start_periods(2);
+    assert_eq!(view.list_tables(), "ss");
 }
 
 #[test]
@@ -125,11 +127,11 @@ fn early_receipt_counts_once_and_marks_both_rows_until_its_dispatch() {
 #[test]
 fn dispatch_after_its_receipt_flags_a_counted_source() {
     let mut view = View::new().with_stock(100);
-    view.write("ana", build_count(60));
+    view.write("ana", build_count(59));
     view.timestamp_ms += 3_600_000;
     view.write("bo", build_receipt(40, 40));
     view.write("ana", build_handoff("offer", "S-1", 40));
-    assert_eq!(view.get_state("north"), (20, RecountCauses::LATE_DISPATCH));
+    assert_eq!(view.get_state("north"), (19, RecountCauses::LATE_DISPATCH));
 }
 
 #[test]

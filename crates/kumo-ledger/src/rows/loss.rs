@@ -1,0 +1,178 @@
+//! Which receipts and acknowledgments the quantity of a loss row belongs to, from rules version 6 on.
+
+use kumo_log::EntryId;
+use serde::{Deserialize, Serialize};
+
+/// A row with more parts forgets the entries of the oldest.
+const MAX_PART_COUNT: usize = 64;
+
+/// A quantity that was lost in transit.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LossPart {
+    quantity: i64,
+    /// `None` if the receipt precedes the row.
+    receipt: Option<EntryId>,
+    /// `None` while the loss row includes the quantity.
+    acknowledgment: Option<EntryId>,
+}
+
+/// A [record](super::decode_record) that divides a loss row. The first acknowledgment or withdrawal creates it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LossParts {
+    /// The period of its last change.
+    pub period: i64,
+    /// What acknowledgments and withdrawals have subtracted from the loss row.
+    pub(crate) subtracted_quantity: i64,
+    /// What was withdrawn of losses whose acknowledgments have no part.
+    excess_quantity: i64,
+    /// Oldest first. An acknowledgment keeps its parts with the quantity 0.
+    parts: Vec<LossPart>,
+}
+
+impl LossParts {
+    /// Returns the parts of a loss row that has the quantity `loss`. Rules version 5 can leave a negative one.
+    pub(crate) fn new(loss: i64) -> Self {
+        let mut row = Self {
+            excess_quantity: -loss.min(0),
+            ..Self::default()
+        };
+        row.add_loss(None, loss.max(0));
+        row
+    }
+
+    /// Whether the rules ignore the row in `period`. The view may collect it later.
+    pub fn is_expired(&self, period: i64) -> bool {
+        self.period < period - 1
+    }
+
+    /// Returns the quantity of the loss row.
+    pub(crate) fn sum_open_parts(&self) -> i64 {
+        let open_parts = self.parts.iter().filter(|part| part.is_open());
+        open_parts.fold(0, |sum, part| sum.saturating_add(part.quantity))
+    }
+
+    pub(crate) fn add_loss(&mut self, receipt: Option<EntryId>, quantity: i64) {
+        self.parts.push(LossPart {
+            quantity,
+            receipt,
+            acknowledgment: None,
+        });
+    }
+
+    /// Lowers the loss of `receipt` from `old_loss` to `new_loss`. Its open parts go first.
+    pub(crate) fn withdraw_loss(&mut self, receipt: EntryId, old_loss: i64, new_loss: i64) {
+        let receipt =
+            Some(receipt).filter(|&id| self.parts.iter().any(|part| part.receipt == Some(id)));
+        // Among the losses of unknown receipts, an acknowledgment of the same quantity belongs to this one.
+        let exact_index = self.parts.iter().position(|part| {
+            receipt.is_none()
+                && part.receipt.is_none()
+                && !part.is_open()
+                && part.quantity == old_loss
+        });
+        let mut indexes = Vec::from_iter(
+            (0..self.parts.len()).filter(|&index| self.parts[index].receipt == receipt),
+        );
+        indexes.sort_by_key(|&index| (Some(index) != exact_index, !self.parts[index].is_open()));
+        let mut remaining = old_loss - new_loss;
+        for index in indexes {
+            let part = &mut self.parts[index];
+            let quantity = part.quantity.min(remaining);
+            (part.quantity, remaining) = (part.quantity - quantity, remaining - quantity);
+            if part.is_open() {
+                self.subtracted_quantity = self.subtracted_quantity.saturating_add(quantity);
+            }
+        }
+        self.excess_quantity = self.excess_quantity.saturating_add(remaining);
+    }
+
+    /// Acknowledges `quantity` of the oldest `visible_quantity` open units, preferably a part that has exactly as many.
+    pub(crate) fn acknowledge_loss(
+        &mut self,
+        id: EntryId,
+        mut quantity: i64,
+        visible_quantity: i64,
+    ) {
+        self.subtracted_quantity = self.subtracted_quantity.saturating_add(quantity);
+        let mut sum = 0_i64;
+        let exact_index = self.parts.iter().position(|part| {
+            sum = sum.saturating_add(part.quantity * i64::from(part.is_open()));
+            part.is_open() && part.quantity == quantity && sum <= visible_quantity
+        });
+        let mut index = exact_index.unwrap_or(0);
+        while quantity > 0 && index < self.parts.len() {
+            if self.parts[index].is_open() {
+                quantity -= self.split_part(index, quantity, Some(id));
+            }
+            index += 1;
+        }
+    }
+
+    /// Lowers the acknowledgment `id` from `old_quantity` to `new_quantity`. A withdrawn loss stays withdrawn.
+    pub(crate) fn reduce_acknowledgment(
+        &mut self,
+        id: EntryId,
+        old_quantity: i64,
+        new_quantity: i64,
+    ) {
+        let is_own = |part: &LossPart| part.acknowledgment == Some(id);
+        let own_quantities = self
+            .parts
+            .iter()
+            .filter(|part| is_own(part))
+            .map(|part| part.quantity);
+        let Some(own_quantity) = own_quantities.reduce(i64::saturating_add) else {
+            let withdrawn_quantity = self.excess_quantity.min(old_quantity - new_quantity);
+            self.excess_quantity -= withdrawn_quantity;
+            return self.add_loss(None, old_quantity - new_quantity - withdrawn_quantity);
+        };
+        let mut remaining = (own_quantity - new_quantity).max(0);
+        self.subtracted_quantity = (self.subtracted_quantity - remaining).max(0);
+        for index in (0..self.parts.len()).rev() {
+            if remaining > 0 && is_own(&self.parts[index]) {
+                remaining -= self.split_part(index, remaining, None);
+            }
+        }
+    }
+
+    /// Moves up to `max_quantity` of the part at `index` to a new one before it, and returns that quantity.
+    fn split_part(
+        &mut self,
+        index: usize,
+        max_quantity: i64,
+        acknowledgment: Option<EntryId>,
+    ) -> i64 {
+        let part = &mut self.parts[index];
+        let (quantity, receipt) = (part.quantity.min(max_quantity), part.receipt);
+        if quantity > 0 {
+            part.quantity -= quantity;
+            self.parts.insert(
+                index,
+                LossPart {
+                    quantity,
+                    receipt,
+                    acknowledgment,
+                },
+            );
+        }
+        quantity
+    }
+
+    /// Removes the empty open parts, and the entries of those beyond [`MAX_PART_COUNT`].
+    pub(crate) fn compact_parts(&mut self) {
+        self.parts
+            .retain(|part| part.quantity > 0 || !part.is_open());
+        if self.parts.len() > MAX_PART_COUNT {
+            let open_quantity = self.sum_open_parts();
+            self.parts.drain(..=self.parts.len() - MAX_PART_COUNT);
+            self.add_loss(None, open_quantity - self.sum_open_parts());
+            self.parts.rotate_right(1);
+        }
+    }
+}
+
+impl LossPart {
+    fn is_open(&self) -> bool {
+        self.acknowledgment.is_none()
+    }
+}

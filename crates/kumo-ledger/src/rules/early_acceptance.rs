@@ -1,0 +1,131 @@
+//! A `handoff.accept` ends its line. If its writer had not seen the offer, rules version 6 amends its `expected` once
+//! the offer is ordered, which books the rest as a loss.
+
+use kumo_log::codec;
+use kumo_view::Slot;
+
+use super::Executor;
+use crate::operation::{
+    Action, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Operation, Shipment,
+};
+use crate::rows::{AmendedLine, DecisionRow, EarlyAcceptance, TransitLine, TransitRow};
+use crate::tag;
+
+impl Executor<'_> {
+    /// Runs after the transit posting of `operation`. `slot` has its transit row.
+    #[inline]
+    pub(super) fn settle_early_acceptance(&mut self, slot: Slot, operation: &Operation<'_>) {
+        if operation.type_tag != tag::HANDOFF_ACCEPT || operation.observed.instance.is_some() {
+            return;
+        }
+        let Action::Move(receipt) = &operation.action else {
+            return;
+        };
+        let Some((shipment, posting)) = receipt.shipment().zip(receipt.transit_postings().next())
+        else {
+            return;
+        };
+        if !self.has_rules_6()
+            || receipt.options.is_additional
+            || self.writer_period.period == EARLIER_RULES_PERIOD
+        {
+            return;
+        }
+        let acceptance = EarlyAcceptance {
+            id: self.context.id,
+            target_index: self.target_index,
+        };
+        let value = self.transaction.get(slot).unwrap_or_default().to_vec();
+        let mut row = TransitRow::decode(&value).unwrap_or_default();
+        if row.lines == [posting] {
+            row.early_acceptance = Some(acceptance);
+            return self.transaction.put(slot, &row.encode());
+        }
+        self.end_accepted_line(slot, shipment.name, acceptance, posting, None);
+    }
+
+    /// Returns the early acceptance in the transit row in `slot` with its line, if `movement` is a dispatch.
+    #[inline]
+    pub(super) fn find_early_acceptance<'b>(
+        &mut self,
+        slot: Slot,
+        movement: &Movement<'b>,
+    ) -> Option<(EarlyAcceptance, TransitLine<'b>)> {
+        if !matches!(movement.kind, MovementKind::Dispatch(_)) {
+            return None;
+        }
+        let row = TransitRow::decode(self.transaction.get(slot)?).ok()?;
+        let (acceptance, line) = row.early_acceptance.zip(row.lines.first())?;
+        let posting =
+            (movement.transit_postings()).find(|posting| posting.names() == line.names())?;
+        Some((
+            acceptance,
+            TransitLine {
+                quantity: line.quantity,
+                ..posting
+            },
+        ))
+    }
+
+    /// Adds what remains in transit of the line of `posting` to the `expected` of `acceptance`, which has posted that.
+    /// A correction passes the `target_index` of its dispatch.
+    #[cold]
+    pub(super) fn end_accepted_line(
+        &mut self,
+        slot: Slot,
+        name: &[u8],
+        acceptance: EarlyAcceptance,
+        posting: TransitLine<'_>,
+        target_index: Option<usize>,
+    ) {
+        let remainder = self.read_transit(slot).get_quantity(&posting);
+        if remainder <= 0 {
+            return;
+        }
+        let decision_slot = self
+            .transaction
+            .resolve_key(&DecisionRow::encode_key(acceptance.id));
+        let mut row = self.read_decision_row(decision_slot).unwrap_or_default();
+        let (indexes, expected) = (
+            [acceptance.target_index, 0],
+            posting.quantity.unsigned_abs(),
+        );
+        let amended_line = row
+            .amended_lines
+            .extract_if(.., |line| line.indexes == indexes)
+            .next();
+        let quantity = amended_line.map_or(expected, |line| line.quantity);
+        let TransitLine {
+            from,
+            to,
+            item,
+            lot,
+            ..
+        } = posting;
+        let [old, new] = [expected, expected + remainder as u64].map(|expected| Movement {
+            kind: MovementKind::Receipt(Shipment { name, from, to }),
+            source: None,
+            destination: Some(to),
+            lines: Lines::One(Line {
+                expected,
+                ..Line::new(item, lot, quantity)
+            }),
+            reservation: None,
+            options: Default::default(),
+        });
+        self.post_transit_difference(acceptance.id, &old, &new);
+        let [old_loss, new_loss] =
+            [&old, &new].map(|receipt| receipt.lines[0].compute_loss(self.context.rules_version()));
+        if let Some(effect) = self.record_effect(new.lines[0].get_key(to), [0; 2]) {
+            (effect.loss, effect.target_index) = (new_loss - old_loss, target_index);
+        }
+        // `decision_count` stays, so that a decision of the acceptance's writer contradicts nothing.
+        row.amended_lines.push(AmendedLine {
+            indexes,
+            quantity,
+            expected: new.lines[0].expected,
+        });
+        row.period = self.period;
+        self.transaction.put(decision_slot, &codec::encode(&row));
+    }
+}

@@ -1,0 +1,109 @@
+//! Acknowledgments cover the losses that their writers saw, and no others.
+
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+/// Dispatches 100 units under `name`, of which `loss` do not arrive. Returns the dispatch and the receipt.
+fn lose_rice(view: &mut View, name: &str, loss: u64) -> [Signed; 2] {
+    let receipt = json!({"type": "handoff.accept", "handoff": name, "quantity": 100 - loss});
+    [build_handoff("offer", name, 100), receipt].map(|operation| view.write("ana", operation))
+}
+
+fn build_acknowledgment(quantity: u64) -> Value {
+    json!({"type": "loss.acknowledge", "site": "south", "item": "rice", "quantity": quantity})
+}
+
+fn build_amendment(target: &Signed, field: &str, figure: u64) -> Value {
+    json!({"type": "entry.amend", "id": target.id.to_string(), "item": "rice", field: figure})
+}
+
+#[test]
+fn withdrawal_of_an_acknowledged_loss_leaves_a_newer_one() {
+    let mut view = View::new().with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 90);
+    let withdrawals = [
+        build_decision("entry.reverse", &receipt),
+        build_amendment(&receipt, "quantity", 100),
+        build_amendment(&receipt, "expected", 10),
+    ];
+    let withdrawals = withdrawals.map(|operation| view.write_offline("bo", operation));
+    let acknowledgment = view.write("ana", build_acknowledgment(90));
+    lose_rice(&mut view, "B", 60);
+    for withdrawal in withdrawals {
+        let mut view = view.clone();
+        assert_eq!(view.merge(&withdrawal), APPLIED);
+        assert_eq!(view.get_loss(), Some(60));
+        view.write("ana", build_decision("entry.reverse", &acknowledgment));
+        assert_eq!(view.get_loss(), Some(60));
+    }
+}
+
+#[test]
+fn acknowledgment_belongs_to_the_loss_of_its_quantity() {
+    let mut view = View::new().with_stock(1000);
+    let receipts = [("A", 90), ("B", 60)].map(|(name, loss)| lose_rice(&mut view, name, loss));
+    view.write("ana", build_acknowledgment(60));
+    for ([_, receipt], expected) in receipts.iter().zip([None, Some(90)]) {
+        let mut view = view.clone();
+        view.write("ana", build_decision("entry.reverse", receipt));
+        assert_eq!(view.get_loss(), expected);
+    }
+}
+
+#[test]
+fn reversal_of_an_acknowledgment_lists_its_own_loss_again() {
+    let mut view = View::new().with_stock(1000);
+    let [_, first_receipt] = lose_rice(&mut view, "A", 90);
+    view.write("ana", build_acknowledgment(90));
+    lose_rice(&mut view, "B", 60);
+    let acknowledgment = view.write("ana", build_acknowledgment(60));
+    view.write("ana", build_decision("entry.reverse", &first_receipt));
+    view.write("ana", build_amendment(&acknowledgment, "quantity", 50));
+    assert_eq!(view.get_loss(), Some(10));
+    view.write("ana", build_decision("entry.reverse", &acknowledgment));
+    assert_eq!(view.get_loss(), Some(60));
+}
+
+#[test]
+fn concurrent_acknowledgment_covers_no_loss_that_its_writer_missed() {
+    let mut view = View::new().with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 90);
+    let acknowledgment = view.write_offline("bo", build_acknowledgment(90));
+    for operation in [
+        build_acknowledgment(90),
+        build_decision("entry.reverse", &receipt),
+    ] {
+        let mut view = view.clone();
+        view.write("ana", operation);
+        lose_rice(&mut view, "B", 95);
+        assert_eq!(view.merge(&acknowledgment), "insufficient_stock");
+        view.write("ana", build_decision("conflict.correct", &acknowledgment));
+        assert_eq!(view.get_loss(), Some(95));
+    }
+}
+
+#[test]
+fn concurrent_acknowledgments_of_different_losses_both_apply() {
+    let mut view = View::new().with_stock(1000);
+    lose_rice(&mut view, "A", 90);
+    lose_rice(&mut view, "B", 60);
+    let acknowledgment = view.write_offline("bo", build_acknowledgment(90));
+    view.write("ana", build_acknowledgment(60));
+    assert_eq!(view.merge(&acknowledgment), APPLIED);
+    assert_eq!(view.get_loss(), None);
+    view.start_periods(2);
+    assert_eq!(view.list_tables(), "ss");
+}
+
+#[test]
+fn negative_loss_of_rules_5_waits_for_the_reversal_of_its_acknowledgment() {
+    let mut view = View::with_version(5).with_stock(1000);
+    let [_, receipt] = lose_rice(&mut view, "A", 90);
+    let acknowledgment = view.write("ana", build_acknowledgment(90));
+    view.write("ana", build_decision("entry.reverse", &receipt));
+    view.raise_rules();
+    lose_rice(&mut view, "B", 60);
+    view.write("ana", build_decision("entry.reverse", &acknowledgment));
+    assert_eq!(view.get_loss(), Some(60));
+}
