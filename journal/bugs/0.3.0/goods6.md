@@ -4,7 +4,13 @@ A model tester found it on 2dee6307.
 
 - **How it showed.** The loss row went to -90, and a later loss of 60 was not listed. Excess goods did the same.
 - **Cause.** The row is a signed sum, and lists show only positive ones.
-- **Fix.** The draft of a receipt's amendment reduces the acknowledgments of the loss that it withdraws. Under rules 6 a new loss first resets a negative row, and excess goods post no loss.
-- **Rejected option.** Clamping at the amendment: reversing the acknowledgment afterwards would invent a loss. Resetting the row while excess goods stay negative: amending a mistyped excess would invent one.
-- **Open:** An acknowledgment names no receipt. A reversal, a bare `entry.amend` or a dispatch's amendment that withdraws an acknowledged loss therefore still takes it from a newer one that is already listed.
-- **Tests.** `receipts.rs` in the ledger tests: `withdrawn_loss_that_was_acknowledged_hides_no_later_loss`, `excess_goods_cancel_no_loss`. `stock_repairs/deliveries.rs` in the interface tests: `amendment_of_a_receipt_withdraws_only_its_own_acknowledged_loss`.
+- **Fix.** Under rules 6, excess goods post no loss. The first acknowledgment or withdrawal of a loss row creates a row of its parts, each with
+  its receipt and its acknowledgment. A withdrawal takes only that receipt's parts, and the reversal of an acknowledgment reopens only its own.
+  An acknowledgment records the losses that its writer saw, so a repeated one is a conflict instead of covering a newer loss.
+  For acknowledgments of rules 5, the draft of an amendment reduces them.
+- **Rejected options.** Clamping at the amendment: reversing the acknowledgment afterwards would invent a loss. Reducing the acknowledgment only in the draft, which was
+  the first fix: a reversal, a bare `entry.amend` and an offline amendment still hid the newer loss. Storing every short receipt's id: 20 bytes in rows that nobody acknowledges.
+- **Cost.** Up to 64 parts of 20 to 40 bytes for two periods, and 2 to 4 bytes in each acknowledgment.
+- **Limit.** After two idle periods the parts are forgotten. A decision on such an old receipt can take a newer loss, and flags the stock row.
+- **Tests.** `losses.rs` in the ledger tests, of which five failed first. `receipts.rs`: `withdrawn_loss_that_was_acknowledged_hides_no_later_loss`, `excess_goods_cancel_no_loss`.
+  `stock_repairs/deliveries.rs` in the interface tests: `amendment_of_a_receipt_withdraws_only_its_own_acknowledged_loss`.

@@ -6,5 +6,5 @@ A model tester found it on 2dee6307.
 - **Cause.** A rejected count set `last_count`.
 - **Fix.** Under rules 6 only a `concurrent_count` does.
 - **Tests.** `late_decisions.rs` in the ledger tests: `rejected_count_includes_no_movement`.
-- **Cost and limits.** Open: on a row with an earlier real count, the rejected count's counter still makes an amendment post
-  nothing. That row is flagged.
+- **On a row with an earlier real count,** the rejected count's counter makes an amendment post nothing at first. It also asks for a reconcile, which
+  posts the difference. `an_amendment_that_follows_a_rejected_count_reaches_the_balance` in the goods model shows that, and passed with no further change.

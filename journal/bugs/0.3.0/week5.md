@@ -4,6 +4,9 @@ A model tester found it on 2dee6307.
 
 - **How it showed.** 3 of 30 stayed in transit with no loss, and the name stayed blocked.
 - **Cause.** Without a visible line, the acceptance expects only what arrived.
-- **Fix.** None.
-- **Open:** Closing the line in the rules would book a false loss if the acceptance is a part, or belongs to the next trip of a reused name. An amendment of `expected` by the leader was not tried, for lack of time. Amending `expected` by hand closes it.
-- **Tests.** `receipts.rs` in the ledger tests: `known_issue_a_short_early_acceptance_leaves_its_handoff_open`.
+- **Fix.** A `handoff.accept` ends its line on a device that sees the offer, so under rules 6 it does in every order. Whichever of the two is ordered last amends the
+  acceptance's `expected`. Until its offer arrives, the transit row holds the acceptance's id. `additional: true` and `shipment.receive` still record a part.
+- **Rejected option.** An amendment by the leader: a camp without a hub would keep the name blocked for days.
+- **Cost.** 20 bytes per early acceptance until its offer arrives, and a decision row for two periods if it was short.
+- **Limit.** If two trips with one name, route and item are open at once, the acceptance ends the one that is ordered first. A device that sees that offer does the same.
+- **Tests.** `receipts.rs` in the ledger tests: `short_early_acceptance_ends_its_handoff_in_either_order`, `correction_of_an_offer_ends_the_handoff_of_a_short_early_acceptance`.

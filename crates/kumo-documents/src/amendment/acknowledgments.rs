@@ -1,4 +1,5 @@
-//! Reduces the acknowledgments of a loss that an amendment withdraws, so that they cover no other loss.
+//! Reduces the acknowledgments of a loss that an amendment withdraws, so that they cover no other loss. Rules
+//! version 6 does that by itself for its own acknowledgments.
 
 use anyhow::Result;
 use kumo_ledger::operation::{Action, MovementKind, Target};
@@ -124,6 +125,7 @@ impl Amendment {
             target.apply_amendments(&row.amended_lines);
             let lines = target.select_lines(None, |line| [line.item, line.lot] == names[1..]);
             let is_amendable = is_recent
+                && rules_version < kumo_ledger::RULES_VERSION_6
                 && matches!(&lines[..], [line] if matches!(line.movement.kind, MovementKind::AcknowledgeLoss(_)));
             let delta = sum_changes(&target, rules_version).filter(|_| !row.is_void);
             changes.extend(delta.map(|delta| LossChange {

@@ -17,6 +17,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {number} [shortfall]
  * @property {string} [counted_at]
  * @property {[number, number]} [included_changes]
+ * @property {number} [count_variance]
  * @property {number} [early_receipt_count]
  * @property {boolean} [held]
  * @property {string} [expires_on]

@@ -1,4 +1,4 @@
-// Asks whether a movement preceded a recent count, which would then include its goods.
+// Asks whether a movement preceded the last count, which would then include its goods.
 
 /** @import {Operation, Stock} from "./api.js" */
 import { getAllItems } from "./api.js";
@@ -62,20 +62,23 @@ function listChanges(operation) {
 }
 
 /**
- * Returns a question if a recent count may include one of `operations`, with the `before_count` of each answer.
+ * Returns a question if the last count may include one of `operations`, with the `before_count` of each answer.
  *
  * @param {Operation[]} operations
  * @returns {Promise<{text: string, answers: Record<string, string[] | null>} | undefined>}
  */
 export async function findCountQuestion(operations) {
   const changes = operations.filter(isUndatedMovement).flatMap(listChanges);
-  const countedRows = (await readRows(changes)).filter(
-    (row) => Date.parse(row.counted_at ?? "") > Date.now() - RECORDING_MARGIN_MS,
-  );
-  const rows = changes.map((change) => findRow(countedRows, change));
+  const allRows = await readRows(changes);
+  const rows = changes.map((change) => {
+    const row = findRow(allRows, change);
+    const isRecent = Date.parse(row?.counted_at ?? "") > Date.now() - RECORDING_MARGIN_MS;
+    return isRecent || row?.count_variance === change.change ? row : undefined;
+  });
   const row = rows.find((candidate, index) => {
     const [minimum, maximum] = candidate?.included_changes ?? [0, 0];
-    return changes[index].change !== 0 && minimum <= changes[index].change && changes[index].change <= maximum;
+    const { change } = changes[index];
+    return change !== 0 && (change === candidate?.count_variance || (minimum <= change && change <= maximum));
   });
   if (!row?.counted_at) return undefined;
   // `before_count` covers every line at a site.

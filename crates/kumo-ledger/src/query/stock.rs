@@ -47,6 +47,9 @@ pub struct StockItem {
     /// With `instances=true`, the least and the greatest unrecorded change that the last count may include.
     #[serde(default, skip_serializing_if = "is_default")]
     pub included_changes: Option<[i64; 2]>,
+    /// With `instances=true`, the last count's unexplained variance. An undated movement that equals it flags the row.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub count_variance: i64,
     /// The receipts from or to this row whose dispatch has not arrived. Their goods count at both sites meanwhile.
     #[serde(default, skip_serializing_if = "is_default")]
     pub early_receipt_count: u64,
@@ -146,6 +149,7 @@ impl InstanceItem for StockItem {
             self.included_changes = row
                 .as_ref()
                 .and_then(|row| row.last_count.get_included_changes());
+            self.count_variance = row.map_or(0, |row| row.last_count.variance());
             row.map(|row| row.compute_instance())
         };
         Ok(())
