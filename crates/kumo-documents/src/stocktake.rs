@@ -249,7 +249,11 @@ pub fn draft_stocktake(
     }
     draft.operations.extend(expiry_operations);
     draft.warnings.extend(skipped_items.first().map(|item| {
-        format!("{} lots are skipped, because they have been counted since the sheet was made; the first is of {item:?}", skipped_items.len())
+        let subject = match skipped_items.len() {
+            1 => "1 lot is skipped, because it has".to_owned(),
+            count => format!("{count} lots are skipped, because they have"),
+        };
+        format!("{subject} been counted since the sheet was made; the first is of {item:?}; to change a figure, count its lot on a new sheet")
     }));
     Ok(draft)
 }

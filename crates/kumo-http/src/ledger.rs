@@ -62,7 +62,7 @@ pub struct NamedStockFilter {
     site: Option<String>,
     /// Only this item.
     item: Option<String>,
-    /// Only rows whose item, lot, handoff name or holder contain all these words, in any case.
+    /// Only rows whose item, lot, handoff name, waybill number or holder contain all these words, in any case.
     search: Option<String>,
     /// With `true`, lists instead what the last 100,000 unconfirmed entries opened, even if it is closed again.
     #[serde(default)]
@@ -264,12 +264,28 @@ pub async fn list_handoffs(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |reader, filter, request| {
         let rows = &*select_rows(reader, filter.opened)?;
-        let page = search_list(filter.search.as_deref(), request, |request| {
-            filter_by_names([&filter.site, &filter.item], |[site, item]| {
-                query::filter_handoffs(rows, site, item, request)
-            })
+        let Page { items, next } = search_list(filter.search.as_deref(), request, |request| {
+            let Page { items: lines, next } =
+                filter_by_names([&filter.site, &filter.item], |[site, item]| {
+                    query::filter_handoffs(rows, site, item, request)
+                })?;
+            let mut items = Vec::new();
+            for lines in lines.chunk_by(|first, second| first.handoff == second.handoff) {
+                let shipment = match filter.search {
+                    Some(_) => query::get_shipments(rows, &lines[0].handoff)?.pop(),
+                    None => None,
+                };
+                let waybill = shipment.and_then(|shipment| shipment.waybill);
+                items.extend(lines.iter().map(|line| (line.clone(), waybill.clone())));
+            }
+            Ok(Page { items, next })
         })?;
-        query::add_instances(rows, page, filter.instances && !filter.opened)
+        let items = items.into_iter().map(|(line, _)| line).collect();
+        query::add_instances(
+            rows,
+            Page { items, next },
+            filter.instances && !filter.opened,
+        )
     })
     .await
 }

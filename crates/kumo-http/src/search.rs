@@ -30,7 +30,6 @@ macro_rules! implement_searchable {
 }
 
 implement_searchable!(LossItem, item, lot);
-implement_searchable!(HandoffItem, item, lot, handoff);
 implement_searchable!(ReservationItem, item, lot, holder);
 
 impl Searchable for StockItem {
@@ -61,6 +60,18 @@ impl Searchable for ShipmentItem {
             visit(&line.item);
             visit(&line.lot);
         }
+    }
+}
+
+/// A line in transit, with the paper number of its shipment.
+impl Searchable for (HandoffItem, Option<String>) {
+    fn visit_texts(&self, visit: &mut dyn FnMut(&str)) {
+        let (line, waybill) = self;
+        let texts = [&line.item, &line.lot, &line.handoff];
+        texts
+            .into_iter()
+            .chain(waybill)
+            .for_each(|text| visit(text));
     }
 }
 

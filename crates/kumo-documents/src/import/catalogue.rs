@@ -1,6 +1,6 @@
 //! Imports items and sites. An empty cell keeps the stored value, so a file need not have every column.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kumo_ledger::query;
@@ -84,9 +84,10 @@ impl CatalogueFile {
     /// Returns the operations of the rows that differ from the catalogue in `rows`.
     pub fn build_draft(self, rows: &dyn Rows) -> Result<ImportDraft> {
         self.check_barcodes(rows)?;
+        let second_codes = self.list_second_codes(rows)?;
         let mut draft = ImportDraft {
             row_count: self.operations.len(),
-            warnings: self.warnings,
+            warnings: [self.warnings, second_codes].concat(),
             ..ImportDraft::default()
         };
         for (number, mut operation) in self.operations {
@@ -129,6 +130,34 @@ impl CatalogueFile {
             }
         }
         Ok(draft)
+    }
+
+    /// Returns a warning if a new item has the code or the name of another as its code or name, in any case.
+    fn list_second_codes(&self, rows: &dyn Rows) -> Result<Vec<String>> {
+        if self.kind != CatalogueKind::Items {
+            return Ok(Vec::new());
+        }
+        let catalogue = collect_items(|request| query::list_items(rows, None, request))?;
+        let stored_items: HashSet<_> = catalogue.iter().map(|entry| &*entry.item).collect();
+        let mut owners = HashMap::new();
+        for entry in &catalogue {
+            let texts = std::iter::once(&entry.item).chain(&entry.name);
+            owners.extend(texts.map(|text| (text.to_lowercase(), &*entry.item)));
+        }
+        let mut second_codes = Vec::new();
+        for (number, operation) in &self.operations {
+            let item = operation["item"].as_str().unwrap_or_default();
+            if stored_items.contains(item) {
+                continue;
+            }
+            let texts = [item, operation["name"].as_str().unwrap_or(item)];
+            let other_items = texts.map(|text| *owners.entry(text.to_lowercase()).or_insert(item));
+            let other_item = other_items.into_iter().find(|&other| other != item);
+            second_codes.extend(other_item.map(|other_item| (number, item, other_item)));
+        }
+        Ok(Vec::from_iter(second_codes.first().map(|(number, item, other_item)| {
+            format!("row {number}: {item:?} may be a second code of the item {other_item:?}, which would split its stock and its traces; such rows: {}", second_codes.len())
+        })))
     }
 
     /// Fails if a scan of a barcode in the file would select two items.

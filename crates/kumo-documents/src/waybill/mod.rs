@@ -42,6 +42,9 @@ pub struct ReceiptDraft {
     pub missing_code_numbers: Vec<u16>,
     /// The label in the dispatch.
     pub waybill: Option<String>,
+    /// The lines in the codes, including those that have been received.
+    #[serde(default)]
+    pub printed_lines: Vec<ShipmentLine>,
     /// The catalogue's entries for the lines.
     pub items: Vec<CatalogueItem>,
     /// How the operation differs from the printed waybill.
@@ -102,6 +105,7 @@ pub fn draft_receipt(rows: &dyn Rows, text: &str) -> Result<ReceiptDraft> {
             if remainder.lines != printed.lines {
                 draft.warnings.push("a part of this waybill has been received or amended, so the lines show what is still expected".to_owned());
             }
+            draft.printed_lines = printed.lines;
             instance = remainder.find_waybill_instance(rows)?;
             remainder
         }

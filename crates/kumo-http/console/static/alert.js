@@ -2,8 +2,10 @@
 
 /** @import {Status} from "./api.js" */
 import { postJson } from "./api.js";
+import { OWNER_ACCESS } from "./app.js";
 import { createButton, createElement, getElement } from "./dom.js";
 import { patchChildren, suspendButtons } from "./redraw.js";
+import { canAdminister } from "./signin.js";
 import { describeFailure, isolateName } from "./text.js";
 
 /** The node waits up to 10 s for the hubs. */
@@ -21,7 +23,8 @@ async function resumeConfirmation(hubs) {
 }
 
 /** @param {Status} status */
-export function showHubAlert({ resumable_hubs: hubs, roles }) {
+export function showHubAlert(status) {
+  const hubs = status.resumable_hubs;
   const container = getElement("hub-alert");
   const names = hubs.map((name) => isolateName(name)).join(", ");
   // A tap that was aimed at the page, or at an alert about other hubs, must not vouch for these.
@@ -32,11 +35,14 @@ export function showHubAlert({ resumable_hubs: hubs, roles }) {
     failure = "";
     return container.replaceChildren();
   }
-  const action = roles.includes("admin")
+  const advice = status.roles.includes("admin")
+    ? `Only this device's owner can resume it. Sign out any clerk, and open ${OWNER_ACCESS}.`
+    : "Ask an admin to open their console.";
+  const action = canAdminister(status)
     ? createButton("No disk was restored or replaced: resume", () =>
         suspendButtons(container, resumeConfirmation(hubs)),
       )
-    : createElement("p", {}, "Ask an admin to open their console.");
+    : createElement("p", {}, advice);
   patchChildren(container, [
     createElement("h2", {}, "Confirmation has stopped"),
     createElement(

@@ -12,7 +12,7 @@ import { saveFile, tokenStorage } from "./app.js";
  * @property {number} quantity
  * @property {number} reserved
  * @property {boolean} [needs_recount]
- * @property {{message: string}[]} [recount_reasons]
+ * @property {{code: string, message: string}[]} [recount_reasons]
  * @property {string} [flagged_by]
  * @property {number} [shortfall]
  * @property {string} [counted_at]
@@ -116,9 +116,9 @@ export class ApiError extends Error {
   }
 }
 
-/** @param {string} token */
+/** Ignores a blank `token`, which selects the owner's in the Android app. @param {string} token */
 export function saveToken(token) {
-  tokenStorage.setItem(TOKEN_KEY, token.trim());
+  if (token.trim() !== "") tokenStorage.setItem(TOKEN_KEY, token.trim());
 }
 
 export function hasToken() {
@@ -210,6 +210,12 @@ export async function getAllItems(path, query = {}, signal) {
     after = page.next;
   }
   return items;
+}
+
+/** Returns the operation of the entry `id`. @param {string} id @returns {Promise<Operation>} */
+export async function readOperation(id) {
+  const { position } = await getJson(`/v1/operations/${id}`);
+  return (await getJson("/v1/history", { from: position, limit: 1 })).items[0].operation;
 }
 
 /** The operations in `body.entries` are sent as NDJSON, one entry each. @param {string} path @param {Record<string, any>} body @param {string} [idempotencyKey] */

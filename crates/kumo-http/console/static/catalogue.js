@@ -30,14 +30,13 @@ async function checkBarcode(item, barcode) {
   return other && `The item ${isolateName(other.item)} has this barcode too, so a scan would select neither.`;
 }
 
-/** Returns a question if an item has the code `item` or the name `name`, in any case. @param {string} item @param {string} name */
+/** Returns a question if an item has `item` or `name` as its code or name, in any case. @param {string} item @param {string} name */
 async function checkSecondCode(item, name) {
   const lists = await Promise.all([item, name].map((search) => getAllItems("/v1/items", { search })));
+  const texts = [item, name].map((text) => text.toLowerCase());
   const other = lists
     .flat()
-    .find(
-      (entry) => entry.item.toLowerCase() === item.toLowerCase() || entry.name?.toLowerCase() === name.toLowerCase(),
-    );
+    .find((entry) => [entry.item, entry.name].some((text) => texts.includes(text?.toLowerCase())));
   return (
     other &&
     `The item ${isolateName(other.item)} may be the same one. A second code would split its stock and its traces.`

@@ -4,7 +4,7 @@ import { getJson, MAX_PAGE_LIMIT } from "./api.js";
 import { getCurrentNode } from "./attempts.js";
 import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
 import { NOTE_FIELD } from "./fields.js";
-import { createHistoryRow, HISTORY_HEADINGS, openListDialog } from "./history.js";
+import { createHistoryRow, HISTORY_HEADINGS, openListDialog, readSubjects } from "./history.js";
 /** @import {Conflict, ConflictGroup, HistoryItem, Operation, OtherChange, StockChange} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 /** @import {JoinedRow} from "./views.js" */
@@ -27,6 +27,14 @@ const competitorCache = new Map();
 /** @param {Conflict} conflict @param {Operation} operation */
 function findTaskTitle(conflict, operation) {
   return conflict.tasks.find(({ task }) => task === operation.task)?.title ?? undefined;
+}
+
+/** Reads from history the titles of tasks that the view no longer has. @param {Conflict[]} conflicts */
+async function loadTaskTitles(conflicts) {
+  for (const { id, tasks } of conflicts.filter(({ tasks }) => tasks.some(({ title }) => title === null))) {
+    const subjects = await readSubjects(id).catch(() => undefined);
+    for (const task of tasks) task.title ??= subjects?.[task.task]?.title ?? null;
+  }
 }
 
 /** Describes `operation`, a part of `conflict`, with the goods and titles that the node found. @param {Conflict} conflict @param {Operation} operation @returns {string} */
@@ -130,6 +138,7 @@ async function renderRelatedConflicts({ id, conflicts: firstConflicts, conflict_
   const limit = conflictLimits.get(id);
   /** @type {Conflict[]} */
   const conflicts = limit ? (await getJson(`/v1/conflict-groups/${id}/conflicts`, { limit })).items : firstConflicts;
+  await loadTaskTitles(conflicts);
   const showMore = () => {
     conflictLimits.set(id, Math.min(conflicts.length * 5, MAX_PAGE_LIMIT));
     return refreshPage();
@@ -181,9 +190,14 @@ function createGroupButton(label, group, action) {
 async function renderGroup({ value: group, latest, confirmed }) {
   const { cause } = group;
   await loadItemNames([cause, ...group.conflicts].map(({ operation }) => operation));
+  await loadTaskTitles([cause]);
   const changes = [...group.changes.map(createChangeRow), ...(group.other_changes ?? []).map(createOtherChangeRow)];
   // A correction that changes no figure still decides how later entries of its shipment are matched.
-  const isCorrectable = group.conflicts.some(hasMovement) || changes.length > 0;
+  const isCorrectable =
+    group.conflicts.some(hasMovement) ||
+    (group.conflict_count > group.conflicts.length && changes.length > 0) ||
+    [...group.changes, ...(group.other_changes ?? [])].some((row) => row.quantity_before !== row.quantity_after);
+  const hasCount = group.conflicts.some(({ goods }) => goods.some(({ type }) => type === "stock.count"));
   if (!latest)
     return createElement("p", {}, `Closed or regrouped: ${describeConflict(cause)} `, createBadge("tentative"));
   const badge = createBadge(latest.conflict_count === confirmed?.conflict_count ? "confirmed" : "tentative");
@@ -206,6 +220,9 @@ async function renderGroup({ value: group, latest, confirmed }) {
     await renderCompetitors(cause, confirmed !== undefined),
     ...(await renderRelatedConflicts(group)),
     ...(isCorrectable ? preview : []),
+    !isCorrectable && hasCount
+      ? createElement("p", {}, "No goods moved. Count the stock again to correct its figure.")
+      : "",
     setKey(
       createActions(
         isCorrectable ? createGroupButton("Record the movement", group, "correct") : "",

@@ -1,13 +1,16 @@
-// Asks whether a movement preceded the last count, which would then include its goods.
+// Orders counts and movements: it dates a slow count, and asks whether a movement preceded the last count.
 
 /** @import {Operation, Stock} from "./api.js" */
-import { getAllItems } from "./api.js";
+import { getAllItems, getJson } from "./api.js";
+import { getCurrentNode } from "./attempts.js";
 import { describeItem, describeTime, isolateName } from "./text.js";
 
 /** For this long after a count, the ledger flags a movement that the count may include. */
 const RECORDING_MARGIN_MS = 13 * 60_000;
 /** A write does not wait longer for the rows. Without the question, the ledger flags a row that is in doubt. */
 const LOOKUP_TIMEOUT_MS = 2000;
+/** A count whose dialog was open for longer is dated. It is half of the delay that the ledger allows. */
+const MAX_UNDATED_COUNT_AGE_MS = 5 * 60_000;
 /** For each type of movement, the sign of its change at the site in each field. @type {Record<string, Record<string, number>>} */
 const SITE_SIGNS = {
   "stock.receive": { site: 1 },
@@ -91,4 +94,11 @@ export async function findCountQuestion(operations) {
       [isWholeSiteCounted ? "Unknown: ask for a recount" : "Before, or unknown: ask for a recount"]: null,
     },
   };
+}
+
+/** Returns when the figure was typed, by the node's clock, if its dialog has been open for long. @param {string} site @param {import("./writes.js").InputTimes} inputTimes */
+export async function findCountTime(site, { openedAt, counted = openedAt }) {
+  if ((getCurrentNode()?.rules_version ?? 0) < 5 || Date.now() - openedAt <= MAX_UNDATED_COUNT_AGE_MS) return {};
+  const { time } = await getJson("/v1/stocktake-sheet", { site });
+  return { occurred_at: new Date(Date.parse(time) - (Date.now() - counted)).toISOString() };
 }

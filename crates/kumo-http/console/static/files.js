@@ -8,7 +8,7 @@ import { createActions, createButton, createElement, createTable } from "./dom.j
 import { createField, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
 import { requireSignIn } from "./signin.js";
-import { describeFailure, describeOperation } from "./text.js";
+import { describeFailure, describeMessage, describeOperation } from "./text.js";
 import { refreshPage } from "./writes.js";
 
 /** @typedef {{operations: Operation[], row_numbers: number[], row_count: number, skipped_row_count: number}} ImportDraft */
@@ -89,7 +89,7 @@ export function openFileDialog(title, hint, route, renderDraft) {
 
 /** @param {{warnings: string[]}} draft */
 export function renderWarnings({ warnings }) {
-  return warnings.map((warning) => createElement("p", { className: "remark" }, `Note: ${warning}.`));
+  return warnings.map((warning) => createElement("p", { className: "remark" }, `Note: ${describeMessage(warning)}.`));
 }
 
 /** Returns the result for the user. An import needs no idempotency key, since it adds nothing twice. @param {ImportDraft} draft */
@@ -102,7 +102,7 @@ async function saveImport({ operations, row_numbers: rowNumbers }) {
     if (!isRefusal(error))
       return `The result is unknown: ${describeFailure(error)}. Select the file again; nothing is imported twice.`;
     const row = error instanceof ApiError && error.line ? `row ${rowNumbers[error.line - 1]}` : "";
-    return `Nothing is imported: ${error.message.replace(/^line \d+/, row)}.`;
+    return `Nothing is imported: ${describeMessage(error.message).replace(/^line \d+/, row)}.`;
   }
 }
 

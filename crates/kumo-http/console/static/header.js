@@ -3,10 +3,11 @@
 /** @import {Status} from "./api.js" */
 import { showHubAlert } from "./alert.js";
 import { ApiError, hasToken } from "./api.js";
+import { OWNER_ACCESS } from "./app.js";
 import { getElement } from "./dom.js";
 import { renderMerges } from "./fleet.js";
 import { patchChildren } from "./redraw.js";
-import { describeAge } from "./text.js";
+import { describeAge, describeMessage, localizeTimes } from "./text.js";
 
 /** @type {string[]} */
 let statusNotices = [];
@@ -15,7 +16,7 @@ let pageNotice = "";
 let lastResponseTime;
 
 function updateNotice() {
-  const text = [...statusNotices, pageNotice].filter(Boolean).join(" ");
+  const text = localizeTimes([...statusNotices, pageNotice].filter(Boolean).join(" "));
   setText("notice", text);
   getElement("notice").hidden = text === "";
 }
@@ -57,7 +58,10 @@ export function showStatusFailure(error) {
   if (needsToken) {
     getElement("login").hidden = false;
     getElement("workspace").hidden = true;
-    setText("login-error", hasToken() ? "This token is wrong: the node refused it." : "");
+    setText(
+      "login-error",
+      hasToken() ? `This token is wrong: the node refused it. To get one, open ${OWNER_ACCESS}.` : "",
+    );
     statusNotices = ["Enter this node's API token."];
   } else {
     const cause = error instanceof ApiError ? error.message : "The kumo node does not answer";
@@ -72,7 +76,7 @@ export function showStatusFailure(error) {
 
 /** @param {unknown} error The failure to read the selected page, or null after a success. */
 export function showPageFailure(error) {
-  const cause = error instanceof Error ? error.message : "";
+  const cause = error instanceof Error ? describeMessage(error.message) : "";
   pageNotice = error ? `This page could not be updated, and may be out of date: ${cause}` : "";
   updateNotice();
 }

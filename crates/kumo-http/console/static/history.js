@@ -2,7 +2,8 @@
 
 /** @import {HistoryItem, Operation} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { ApiError, getAllItems, getJson } from "./api.js";
+import { ApiError, getAllItems, getJson, readOperation } from "./api.js";
+import { isCountLine, orderCardLines } from "./card_order.js";
 import {
   addDetail,
   createActions,
@@ -15,7 +16,7 @@ import {
 } from "./dom.js";
 import { createField, ITEM_FIELD, readFields, SITE_FIELD } from "./fields.js";
 import { createMistakeActions } from "./mistakes.js";
-import { describeDetails, loadItemNames, resolveItem } from "./names.js";
+import { describeDetails, findCatalogueItem, loadItemNames, resolveItem } from "./names.js";
 import { createOutcome } from "./receipts.js";
 import { patchChildren } from "./redraw.js";
 import {
@@ -38,18 +39,21 @@ import { openDialog } from "./writes.js";
  * @property {string | null} other_site
  * @property {number} change
  * @property {number} balance
+ * @property {number} lot_balance
  * @property {string} id
+ * @property {boolean} [override_escrow] The console reads it from the line's entry.
  * @property {number} [counted]
  * @property {string} [shipment]
  * @property {string} [reason]
  * @property {string} [corrected_by]
  * @property {string} [reverses]
  * @property {string} [amends]
- * @typedef {{flaggedBy?: string, createLineActions: (line: CardLine) => Node | string}} CardOptions
+ * @typedef {{flaggedBy?: string, isProtected: boolean, createLineActions: (line: CardLine) => Node | string}} CardOptions
  */
 
 export const HISTORY_HEADINGS = ["Entry", "Device", "Device's time", "State", "Outcome"];
 const CARD_PAGE_LINE_COUNT = 50;
+const OUTFLOW_TYPES = ["stock.issue", "stock.move", "handoff.offer", "shipment.dispatch"];
 /** @type {Record<string, string>} */
 const MOVEMENT_LABELS = {
   "stock.receive": "Received",
@@ -79,11 +83,14 @@ function createCardRow(line, index, { flaggedBy, createLineActions }) {
   const otherSite = line.other_site && !line.amends ? ` ${direction} ${isolateName(line.other_site)}` : "";
   const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
   const counted = line.counted === undefined ? "" : ` ${line.counted.toLocaleString()}`;
+  const surplus = isCountLine(line) ? line.lot_balance - (line.counted ?? 0) : 0;
   const details = [
     line.shipment && `Waybill ${isolateName(line.shipment)}`,
     isolateName(line.reason),
     describeNotes(line),
     line.corrected_by && "Recorded by a correction",
+    surplus !== 0 &&
+      `The balance differs from the count by ${describeChange(surplus)}, because entries are not listed in the order of their movements`,
   ];
   const label = addDetail(
     `${MOVEMENT_LABELS[line.type] ?? line.type}${counted}${otherSite}${lot}`,
@@ -101,8 +108,21 @@ function createCardRow(line, index, { flaggedBy, createLineActions }) {
   return { key: index, cells };
 }
 
+/** A card's line does not say whether it overrode a share. A pruned entry shows no override. @param {CardLine[]} lines */
+function loadOverrides(lines) {
+  const loadOverride = async (/** @type {CardLine} */ line) => {
+    const operation = await readOperation(line.id).catch(() => undefined);
+    line.override_escrow ??= (operation?.operations ?? [operation]).some(
+      (/** @type {Operation | undefined} */ part) => part?.override_escrow,
+    );
+  };
+  const outflows = lines.filter(({ type, change }) => change < 0 && OUTFLOW_TYPES.includes(type));
+  return Promise.all(outflows.filter((line) => line.override_escrow === undefined).map(loadOverride));
+}
+
 /** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount @param {CardOptions} options */
-function showCardLines(container, lines, lineCount, options) {
+async function showCardLines(container, lines, lineCount, options) {
+  if (options.isProtected) await loadOverrides(lines.slice(0, lineCount));
   const rows = lines.slice(0, lineCount).map((line, index) => createCardRow(line, index, options));
   const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time", ""];
   const table = createTable(headings, rows, "This stock has never changed.");
@@ -143,8 +163,9 @@ export async function openListDialog(title, failureText, fillContainer) {
 function openStockCard(site, item, flaggedBy) {
   const title = `Stock card of ${isolateName(item)} at ${isolateName(site)}`;
   return openListDialog(title, "The stock card is not available", async (container, signal) => {
-    const [lines] = await Promise.all([
-      getAllItems("/v1/stock-card", { site, item }, signal),
+    const [lines, entry] = await Promise.all([
+      getAllItems("/v1/stock-card", { site, item }, signal).then(orderCardLines),
+      findCatalogueItem(item),
       loadItemNames([{ item }]),
     ]);
     container.before(createElement("p", {}, describeDetails({ item })));
@@ -157,11 +178,12 @@ function openStockCard(site, item, flaggedBy) {
       if (reversedIds.has(line.id) && !line.reverses) return createWarning("reversed");
       const amendments = lines.filter(({ amends, lot }) => amends === line.id && lot === line.lot);
       const change = amendments.reduce((sum, amendment) => sum + amendment.change, line.change);
-      const actions = createMistakeActions({ ...line, change }, { site, item }, reopenCard);
+      const actions = createMistakeActions({ ...line, change }, { site, item, lines }, reopenCard);
       if (change === line.change) return actions;
       return createElement("div", {}, createWarning(`amended to ${Math.abs(change).toLocaleString()}`), actions);
     };
-    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT, { flaggedBy, createLineActions });
+    const options = { flaggedBy, isProtected: entry?.protected ?? false, createLineActions };
+    await showCardLines(container, [...lines].reverse(), CARD_PAGE_LINE_COUNT, options);
   });
 }
 
@@ -205,6 +227,12 @@ async function loadSubjects(entries) {
   if (ids.length === 0) return;
   for (const { id, subjects } of (await getJson("/v1/subjects", { ids: ids.join() })).items)
     subjectCache.set(id, subjects);
+}
+
+/** Returns the operations that the entry `id` refers to, by name or id. @param {string} id */
+export async function readSubjects(id) {
+  if (!subjectCache.has(id)) subjectCache.set(id, (await getJson("/v1/subjects", { ids: id })).items[0].subjects);
+  return subjectCache.get(id);
 }
 
 /** @param {HistoryItem} entry @param {number} confirmedLength */

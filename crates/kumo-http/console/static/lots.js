@@ -26,7 +26,7 @@ import {
 } from "./fields.js";
 import { openListDialog } from "./history.js";
 import { isPlausibleName, listOwnSites, resolveItem, suggestNames } from "./names.js";
-import { describeMissingWork } from "./reports.js";
+import { renderMissingWork } from "./reports.js";
 import { canAdminister } from "./signin.js";
 import {
   describeFailure,
@@ -58,7 +58,11 @@ async function listUsableLots(site, item) {
       ...row,
       expires_on: row.expires_on ?? "9999",
       hasShare: findShare(row, shares) !== undefined,
-      quantity: findShare(row, shares)?.quantity ?? row.quantity - row.reserved,
+      isInDoubt: Boolean(row.protected && row.recount_reasons?.some(({ code }) => code !== "requested")),
+      // The other holders may take what is reserved beyond the quantity on hand.
+      quantity:
+        (findShare(row, shares)?.quantity ?? Math.max(row.quantity - row.reserved, 0)) -
+        Math.max(row.reserved - row.quantity, 0),
     }))
     .filter((row) => row.quantity > 0 && !row.held && row.expires_on >= formatUtcDate())
     .sort((first, second) => first.expires_on.localeCompare(second.expires_on));
@@ -110,8 +114,11 @@ export async function checkExpiryOrder({ site, item, expires_on: expiresOn }) {
 export async function proposeLots(site, item, quantity) {
   let remainingQuantity = quantity;
   const usableLots = await listUsableLots(site, item);
-  // A protected lot without a share needs an override, so it comes last. The sort is stable.
-  usableLots.sort((first, second) => Number(second.hasShare) - Number(first.hasShare));
+  // A protected lot that is in doubt or has no share needs an override, so it comes last. The sort is stable.
+  usableLots.sort(
+    (first, second) =>
+      Number(first.isInDoubt) - Number(second.isInDoubt) || Number(second.hasShare) - Number(first.hasShare),
+  );
   const lots = usableLots.map((stock) => {
     const takenQuantity = Math.min(remainingQuantity, stock.quantity);
     remainingQuantity -= takenQuantity;
@@ -224,10 +231,11 @@ function openRecall(isAdmin, selection) {
       try {
         const { item: text, lot = "" } = readFields(form, fields);
         const item = await resolveItem(text);
-        const [recall, holds, writers] = await Promise.all([
+        const [recall, holds, writers, status] = await Promise.all([
           getJson("/v1/reports/recall", { item, lot }, signal),
           getAllItems("/v1/holds", { item }),
           listUnsynchronizedWriters(),
+          getJson("/v1/status"),
         ]);
         const isEmpty = [recall.stock, recall.in_transit, recall.outflows].every((list) => list.length === 0);
         const suggestions = isEmpty ? await suggestLots(item, lot) : undefined;
@@ -247,7 +255,7 @@ function openRecall(isAdmin, selection) {
         const action = isAdmin ? holdButton : "An admin can put this lot on hold.";
         result.replaceChildren(
           createElement("p", {}, holds.some((hold) => hold.lot === lot) ? createWarning("on hold") : action),
-          writers.length > 0 ? createElement("p", { className: "remark" }, describeMissingWork(writers)) : "",
+          ...renderMissingWork(writers, status),
           ...(suggestions
             ? [
                 createElement("p", { role: "alert" }, `${warning} Check the spelling.`),
@@ -270,8 +278,36 @@ function openRecall(isAdmin, selection) {
   });
 }
 
+/** @param {Stock} stock */
+export function hasExpired({ expires_on: expiresOn }) {
+  return (expiresOn ?? "9999") < formatUtcDate();
+}
+
+/** Sends held stock to another site. The hold refuses every claim, so the dispatch is completed. @param {Stock} stock */
+export function createReturnButton(stock) {
+  const { site, item, lot, quantity } = stock;
+  const offer = { type: "handoff.offer", from: site, item, lot, completed: true };
+  return createOperationButton(
+    "Return",
+    { ...offer, ...(stock.protected && { override_escrow: true }) },
+    {
+      title: `Return ${describeItem(stock)} from ${isolateName(site)}. It stays on hold at its destination.`,
+      fields: [{ ...QUANTITY_FIELD, value: quantity }, { name: "to", label: "To site", nameKind: "site" }, NOTE_FIELD],
+      generatedField: "handoff",
+      expectedReasons: ["lot_held", "lot_expired"],
+      findWarning: async (values) => {
+        const rows = await getAllItems("/v1/stock", { site, item });
+        const onHand = rows.find((row) => row.lot === lot)?.quantity ?? 0;
+        if (values.quantity > onHand) throw new InputError(`only ${onHand} are on hand`);
+        return undefined;
+      },
+    },
+  );
+}
+
 /** @param {Stock} stock @param {string[]} ownSites */
-function createDisposeButton({ site, item, lot, quantity }, ownSites) {
+export function createDisposeButton(stock, ownSites) {
+  const { site, item, lot, quantity } = stock;
   return createWriteButton("Dispose", {
     title: `Dispose of ${describeItem({ item, lot })} at ${isolateName(site)}`,
     fields: [{ ...QUANTITY_FIELD, value: quantity }, NOTE_FIELD],
@@ -282,7 +318,8 @@ function createDisposeButton({ site, item, lot, quantity }, ownSites) {
         item,
         lot,
         delta: -values.quantity,
-        reason: "expired",
+        // A report counts both as disposals.
+        reason: hasExpired(stock) ? "expired" : "damaged",
         note: values.note,
         completed: ownSites.includes(site),
       };
@@ -333,7 +370,7 @@ export async function renderLots(query, status) {
     (/** @type {Stock} */ row) => [row.site, row.item, row.lot],
   );
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
-    const isExpired = (value.expires_on ?? "") < formatUtcDate();
+    const isExpired = hasExpired(value);
     const cells = [
       value.site,
       addDetail(describeItem(value), describeProduct({ ...value, expires_on: null })),

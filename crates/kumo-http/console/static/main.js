@@ -36,13 +36,19 @@ const PAGES = [
   { name: "reservations", label: "Reservations", render: renderReservations, searchLabel: "Item or holder" },
   { name: "handoffs", label: "Handoffs", render: renderHandoffs, searchLabel: "Item or waybill" },
   { name: "tasks", label: "Tasks", render: renderTasks, searchLabel: "Title or owner" },
-  { name: "conflicts", label: "Conflicts", render: renderConflicts, searchLabel: "Item, title or device" },
+  {
+    name: "conflicts",
+    label: "Conflicts",
+    render: renderConflicts,
+    searchLabel: "Item, title or device",
+    showsAllSites: true,
+  },
   { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
-  { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
+  { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item", showsAllSites: true },
   { name: "reports", label: "Reports", render: renderReport, searchLabel: null },
   { name: "catalogue", label: "Catalogue", render: renderCatalogue, searchLabel: "Item", hidesSite: true },
   { name: "history", label: "History", render: renderHistory, searchLabel: "Device", hidesSite: true },
-  { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name or role" },
+  { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name or role", showsAllSites: true },
   { name: "people", label: "People", render: renderPeople, searchLabel: null, hidesSite: true },
 ];
 
@@ -54,7 +60,10 @@ let status = null;
 let rendered = { selection: "", viewVersion: "", time: 0 };
 /** A retry changes the recent writes without changing the view. */
 let writeCount = 0;
-let hasSelectedOwnSite = false;
+/** The device's own site, or "" if it has none. It is undefined until the node has answered. @type {string | undefined} */
+let ownSite;
+/** Until the user selects a site, each page has its default. */
+let isSiteSelected = false;
 
 /**
  * Returns a function that runs `task` one call at a time, so that an old response never replaces a
@@ -109,6 +118,7 @@ function createListNavigation(site, next) {
   const createSiteButton = (/** @type {string} */ name) =>
     createButton(`Show site “${name}”`, () => {
       getFilterInput("site").value = name;
+      isSiteSelected = true;
       suspendButtons(getElement("page"), selectRows([]));
     });
   const actions = createActions(
@@ -141,16 +151,16 @@ async function renderTabs(selectedName) {
   );
 }
 
-/** Fills in the site filter once, if the device's own site has stock or is in the catalogue. @param {Status} firstStatus */
-async function selectOwnSite(firstStatus) {
+/** The device's own site counts only if it has stock or is in the catalogue. @param {Status} firstStatus */
+async function loadOwnSite(firstStatus) {
   const [sites] = await Promise.all([listOwnSites(firstStatus), refreshNames("site")]);
-  getFilterInput("site").value ||= sites.find((site) => isKnownName("site", site)) ?? "";
-  hasSelectedOwnSite = true;
+  ownSite = sites.find((site) => isKnownName("site", site)) ?? "";
 }
 
 const refreshPage = serializeCalls(async () => {
-  if (status?.state === "ready" && !hasSelectedOwnSite) await selectOwnSite(status).catch(showPageFailure);
+  if (status?.state === "ready" && ownSite === undefined) await loadOwnSite(status).catch(showPageFailure);
   if (status?.state !== "ready") return;
+  if (!isSiteSelected) getFilterInput("site").value = getSelection().page.showsAllSites ? "" : (ownSite ?? "");
   const { page, query, selection } = getSelection();
   // A reorder can change rows without changing either length.
   const viewVersion = JSON.stringify([
@@ -158,6 +168,7 @@ const refreshPage = serializeCalls(async () => {
     status.confirmed_length,
     status.entries_applied,
     status.roles,
+    status.quorum,
     getAccounts(),
     writeCount,
   ]);
@@ -242,7 +253,10 @@ getElement("login").onsubmit = (event) => {
   refreshAll();
 };
 getElement("filter").onsubmit = (event) => event.preventDefault();
-getElement("filter").oninput = () => selectRows([]);
+getElement("filter").oninput = ({ target }) => {
+  isSiteSelected ||= target === getFilterInput("site");
+  selectRows([]);
+};
 window.addEventListener("hashchange", () => {
   consumeLinkToken();
   // A search from another page would make this one look empty.

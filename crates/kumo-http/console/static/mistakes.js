@@ -1,25 +1,104 @@
 // Reverses or amends an entry from its line on a stock card.
 
 /** @import {CardLine} from "./history.js" */
-import { getJson, postDraft } from "./api.js";
+/** @import {Operation, Stock} from "./api.js" */
+import { getAllItems, postDraft, readOperation } from "./api.js";
+import { getCurrentNode } from "./attempts.js";
+import { isCountLine } from "./card_order.js";
 import { createActions } from "./dom.js";
 import { NOTE_FIELD, QUANTITY_FIELD } from "./fields.js";
-import { describeItem, describeOperation, describeTime } from "./text.js";
+import { findCatalogueItem } from "./names.js";
+import { describeItem, describeOperation, describeTime, isolateName } from "./text.js";
 import { createWriteButton } from "./writes.js";
 
 const MOVEMENT_PATTERN = /^(stock\.(receive|issue|move|adjust)|handoff\..*|shipment\.(dispatch|receive))$/;
 const REASON_FIELD = { ...NOTE_FIELD, label: "Reason" };
 
-/** Returns a question if the entry `id` has more than the card shows. @param {string} id */
-async function checkOtherLines(id) {
-  const { position } = await getJson(`/v1/operations/${id}`);
-  const [{ operation }] = (await getJson("/v1/history", { from: position, limit: 1 })).items;
-  const parts = operation.lines ?? operation.observed_lots ?? operation.operations ?? [];
-  return parts.length > 1 ? `This reverses every movement of the entry: ${describeOperation(operation)}.` : undefined;
+/**
+ * @typedef {{site: string, item: string, lines: CardLine[]}} Card
+ * @typedef {{site: string, item: string, lot: string, quantity: number}} Inflow
+ */
+
+/** Returns the goods that `operation` adds to stock rows. @param {Operation} operation @returns {Inflow[]} */
+function listInflows(operation) {
+  const { type, site, to, delta } = operation;
+  if (type === "batch") return operation.operations.flatMap(listInflows);
+  const isAtSite = ["stock.receive", "shipment.receive"].includes(type) || delta > 0;
+  if (!isAtSite && type !== "stock.move") return [];
+  return (operation.lines ?? [operation]).map((/** @type {any} */ { item, lot = "", quantity = delta }) => ({
+    site: isAtSite ? site : to,
+    item,
+    lot,
+    quantity,
+  }));
 }
 
-/** @param {CardLine} line @param {{site: string, item: string}} card @param {() => unknown} onSaved */
-export function createMistakeActions({ id, type, lot, change, time }, { site, item }, onSaved) {
+/** Returns a question if a row has less than it loses with `inflows`. @param {Inflow[]} inflows @param {string} time That of their entry. @param {Card} card */
+async function checkShortfall(inflows, time, card) {
+  const item = inflows.length === 1 ? inflows[0].item : "";
+  const sites = [...new Set(inflows.map(({ site }) => site))];
+  /** @type {Stock[]} */
+  const rows = (
+    await Promise.all(sites.map((site) => getAllItems("/v1/stock", { site, item, instances: "true" })))
+  ).flat();
+  for (const inflow of inflows) {
+    const row = rows.find(({ site, item, lot }) => site === inflow.site && item === inflow.item && lot === inflow.lot);
+    // An empty row is not listed, so only the card has its counts.
+    const ownLines = inflow.site === card.site && inflow.item === card.item ? card.lines : [];
+    const countTimes = ownLines.filter((line) => line.lot === inflow.lot && isCountLine(line)).map((line) => line.time);
+    if ([...countTimes, row?.counted_at ?? ""].some((text) => Date.parse(text) >= Date.parse(time))) continue;
+    const [onHand, reserved] = [row?.quantity ?? 0, row?.reserved ?? 0];
+    const subject = `${isolateName(inflow.site)} has only ${onHand} × ${describeItem(inflow)}`;
+    if (inflow.quantity > onHand)
+      return `${subject}, so this leaves a shortfall of ${inflow.quantity - onHand + (row?.shortfall ?? 0)}, which needs a recount.`;
+    if (inflow.quantity > onHand - reserved)
+      return `${subject}, so this leaves less than the ${reserved} that are reserved.`;
+  }
+  return undefined;
+}
+
+/** Returns a question if `quantity` of `line` were drawn on a reservation that does not get them back. @param {Operation} operation @param {CardLine} line @param {Card} card @param {number} quantity */
+async function checkReservation(operation, line, { site, item }, quantity) {
+  const { reservation } =
+    (operation.operations ?? [operation]).find(
+      (/** @type {Operation} */ part) => part.reservation && part.item === item && (part.lot ?? "") === line.lot,
+    ) ?? {};
+  if (!reservation || line.change >= 0 || quantity <= 0) return undefined;
+  const isRestored =
+    (getCurrentNode()?.rules_version ?? 0) >= 6 &&
+    !(await findCatalogueItem(item))?.protected &&
+    (await getAllItems("/v1/reservations", { site, item })).some((row) => row.reservation === reservation);
+  return isRestored ? undefined : `${quantity} come back as unreserved stock. Reserve them again if you need them.`;
+}
+
+/**
+ * Returns a question about the side effects of a correction of `line`.
+ *
+ * @param {CardLine} line
+ * @param {Card} card
+ * @param {number} [amendedQuantity] Without it, the whole entry is reversed.
+ */
+async function checkCorrection(line, card, amendedQuantity) {
+  const { type, lot, change, other_site: otherSite } = line;
+  const [operation, isReversal] = [await readOperation(line.id), amendedQuantity === undefined];
+  const quantity = Math.abs(change) - (amendedQuantity ?? 0);
+  const site = change > 0 ? card.site : type === "stock.move" && otherSite;
+  const otherInflows = (isReversal ? listInflows(operation) : []).filter(
+    (inflow) => inflow.site !== site || inflow.item !== card.item || inflow.lot !== lot,
+  );
+  const inflows = [...(site && quantity > 0 ? [{ site, item: card.item, lot, quantity }] : []), ...otherInflows];
+  const parts = operation.lines ?? operation.observed_lots ?? operation.operations ?? [];
+  const questions = [
+    isReversal && parts.length > 1 && `This reverses every movement of the entry: ${describeOperation(operation)}.`,
+    await checkShortfall(inflows, line.time, card),
+    await checkReservation(operation, line, card, quantity),
+  ];
+  return questions.filter(Boolean).join(" ") || undefined;
+}
+
+/** @param {CardLine} line @param {Card} card @param {() => unknown} onSaved */
+export function createMistakeActions(line, card, onSaved) {
+  const [{ id, type, lot, change, time }, { site, item }] = [line, card];
   if (!MOVEMENT_PATTERN.test(type)) return "";
   const subject = `${Math.abs(change)} × ${describeItem({ item, lot })} of ${describeTime(time)}`;
   const amendButton = createWriteButton("Amend", {
@@ -33,6 +112,7 @@ export function createMistakeActions({ id, type, lot, change, time }, { site, it
       body: { ...batch, note },
       description: `Amend ${subject} to ${quantity}`,
     }),
+    findWarning: ({ quantity }) => checkCorrection(line, card, quantity),
     onSaved,
   });
   const description = `Reverse the entry for ${subject}`;
@@ -40,7 +120,7 @@ export function createMistakeActions({ id, type, lot, change, time }, { site, it
     title: description,
     fields: [REASON_FIELD],
     buildRequest: (values) => ({ path: "/v1/operations", body: { type: "entry.reverse", id, ...values }, description }),
-    findWarning: () => checkOtherLines(id),
+    findWarning: () => checkCorrection(line, card),
     onSaved,
   });
   return createActions(amendButton, reverseButton);

@@ -14,6 +14,8 @@ const MIN_SIMILARITY = 0.3;
 const ITEM_SEARCH_LENGTH = 3;
 /** A shorter barcode could be a quantity. */
 export const MIN_BARCODE_LENGTH = 8;
+/** A longer quantity is taken for a barcode, whatever its check digit. */
+const MAX_PLAUSIBLE_DIGIT_COUNT = 10;
 const MAX_SEARCH_ROW_COUNT = 200;
 const COMPLETION_DELAY_MS = 150;
 /** The candidates for the last unknown item. @type {CatalogueItem[]} */
@@ -98,6 +100,13 @@ export async function isBarcode(quantity = 0) {
   return (await getJson("/v1/items", { search: digits })).items.some(
     (/** @type {CatalogueItem} */ { barcode }) => Number(barcode) === quantity,
   );
+}
+
+/** Whether `quantity` has the form of a GTIN, which may have lost leading zeros. */
+export function resemblesBarcode(quantity = 0) {
+  const digits = [...String(Math.abs(quantity))].map(Number).reverse();
+  const checksum = digits.reduce((sum, digit, index) => sum + digit * (index % 2 === 0 ? 1 : 3), 0);
+  return digits.length > MAX_PLAUSIBLE_DIGIT_COUNT || (digits.length >= MIN_BARCODE_LENGTH && checksum % 10 === 0);
 }
 
 /** @param {string} item */

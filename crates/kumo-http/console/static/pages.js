@@ -1,9 +1,9 @@
 // The pages for stock, reservations, handoffs, losses and tasks.
 
-import { getAllItems, MAX_PAGE_LIMIT } from "./api.js";
-/** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
+import { getAllItems, getJson, MAX_PAGE_LIMIT } from "./api.js";
+/** @import {Handoff, Reservation, Shipment, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
-import { setShownRows } from "./counts.js";
+import { findCountTime, setShownRows } from "./counts.js";
 import {
   addDetail,
   createActions,
@@ -26,13 +26,29 @@ import {
   TIME_FIELD,
 } from "./fields.js";
 import { createCardSearchButton, createStockCardButton } from "./history.js";
-import { checkExpiryOrder, checkOwnReservations, findShare, listShares, proposeLots } from "./lots.js";
+import {
+  checkExpiryOrder,
+  checkOwnReservations,
+  createDisposeButton,
+  createReturnButton,
+  findShare,
+  hasExpired,
+  listShares,
+  proposeLots,
+} from "./lots.js";
+import { createReplacementButton } from "./matches.js";
 import { listOwnSites, setKnownNames } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { canAdminister } from "./signin.js";
 import { describeItem, describeOperation, describeProduct, describeTime, formatUtcDate, isolateName } from "./text.js";
 import { loadMissingViews, readBothViews } from "./views.js";
-import { canJoinReceipt, checkEarlyReceipts, checkOpenHandoffs, isStrayReceipt } from "./waybills.js";
+import {
+  canJoinReceipt,
+  canReplaceReceipt,
+  checkEarlyReceipts,
+  checkOpenHandoffs,
+  isStrayReceipt,
+} from "./waybills.js";
 import { createOperationButton, createWriteButton } from "./writes.js";
 
 /**
@@ -120,10 +136,13 @@ function createStockActions(stock, latest, ownSites) {
     {
       title: `Count ${subject}: ${shownQuantity.toLocaleString()} in the ledger`,
       fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
+      completeValues: (_, inputTimes) => findCountTime(site, inputTimes),
     },
   );
   return createActions(
     ...(shownQuantity > 0 ? withdrawalButtons : []),
+    shownQuantity > 0 && stock.held ? createReturnButton(stock) : "",
+    shownQuantity > 0 && (stock.held || hasExpired(stock)) ? createDisposeButton(stock, ownSites) : "",
     countButton,
     createStockCardButton(site, item, latest?.flagged_by),
   );
@@ -258,7 +277,17 @@ export async function renderRecounts(query, status) {
     ],
   }));
   const table = createTable(["Site", "Item", "Estimate", ""], tableRows, "No row that needs a recount matches.");
-  return { elements: [table], next };
+  // The tab counts the rows of every site.
+  const hasHiddenRows =
+    rows.length === 0 &&
+    query.site &&
+    (await getJson("/v1/stock", { needs_recount: "true", limit: 1 })).items.length > 0;
+  const hint = createElement(
+    "p",
+    { className: "remark" },
+    "The filter hides rows that need a recount. Clear it to see them.",
+  );
+  return { elements: hasHiddenRows ? [table, hint] : [table], next };
 }
 
 /** @param {Reservation} row @param {Status} status */
@@ -322,13 +351,13 @@ function createHandoffActions(row, strayReceipts) {
       {
         row,
         fields: [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD],
-        findWarning: () => checkEarlyReceipts(row),
+        findWarning: () => checkEarlyReceipts([row]),
       },
     ),
     createOperationButton(
       "Cancel handoff",
       { type: "handoff.cancel", handoff, instance },
-      { row, fields: [NOTE_FIELD], findWarning: () => checkEarlyReceipts(row) },
+      { row, fields: [NOTE_FIELD], findWarning: () => checkEarlyReceipts([row]) },
     ),
     ...strayReceipts
       .filter((receipt) => canJoinReceipt(receipt, row))
@@ -339,11 +368,18 @@ function createHandoffActions(row, strayReceipts) {
           { fields: [NOTE_FIELD] },
         ),
       ),
+    ...strayReceipts
+      .filter((receipt) => canReplaceReceipt(receipt, row))
+      .map((receipt) => createReplacementButton(receipt, row)),
   );
 }
 
-/** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions @param {Handoff[]} earlyReceipts */
-async function readHandoffRows(path, query, createRowActions, earlyReceipts = []) {
+/** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions @param {Handoff[]} earlyReceipts @param {Shipment[]} shipments They have the paper numbers. */
+async function readHandoffRows(path, query, createRowActions, earlyReceipts = [], shipments = []) {
+  const describeWaybill = (/** @type {Handoff} */ { handoff }) => {
+    const waybill = shipments.find(({ shipment }) => shipment === handoff)?.waybill;
+    return `Waybill ${waybill ? `${isolateName(waybill)} · ` : ""}${isolateName(handoff)}`;
+  };
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
   const { rows, next } = await readBothViews(path, query, getKey, (row) => [
     row.from,
@@ -360,7 +396,7 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
       createElement(
         "div",
         {},
-        addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)}`),
+        addDetail(describeItem(value), describeWaybill(value)),
         earlyReceipts.some((receipt) => isStrayReceipt(receipt, value)) ? createWarning("may be accepted already") : "",
       ),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
@@ -378,6 +414,7 @@ export async function renderHandoffs(query, status) {
     { ...query, instances: "true" },
     (row) => createHandoffActions(row, (status.rules_version ?? 0) < 5 ? [] : earlyReceipts.latestRows),
     earlyReceipts.latestRows,
+    (await getJson("/v1/shipments", query)).items,
   );
   const acceptButton = createOperationButton(
     "Accept an unlisted waybill",

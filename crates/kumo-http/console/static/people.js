@@ -5,10 +5,10 @@
 import { deleteResource, generateName, postJson, saveToken } from "./api.js";
 import { OWNER_ACCESS } from "./app.js";
 import { createActions, createButton, createElement, createTable } from "./dom.js";
-import { createField, readFields } from "./fields.js";
+import { createField, InputError, readFields } from "./fields.js";
 import { openListDialog } from "./history.js";
 import { createInvitation } from "./invitations.js";
-import { getAccounts } from "./signin.js";
+import { getAccounts, listClerks, refreshAccounts } from "./signin.js";
 import { describeFailure, isolateName } from "./text.js";
 import { refreshPage } from "./writes.js";
 
@@ -84,6 +84,8 @@ function createOwnerButtons(isAdmin) {
       `This browser forgets the owner's token, every earlier link to this console ends, and it writes only after a clerk signs in. To undo that, open ${OWNER_ACCESS}.`,
       [],
       async () => {
+        await refreshAccounts();
+        if (listClerks().length === 0) throw new InputError("nobody could write in this browser; add a clerk first");
         saveToken((await postJson("/v1/accounts", { name: `browser-${generateName()}`, scope: "shared" })).token);
         return "This browser now needs a PIN to write.";
       },

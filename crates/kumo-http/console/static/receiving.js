@@ -1,16 +1,16 @@
 // The dialog that receives a waybill from its QR codes, or a shipment that the device knows.
 
-/** @import {CatalogueItem, Operation} from "./api.js" */
+/** @import {CatalogueItem, Operation, Shipment} from "./api.js" */
 import { postDraft } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 import { InputError, NOTE_FIELD, TIME_FIELD } from "./fields.js";
 import { isKnownName } from "./names.js";
 import { QuantitySheet } from "./sheet.js";
-import { describeFailure, describeItem, describeOperation, isolateName } from "./text.js";
+import { describeFailure, describeItem, describeMessage, describeOperation, isolateName } from "./text.js";
 import { checkEarlyReceipts, listHandoffs } from "./waybills.js";
 import { createWriteButton } from "./writes.js";
 
-/** @typedef {{operation: Operation | null, expiry_operations: Operation[], missing_code_numbers: number[], waybill: string | null, items: CatalogueItem[], warnings: string[]}} ReceiptDraft */
+/** @typedef {{operation: Operation | null, expiry_operations: Operation[], missing_code_numbers: number[], waybill: string | null, items: CatalogueItem[], printed_lines: Shipment["lines"], warnings: string[]}} ReceiptDraft */
 
 /** The sizes at which a photograph is tried. The node takes at most 2^22 pixels. */
 const PHOTO_PIXEL_COUNTS = [2e6, 4e6, 1e6, 3e6];
@@ -76,6 +76,8 @@ class ReceiptEditor {
   #operation = null;
   /** @type {Operation[]} */
   #expiryOperations = [];
+  /** @type {Shipment["lines"]} */
+  #printedLines = [];
 
   /** @param {string} [shipment] */
   constructor(shipment) {
@@ -115,12 +117,14 @@ class ReceiptEditor {
     operation,
     expiry_operations: expiryOperations,
     missing_code_numbers: missingNumbers,
+    printed_lines: printedLines,
     waybill,
     items,
     warnings,
   }) {
     this.#operation = operation;
     this.#expiryOperations = expiryOperations;
+    this.#printedLines = printedLines;
     if (!operation)
       return this.#status.replaceChildren(`The waybill has more codes. Scan number ${missingNumbers.join(", ")}.`);
     const [label, from, to] = [waybill ?? operation.shipment, operation.from, operation.to].map((name) =>
@@ -128,7 +132,7 @@ class ReceiptEditor {
     );
     this.#status.replaceChildren(
       createElement("strong", {}, `Waybill ${label}, from ${from} to ${to}. `),
-      ...warnings.map((warning) => `Note: ${warning}.`),
+      ...warnings.map((warning) => `Note: ${describeMessage(warning)}.`),
     );
     this.#sheet.setLines(
       operation.lines.map((/** @type {any} */ { item, lot, expected }) => ({
@@ -157,7 +161,7 @@ class ReceiptEditor {
       }))
       .filter(({ expected, quantity }) => expected > 0 || quantity > 0);
     if (lines.length === 0) throw new InputError("nothing has arrived");
-    return { ...this.#operation, lines, expiryOperations: this.#expiryOperations };
+    return { ...this.#operation, lines, expiryOperations: this.#expiryOperations, printedLines: this.#printedLines };
   }
 }
 
@@ -171,7 +175,7 @@ async function checkReceipt(receipt, ownSites) {
     isOtherSite && `The goods will be added to ${isolateName(receipt.to)}, which is not this device's site.`,
     excessLine &&
       `${excessLine.quantity} × ${describeItem(excessLine)} is far more than the ${excessLine.expected} that were sent.`,
-    await checkEarlyReceipts(...listHandoffs(receipt)),
+    await checkEarlyReceipts(listHandoffs(receipt), listHandoffs({ ...receipt, lines: receipt.printedLines })),
   ];
   return questions.filter(Boolean).join(" ") || undefined;
 }
@@ -184,7 +188,7 @@ export function createReceiveButton(label, ownSites, shipment) {
       title: "Receive a waybill",
       fields: [NOTE_FIELD, TIME_FIELD],
       createEditor: () => new ReceiptEditor(shipment),
-      buildRequest: ({ expiryOperations, ...receipt }) => ({
+      buildRequest: ({ expiryOperations, printedLines: _, ...receipt }) => ({
         path: "/v1/operations",
         body: expiryOperations.length > 0 ? { entries: [receipt, ...expiryOperations] } : receipt,
         description: describeOperation(/** @type {Operation} */ (receipt)),

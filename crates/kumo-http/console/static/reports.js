@@ -1,12 +1,12 @@
 // The page of a site's report for a period.
 
-/** @import {FleetMember} from "./api.js" */
+/** @import {FleetMember, Status} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 import { ApiError, downloadFile, getAllItems, getJson } from "./api.js";
 import { addDetail, createActions, createButton, createElement, createTable, getElement, readForm } from "./dom.js";
 import { showPageFailure } from "./header.js";
 import { isPlausibleName } from "./names.js";
-import { describeAge, describeProduct, isolateName } from "./text.js";
+import { describeAge, describeMessage, describeProduct, isolateName } from "./text.js";
 
 const MAX_NAMED_WRITER_COUNT = 10;
 const COLUMNS = {
@@ -30,7 +30,7 @@ function formatMidnight(date, dayOffset) {
 }
 
 /** @param {FleetMember[]} writers */
-export function describeMissingWork(writers) {
+function describeMissingWork(writers) {
   const names = writers
     .slice(0, MAX_NAMED_WRITER_COUNT)
     .map(({ name, seconds_since_contact: seconds }) =>
@@ -40,8 +40,24 @@ export function describeMissingWork(writers) {
   return `Work of these devices may be missing: ${names.join(", ")}${remainder}.`;
 }
 
+/**
+ * A device that reaches a majority of the hubs has their work, although it has a link to one at most.
+ *
+ * @param {FleetMember[]} writers Those that are not in contact with this node.
+ * @param {Status} status
+ */
+export function renderMissingWork(writers, status) {
+  const isConnectedDevice = status.quorum && !status.roles.includes("confirmer");
+  const named = writers.filter(({ roles, merge }) => !isConnectedDevice || merge || !roles.includes("confirmer"));
+  const hint = "If a hub is out of contact with the others, only a hub's console shows that.";
+  return [
+    ...(named.length > 0 ? [createElement("p", { className: "remark" }, describeMissingWork(named))] : []),
+    ...(named.length < writers.length ? [createElement("p", {}, createElement("small", {}, hint))] : []),
+  ];
+}
+
 /** The cursor is the index of the page's first item. @type {PageRenderer} */
-export async function renderReport({ site, after, limit }) {
+export async function renderReport({ site, after, limit }, status) {
   const showText = (/** @type {string} */ text) => ({ elements: [createElement("p", {}, text)], next: null });
   if (site === "") return showText("Enter a site above to see its report.");
   const { first_day: firstDay, last_day: lastDay } = readForm(getElement("filter"));
@@ -53,7 +69,7 @@ export async function renderReport({ site, after, limit }) {
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "pruned")) throw error;
     return showText(
-      `This report needs a link to a hub. Offline, a device has the last 90 days of its own site. Cause: ${error.message.split(";")[0]}.`,
+      `This report needs a link to a hub. Offline, a device has the last 90 days of its own site. Cause: ${describeMessage(error.message).split(";")[0]}.`,
     );
   }
   if (report.items.length === 0 && !(await isPlausibleName("site", site))) {
@@ -85,7 +101,6 @@ export async function renderReport({ site, after, limit }) {
       `${`report ${site} ${firstDay} ${lastDay}`.trim()}.csv`,
     ).catch(showPageFailure);
   const remarks = [
-    writers.length > 0 && describeMissingWork(writers),
     report.open_conflict_count > 0 && `The figures omit the goods of open conflicts: ${report.open_conflict_count}.`,
     report.length > report.confirmed_length && "The figures may include tentative entries.",
   ].filter(Boolean);
@@ -104,6 +119,7 @@ export async function renderReport({ site, after, limit }) {
         `${firstDay ? "" : "The period is 30 days. "}Closing is the stock at the end of the last day.`,
       ),
     ),
+    ...renderMissingWork(writers, status),
     createElement("p", { className: "remark", hidden: remarks.length === 0 }, remarks.join(" ")),
     ...(chart ? [chart] : []),
     Object.assign(createTable(headings, rows, "This site had no stock in the period."), {

@@ -16,12 +16,13 @@ import {
 } from "./dom.js";
 import { InputError, NOTE_FIELD, SITE_FIELD, TIME_FIELD } from "./fields.js";
 import { openListDialog } from "./history.js";
+import { createReplacementButton } from "./matches.js";
 import { listOwnSites } from "./names.js";
 import { createReceiveButton } from "./receiving.js";
 import { QuantitySheet } from "./sheet.js";
 import { describeFailure, describeLines, describeOperation, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
-import { canJoinReceipt, checkEarlyReceipts, listHandoffs } from "./waybills.js";
+import { canJoinReceipt, canReplaceReceipt, checkEarlyReceipts, checkWaybillNumber, listHandoffs } from "./waybills.js";
 import { createOperationButton, createWriteButton } from "./writes.js";
 
 /** @param {string} shipment */
@@ -101,6 +102,7 @@ function createSendButton(ownSites) {
       ],
       createEditor: createDispatchEditor,
       generateName: generateShipmentCode,
+      findWarning: checkWaybillNumber,
       buildRequest: (values, shipment) => {
         const body = {
           type: "shipment.dispatch",
@@ -123,8 +125,20 @@ function findStrayReceipts(shipment, receipts) {
   return [...receipts].filter(([, lines]) => lines.every(isCovered)).map(([name]) => name);
 }
 
-/** @param {Shipment} row @param {string[]} strayNames @param {string[]} ownSites */
-function createShipmentActions(row, strayNames, ownSites) {
+/** Offers each early receipt of one line that resembles exactly one line of `shipment`. @param {Shipment} shipment @param {Map<string, Handoff[]>} receipts */
+function createReplacementButtons(shipment, receipts) {
+  const handoffs = listHandoffs(shipment);
+  return [...receipts.values()].flatMap(([receipt, ...otherLines]) => {
+    const candidates = handoffs.filter((handoff) => canReplaceReceipt(receipt, handoff));
+    const isJoinable = handoffs.some((handoff) => canJoinReceipt(receipt, handoff));
+    return otherLines.length === 0 && candidates.length === 1 && !isJoinable
+      ? createReplacementButton(receipt, candidates[0], "match", shipment.waybill)
+      : [];
+  });
+}
+
+/** @param {Shipment} row @param {string[]} strayNames @param {Node[]} replacementButtons @param {string[]} ownSites */
+function createShipmentActions(row, strayNames, replacementButtons, ownSites) {
   const { shipment, from, to } = row;
   /** @type {Operation} */
   const cancellation = {
@@ -143,9 +157,10 @@ function createShipmentActions(row, strayNames, ownSites) {
       createButton("Waybill", () => openWaybill(shipment)),
       createOperationButton("Return", cancellation, {
         fields: [NOTE_FIELD],
-        findWarning: () => checkEarlyReceipts(...listHandoffs(row)),
+        findWarning: () => checkEarlyReceipts(listHandoffs(row)),
       }),
     ),
+    ...replacementButtons,
     ...strayNames.map((receipt) =>
       createOperationButton(
         `Match with ${isolateName(receipt)}`,
@@ -176,6 +191,8 @@ export async function renderShipments(query, status) {
   const tableRows = rows.map((row) => {
     const { shipment, waybill, from, to, lines } = row.value;
     const strayNames = row.latest ? findStrayReceipts(row.latest, receipts) : [];
+    const replacementButtons =
+      row.latest && (status.rules_version ?? 0) >= 5 ? createReplacementButtons(row.latest, receipts) : [];
     const cells = [
       addDetail(waybill ?? shipment, waybill ? shipment : ""),
       `${isolateName(from)} to ${isolateName(to)}`,
@@ -184,9 +201,9 @@ export async function renderShipments(query, status) {
         {},
         `${row.latest ? "" : "Received or returned: "}${describeLines(lines)} `,
         createRowBadge(row),
-        strayNames.length > 0 ? createWarning("may be received already") : "",
+        strayNames.length + replacementButtons.length > 0 ? createWarning("may be received already") : "",
       ),
-      row.latest ? createShipmentActions(row.latest, strayNames, ownSites) : "",
+      row.latest ? createShipmentActions(row.latest, strayNames, replacementButtons, ownSites) : "",
     ];
     return { key: row.key, cells };
   });

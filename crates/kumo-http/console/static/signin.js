@@ -2,6 +2,7 @@
 
 /** @import {Status} from "./api.js" */
 import { deleteResource, getClerk, getJson, postJson, saveClerk } from "./api.js";
+import { OWNER_ACCESS } from "./app.js";
 import { createActions, createButton, createDialog, createElement, getElement, readForm } from "./dom.js";
 import { patchChildren } from "./redraw.js";
 import { describeFailure, isolateName } from "./text.js";
@@ -11,7 +12,7 @@ import { describeFailure, isolateName } from "./text.js";
 /** From the last response. @type {{items: Account[], current?: Account}} */
 let accounts = { items: [] };
 
-function listClerks() {
+export function listClerks() {
   return accounts.items.filter(({ scope }) => scope === "clerk");
 }
 
@@ -29,10 +30,14 @@ export async function refreshAccounts() {
   const { items, current } = await getJson("/v1/accounts");
   accounts = { items, current };
   const clerk = getClerk();
-  const button = clerk
-    ? createButton(`Sign out ${isolateName(clerk.name)}`, signOut)
-    : createButton("Sign in", openSignIn);
-  patchChildren(getElement("clerk"), clerk || listClerks().length > 0 ? [button] : []);
+  const buttons = clerk?.token
+    ? [createButton(`Sign out ${isolateName(clerk.name)}`, signOut)]
+    : [
+        ...(listClerks().length > 0 ? [createButton("Sign in", openSignIn)] : []),
+        // After a session has ended, a write asks for a PIN until this is pressed.
+        ...(clerk && current.scope === "owner" ? [createButton("Continue as the owner", signOut)] : []),
+      ];
+  patchChildren(getElement("clerk"), buttons);
 }
 
 async function signOut() {
@@ -71,6 +76,10 @@ function openSignIn() {
     ),
   );
   const dialog = createDialog(form);
+  if (options.length === 0) {
+    const advice = accounts.current?.scope === "owner" ? "press Continue as the owner" : `open ${OWNER_ACCESS}`;
+    alert.textContent = `This device has no clerk. To write, or to add one, ${advice}.`;
+  }
   form.onsubmit = async (event) => {
     event.preventDefault();
     try {

@@ -39,7 +39,11 @@ function renderVariances(draft) {
   return [
     ...renderWarnings(draft),
     createElement("p", {}, summary, lines.length > rows.length ? ` The ${rows.length} largest variances follow.` : ""),
-    createTable(["Item", "Ledger", "Counted", "Variance"], rows, "No figure differs from the ledger."),
+    createTable(
+      ["Item", "Ledger", "Counted", "Variance"],
+      rows,
+      draft.lines.length > 0 ? "No figure of these lots differs from the ledger." : "",
+    ),
   ];
 }
 

@@ -27,14 +27,31 @@ const REASONS = {
   waived: "a copy turned up after the write was given up as lost, so it may have been entered again",
 };
 
+/** Replaces the UTC times in a `message` of the node by local ones. @param {string} message */
+export function localizeTimes(message) {
+  return message.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) => describeTime(time));
+}
+
+/** Removes from a `message` of the node what is meant for programs. The caller says whether a write is saved. @param {string} message */
+export function describeMessage(message) {
+  const describeList = (/** @type {string} */ list) => list.slice(1, -1).replace(/"((?:[^"\\]|\\.)*)"/g, "“$1”");
+  return localizeTimes(message)
+    .replace("nothing was saved: ", "")
+    .replace(/; [^;]*`precheck=false`[^;]*/, "")
+    .replace(/, or set `(additional|override_escrow)`[^;]*/, "")
+    .replace(/ (with|for) `(stock\.count|(item|site|lot)\.set|member\.set_sites)`(, which ensures a share)?/, "")
+    .replace("give `occurred_at`", "give the time")
+    .replace(/`stock\.adjust` disposes of it/, "dispose of it on the Lots page")
+    .replace(/\[("(?:[^"\\]|\\.)*"(, )?)+\]/g, describeList)
+    .replace(/`([^`]*)`/g, "“$1”");
+}
+
 /** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */
 export function describeReason(reason, operation = {}, message = reason) {
-  // The caller says whether the write is saved.
-  const fallback = message.replace("nothing was saved: ", "");
+  const fallback = describeMessage(message);
   const { type } = operation;
-  if (reason === "lot_expired") return fallback.replace(/`stock\.adjust`.*/, "dispose of it on the Lots page");
-  if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback))
-    return fallback.replace(/; `precheck=false`.*/, "");
+  if (reason === "lot_expired") return fallback;
+  if (/the code .*(; compare it with the waybill|has probably been received)/.test(fallback)) return fallback;
   // Only the node's message names the line.
   if (
     (operation.lines || operation.entries || ["entry.reverse", "entry.amend", "lot.set"].includes(type)) &&
@@ -93,9 +110,8 @@ export function describeChange(change) {
 
 /** @param {unknown} error The failure of a request, or of reading a form. */
 export function describeFailure(error) {
-  return error instanceof ApiError || (error instanceof Error && error.name === "InputError")
-    ? error.message
-    : "the node did not answer";
+  if (error instanceof ApiError) return describeMessage(error.message);
+  return error instanceof Error && error.name === "InputError" ? error.message : "the node did not answer";
 }
 
 /** The notes and operators of an operation, or of a stock card's line. @param {Record<string, any>} source @returns {string} */
@@ -146,8 +162,12 @@ export function describeOperation(source, subjects = {}) {
   const { type } = operation;
   const [site, from, to] = [operation.site, operation.from, operation.to].map((name) => isolateName(name ?? ""));
   const goods = `${operation.quantity} × ${describeItem(operation)}`;
-  const task = operation.title === undefined ? operation.task : `“${isolateName(operation.title)}”`;
-  const reservation = operation.item ? `of ${goods} at ${site}` : operation.reservation;
+  const taskName = GENERATED_NAME_PATTERN.test(operation.task) ? "whose title this device lacks" : operation.task;
+  const task = operation.title === undefined ? taskName : `“${isolateName(operation.title)}”`;
+  // A subject's `quantity` is what was reserved at first.
+  const remainingQuantity = subject?.type === "stock.reserve" ? subject.remaining_quantity : operation.quantity;
+  const remainder = remainingQuantity === undefined ? "the remaining" : `${remainingQuantity} ×`;
+  const reservation = operation.item ? `of ${remainder} ${describeItem(operation)} at ${site}` : operation.reservation;
   const name = operation.waybill ?? operation.handoff ?? operation.shipment;
   const waybill = name && !GENERATED_NAME_PATTERN.test(name) ? `, waybill ${isolateName(name)}` : "";
   const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}${waybill}` : operation.handoff;

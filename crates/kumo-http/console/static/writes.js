@@ -35,13 +35,14 @@ import {
   isBarcode,
   isPlausibleName,
   refreshNames,
+  resemblesBarcode,
   resolveItem,
   suggestNames,
 } from "./names.js";
 import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
 import { checkScannedQuantities } from "./sheet.js";
 import { requireSignIn } from "./signin.js";
-import { describeOperation, describeReason, isolateName } from "./text.js";
+import { describeMessage, describeOperation, describeReason, isolateName } from "./text.js";
 
 /**
  * @typedef {object} Write
@@ -51,9 +52,11 @@ import { describeOperation, describeReason, isolateName } from "./text.js";
  * @property {(values: any) => Promise<string | undefined>} [findWarning] The user must confirm its result.
  * @property {string} [confirmationLabel] The label of the button that does so.
  * @property {(form: HTMLFormElement) => Editor} [createEditor]
- * @property {(values: Record<string, any>) => Promise<object>} [completeValues] Derives further values from the view.
+ * @property {(values: Record<string, any>, inputTimes: InputTimes) => Promise<object>} [completeValues] Derives further values from the view.
+ * @property {string[]} [expectedReasons] If the precheck refuses the write for one of these, it is saved anyway.
  * @property {() => Promise<string>} [generateName]
  * @property {(body: Record<string, any>) => unknown} [onSaved]
+ * @typedef {{openedAt: number, [name: string]: number}} InputTimes When the dialog was opened, and each field last changed.
  * @typedef {{elements: Node[], readValues: () => object}} Editor The part of a form below its fields.
  */
 
@@ -64,6 +67,15 @@ const OUTFLOW_PATTERN = /^(stock\.(issue|move|adjust)|handoff\.offer|shipment\.d
 /** @param {Record<string, any>} body @returns {Operation[]} */
 function listOperations(body) {
   return body.entries ?? body.operations ?? [body];
+}
+
+/** Returns a question if a scanner may have typed a quantity of `body`. @param {Record<string, any>} body */
+function checkQuantities(body) {
+  const quantity = listOperations(body)
+    .flatMap((operation) => operation.lines ?? operation)
+    .map(({ quantity, counted, delta }) => quantity ?? counted ?? delta)
+    .find((figure) => resemblesBarcode(figure));
+  return quantity && `The quantity ${Math.abs(quantity)} looks like a barcode.`;
 }
 
 export let refreshPage = async () => {};
@@ -84,7 +96,7 @@ async function retryAttempt(attempt) {
     } else if (isRefusal(error) && isFinalRefusal(error)) {
       addResult(`Not saved: ${describeAttempt(attempt)}: ${describeReason(error.code, attempt.body, error.message)}.`);
     } else if (isRefusal(error)) {
-      addResult(`The retry of ${describeAttempt(attempt)} is refused: ${error.message}.`);
+      addResult(`The retry of ${describeAttempt(attempt)} is refused: ${describeMessage(error.message)}.`);
     }
   }
   await showAttempts();
@@ -149,6 +161,8 @@ class WriteDialog {
   /** Whether the user takes protected stock beyond this device's share. */
   #overridesEscrow = false;
   #isAdditional = false;
+  /** @type {InputTimes} */
+  #inputTimes = { openedAt: Date.now() };
   /** The `before_count` that the user has chosen, or null if the user does not know. @type {string[] | null | undefined} */
   #beforeCount;
   /** @type {Attempt["derivation"]} */
@@ -181,8 +195,12 @@ class WriteDialog {
       this.#dialog.className = "wide";
       // A scanner's Enter must not save a half-filled form.
       this.#form.onkeydown = ({ key, target }) => key !== "Enter" || !(target instanceof HTMLInputElement);
+      // A browser lets a page prevent only the first `cancel` in succession.
+      this.#dialog.onkeydown = (event) => void (event.key === "Escape" && this.#keepFilledForm(event));
+      this.#dialog.oncancel = (event) => this.#keepFilledForm(event);
     }
-    this.#form.oninput = () => {
+    this.#form.oninput = ({ target }) => {
+      if (target instanceof HTMLInputElement) this.#inputTimes[target.name] = Date.now();
       this.#dialog.ariaDisabled = null;
       this.#skipsPrecheck = false;
       this.#overridesEscrow = false;
@@ -204,6 +222,15 @@ class WriteDialog {
     };
     // Without the list there is no completion. A failure is reported when the name is checked.
     if (write.fields.some(({ nameKind }) => nameKind === "member")) refreshNames("member").catch(() => {});
+  }
+
+  /** A write that is being sent, or whose result is unknown, is in the banner. @param {Event} event */
+  #keepFilledForm(event) {
+    const hasInput = Object.keys(this.#inputTimes).length > 1;
+    if (event.target instanceof HTMLInputElement && event.type === "cancel") return;
+    if (!hasInput || this.#cancelButton.disabled || this.#attempts.length > 0) return;
+    event.preventDefault();
+    if (!this.#alert.hasChildNodes()) this.#alert.append("Press Cancel to discard this form.");
   }
 
   /** @param {(Node | string)[]} message */
@@ -231,6 +258,7 @@ class WriteDialog {
     );
   }
 
+  /** @returns {Promise<void>} */
   async #saveValues() {
     const values = readFields(this.#form, this.#write.fields);
     /** @type {Attempt | undefined} */
@@ -256,6 +284,11 @@ class WriteDialog {
       else if (repeatedAttempt?.key !== attempt.key) removeSavedOnceResult(attempt);
       else if (this.#write.fields.length > 0) return this.#offerSecondWrite(attempt);
     } catch (error) {
+      const isExpected = isRefusal(error) && this.#write.expectedReasons?.includes(error.code);
+      if (isExpected && !this.#skipsPrecheck && !this.#isDismissed) {
+        this.#skipsPrecheck = true;
+        return await this.#saveValues();
+      }
       const message = this.#recordFailure(error, attempt);
       if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError)
         this.showDialog(message, this.#createOverride(error, attempt));
@@ -278,7 +311,9 @@ class WriteDialog {
     const attempts = [...this.#attempts, ...this.#inheritedAttempts, ...listAttempts(), ...listLateAttempts()];
     const source = this.#write.completeValues && `${this.#write.title} ${key}`;
     const earlier = attempts.find(({ derivation }) => derivation?.source === source)?.derivation;
-    this.#derivation = source ? (earlier ?? { source, values: await this.#write.completeValues?.(values) }) : undefined;
+    this.#derivation = source
+      ? (earlier ?? { source, values: await this.#write.completeValues?.(values, this.#inputTimes) })
+      : undefined;
     Object.assign(values, this.#derivation?.values);
   }
 
@@ -398,8 +433,15 @@ class WriteDialog {
 
   /** Asks the user to confirm the write's warning, and returns whether there is no new one. @param {Record<string, any>} values */
   async #checkWarning(values) {
-    const warning = await this.#write.findWarning?.(values);
-    if (warning === undefined || warning === this.#acceptedWarning) return true;
+    // An interrupted attempt may have changed the view, and its retry saves nothing new.
+    const attempts = [...this.#attempts, ...listAttempts()].filter(isOfCurrentNode);
+    if (attempts.some((other) => isSameRequest(other, this.#buildAttempt(values, other)))) return true;
+    const questions = [
+      checkQuantities(this.#write.buildRequest(values, "").body),
+      await this.#write.findWarning?.(values),
+    ];
+    const warning = questions.filter(Boolean).join(" ");
+    if (warning === "" || warning === this.#acceptedWarning) return true;
     const acceptWarning = () => {
       this.#acceptedWarning = warning;
       this.#form.requestSubmit();
@@ -480,7 +522,8 @@ class WriteDialog {
       return `Not saved: ${describeReason(error.code, attempt?.body, error.message)}.`;
     }
     if (attempt) this.#attempts.push(attempt);
-    const cause = error instanceof ApiError ? `The node reports: ${error.message}` : "The node did not answer";
+    const cause =
+      error instanceof ApiError ? `The node reports: ${describeMessage(error.message)}` : "The node did not answer";
     if (this.#attempts.length === 0) return `${cause}. The write is not saved.`;
     return `${cause}. The write may or may not be saved. Press Save again; it will not be saved twice.`;
   }
@@ -529,11 +572,13 @@ export function createWriteButton(label, write, className = "") {
  * @param {string} [options.className]
  * @param {Write["findWarning"]} [options.findWarning]
  * @param {Write["onSaved"]} [options.onSaved]
+ * @param {Write["completeValues"]} [options.completeValues]
+ * @param {Write["expectedReasons"]} [options.expectedReasons]
  */
 export function createOperationButton(
   label,
   template,
-  { fields = [], title, row, generatedField, className, findWarning, onSaved },
+  { fields = [], title, row, generatedField, className, ...options },
 ) {
   /** @type {Write["buildRequest"]} */
   const buildRequest = (values, generatedName) => {
@@ -546,8 +591,7 @@ export function createOperationButton(
       title: title ?? describeOperation({ ...row, ...template }),
       fields,
       buildRequest,
-      findWarning,
-      onSaved,
+      ...options,
       generateName: generatedField === "handoff" ? generateShipmentCode : undefined,
     },
     className,

@@ -72,6 +72,7 @@ test("the app supplies the token, and gets downloads and printouts", async () =>
   assert.match(await readVariable("printedText"), /रोटी/);
   await page.keyboard.press("Escape");
 
+  device.runCommand(["account", "add", "clerk-1", "--scope", "clerk"], "4711");
   await openTab("People");
   await findButton(page, "Require a PIN in this browser").tap();
   await findButton(page.locator("dialog"), "Save").tap();

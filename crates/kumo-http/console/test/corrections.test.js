@@ -141,7 +141,7 @@ test("an expired lot is explained, and is listed whatever was searched before", 
     { type: "lot.set", item: "saline", lot: "OLD", expires_on: "2001-01-01" },
   ]);
   await submitDialog(findRow("camp", "saline"), "Issue", { quantity: "1" });
-  await page.getByText(/^Not saved: `saline`.*dispose of it on the Lots page/).waitFor();
+  await page.getByText(/^Not saved: “saline”.*dispose of it on the Lots page/).waitFor();
   await findButton(page, "Cancel").tap();
   await typeValues("#filter", { item: "rice" });
   await openTab("Lots");

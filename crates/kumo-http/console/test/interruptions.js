@@ -41,12 +41,13 @@ export async function saveAgain(values = {}) {
   await findButton(page, "Save").tap();
 }
 
-/** Kills the device after it has saved the write of `submit`, and before the page has the response. @param {() => Promise<void>} submit */
-export async function interruptWrite(submit) {
+/** Kills the device after it has saved the write of `submit`, and before the page has the response. @param {() => Promise<void>} submit @param {string[]} omittedHeaders */
+export async function interruptWrite(submit, omittedHeaders = []) {
   await page.route(
     /\/v1\/(operations|conflict-groups\/.*)$/,
     async (route) => {
-      assert.equal((await route.fetch()).status(), 200);
+      const headers = Object.entries(route.request().headers()).filter(([name]) => !omittedHeaders.includes(name));
+      assert.equal((await route.fetch({ headers: Object.fromEntries(headers) })).status(), 200);
       await device.stop("SIGKILL");
       await route.abort();
     },

@@ -10,6 +10,7 @@ import {
   saveAgain,
   waitForAlert,
   waitForBanner,
+  waitForResults,
   wipeDevice,
 } from "./interruptions.js";
 import {
@@ -52,6 +53,23 @@ test("an edited write after a wipe reports the first attempt", async () => {
   await waitForAlert("An earlier attempt was saved instead: Issue 10");
   assert.deepEqual(device.listStock(), ["north/rice: 90"]);
 });
+
+for (const isEdited of [false, true]) {
+  test(`${isEdited ? "an edited" : "a different"} write reports an attempt that only history has as possibly saved`, async () => {
+    // The node saves the entry without its key, which equals a node that has lost the key.
+    await interruptWrite(() => issueRice("10"), ["idempotency-key"]);
+    if (isEdited) await saveAgain({ quantity: "3" });
+    else
+      await findButton(page, "Cancel")
+        .tap()
+        .then(() => issueRice("3"));
+    await waitForResults([
+      "Saved: Issue 3 × rice at north.",
+      "Possibly saved: Issue 10 × rice at north. Check History before you enter it again.",
+    ]);
+    assert.deepEqual(device.listStock(), ["north/rice: 87"]);
+  });
+}
 
 test("a retry that is refused right after a wipe stays in the banner", async () => {
   await interruptWrite(() => issueRice("60"));

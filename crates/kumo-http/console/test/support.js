@@ -65,6 +65,19 @@ class TestNode {
     return this.runCommand(["stock"]).items.map((/** @type {any} */ row) => `${row.site}/${row.item}: ${row.quantity}`);
   }
 
+  /** Returns the response to a request with the owner's token. @param {string} method @param {string} path @param {object} [body] @returns {Promise<any>} */
+  async sendRequest(method, path, body) {
+    const token = readFileSync(join(this.commonArguments[2], "api-token"), "utf8").trim();
+    const response = await fetch(`http://${this.apiAddress}${path}`, {
+      method,
+      headers: { authorization: `Bearer ${token}`, "content-type": "application/json", connection: "close" },
+      body: body && JSON.stringify(body),
+    });
+    const content = await response.json();
+    assert.ok(response.ok, JSON.stringify(content));
+    return content;
+  }
+
   /** @param {string[]} extraArguments */
   async start(...extraArguments) {
     const addresses = ["--listen", this.listenAddress, "--api", this.apiAddress, "--site", this.site];
@@ -280,6 +293,19 @@ export async function submitDialog(parent, label, values) {
   await findButton(parent, label).tap();
   await typeValues("dialog", values);
   await findButton(page, "Save").tap();
+}
+
+/** Like `submitDialog`, without keystrokes. @param {Pick<Locator, "getByRole">} parent @param {string} label @param {Record<string, string>} values */
+export async function fillAndSave(parent, label, values) {
+  await findButton(parent, label).tap();
+  for (const [name, value] of Object.entries(values)) await page.locator(`dialog [name=${name}]`).fill(value);
+  await findButton(page, "Save").tap();
+}
+
+/** Lets `seconds` pass on the hub, on the device and in the page. @param {number} seconds */
+export async function advanceClocks(seconds) {
+  for (const node of [hub, device]) await node.sendRequest("PUT", "/v1/clock", { advance_seconds: seconds });
+  await page.clock.setSystemTime((await page.evaluate(() => Date.now())) + seconds * 1000);
 }
 
 /** Taps the position of `button` twice, and waits for the resulting requests. @param {Locator} button */

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::scan::{MAX_SEARCH_DISTANCE, get_operation, load_stored_entry, take_last_step};
+use crate::rows::SHARE_PREFIX;
 use crate::{format_operation, query};
 
 /// Each field that names a row, with the type of the operation that creates it.
@@ -20,6 +21,7 @@ pub struct SubjectItem {
     /// The entry's id.
     pub id: String,
     /// The operation that created each task or reservation, by its name, and that of each decided entry, by its id.
+    /// A reservation also has the `remaining_quantity` that the entry found, if history shows it.
     #[schema(value_type = BTreeMap<String, Object>)]
     pub subjects: BTreeMap<String, Value>,
 }
@@ -31,6 +33,28 @@ struct Reference {
     field: &'static str,
     creating_type: &'static str,
     name: String,
+    /// What the entries since the creation have drawn on a reservation, unless that is unknown.
+    drawn_quantity: Option<u64>,
+}
+
+impl Reference {
+    /// Accounts for `part`, an operation of `entry`, if it has changed the reservation.
+    fn record_draw(&mut self, entry: &HistoryItem, part: &Value) {
+        let has_name = |operation: &Value| {
+            operation["reservation"] == self.name
+                && operation["type"] != self.creating_type
+                && operation["quantity"].is_u64()
+        };
+        let is_target = (part["observed_operations"].as_array())
+            .is_some_and(|targets| targets.iter().any(has_name));
+        if entry.position > self.position || !(has_name(part) || is_target) {
+            return;
+        }
+        // Whether a decision or a rejected outflow changes a reservation depends on rows that history lacks.
+        self.drawn_quantity = (self.drawn_quantity.zip(part["quantity"].as_u64()))
+            .filter(|_| !is_target && entry.outcome.is_applied() && entry.position < self.position)
+            .map(|(sum, quantity)| sum.saturating_add(quantity));
+    }
 }
 
 /// Returns the subjects of each of `ids`. It omits those that are pruned, and closed rows that were created more
@@ -60,6 +84,8 @@ pub fn list_subjects(
                         field,
                         creating_type,
                         name: name.to_owned(),
+                        // An outflow draws on a share without naming it.
+                        drawn_quantity: (!name.starts_with(SHARE_PREFIX)).then_some(0),
                     });
                 }
             }
@@ -95,28 +121,39 @@ fn find_creations(
         .map(|reference| reference.position)
         .max()
         .unwrap_or(0);
-    let mut positions = end.saturating_sub(MAX_SEARCH_DISTANCE)..end;
+    let mut positions = end.saturating_sub(MAX_SEARCH_DISTANCE)..end + 1;
     let names = aho_corasick::AhoCorasick::new(references.iter().map(|reference| &reference.name))
         .map_err(|error| ViewError::Load(error.to_string()))?;
     while !references.is_empty() && !positions.is_empty() && !context.is_cancelled() {
         let step = take_last_step(context.reader, &mut positions, |item| {
             let has_name = get_operation(item).is_some_and(|bytes| names.is_match(bytes));
-            Ok((has_name && item.outcome.is_applied()).then(|| item.clone()))
+            Ok(has_name.then(|| item.clone()))
         });
         if let Err(ViewError::Pruned(_)) = step {
             break;
         }
         for entry in step? {
             for part in list_parts(&entry).into_iter().rev() {
+                for reference in references.iter_mut() {
+                    reference.record_draw(&entry, &part);
+                }
                 let is_created = |reference: &mut Reference| {
-                    entry.position < reference.position
+                    entry.outcome.is_applied()
+                        && entry.position < reference.position
                         && part["type"] == reference.creating_type
                         && part[reference.field] == reference.name
                 };
                 for reference in references.extract_if(.., is_created) {
+                    let mut subject = part.clone();
+                    if let Some((quantity, drawn_quantity)) =
+                        part["quantity"].as_u64().zip(reference.drawn_quantity)
+                    {
+                        subject["remaining_quantity"] =
+                            quantity.saturating_sub(drawn_quantity).into();
+                    }
                     items[reference.item_index]
                         .subjects
-                        .insert(reference.name, part.clone());
+                        .insert(reference.name, subject);
                 }
             }
         }

@@ -15,7 +15,8 @@ use crate::rows::{
 };
 use crate::{Ledger, format_operation};
 
-/// Lists unresolved conflicts by id. `site` matches any site that an operation names, also inside a batch.
+/// Lists unresolved conflicts by id. `site` matches any site that an operation names, also inside a batch, and
+/// that of an open task.
 pub fn list_conflicts(
     rows: &dyn Rows,
     writer: Option<&str>,
@@ -26,7 +27,7 @@ pub fn list_conflicts(
         return frozen::list_conflicts(rows, writer, site, request);
     }
     let filter = ConflictFilter::new(writer, site);
-    select_conflicts(rows, request, |conflict| filter.matches(conflict))
+    select_conflicts(rows, request, |conflict| filter.matches(rows, conflict))
 }
 
 pub(super) fn select_conflicts(
@@ -66,19 +67,31 @@ impl ConflictFilter {
         }
     }
 
-    pub fn matches(&self, conflict: &Conflict<'_>) -> bool {
+    pub fn matches(&self, rows: &dyn Rows, conflict: &Conflict<'_>) -> bool {
         let operations = std::iter::once(conflict.operation)
             .flat_map(|bytes| decode_operations(bytes).unwrap_or_default());
         self.writer.matches_any([conflict.writer.as_bytes()])
-            && self.site.matches_any(
-                operations
+            && (self.site.matches_any(
+                (operations.clone())
                     .flat_map(|operation| {
                         get_sites(&operation)
                             .into_iter()
                             .chain([get_planned_destination(&operation)])
                     })
                     .flatten(),
-            )
+            ) || { operations }.any(|operation| self.matches_task(rows, &operation)))
+    }
+
+    /// Whether `operation` changes an open task of the site. A failed read matches, so that the list reports it.
+    fn matches_task(&self, rows: &dyn Rows, operation: &Operation<'_>) -> bool {
+        let Action::ChangeTask(name, _) = operation.action else {
+            return false;
+        };
+        (rows.get(&Table::Task.encode_key(&[name]))).map_or(true, |value| {
+            value.is_some_and(|value| {
+                Task::decode(&value).map_or(true, |task| self.site.matches_any([task.site]))
+            })
+        })
     }
 }
 

@@ -66,7 +66,7 @@ pub fn list_conflict_groups(
         if Some(id) > after
             && group
                 .iter()
-                .any(|record| filter.matches(&record.as_conflict()))
+                .any(|record| filter.matches(reader, &record.as_conflict()))
         {
             let item = describe_group(reader, group)?;
             let byte_count = count_json_bytes(&item);

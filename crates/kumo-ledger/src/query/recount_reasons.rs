@@ -33,7 +33,7 @@ const MESSAGES: &[(RecountCauses, &str)] = &[
     ),
     (
         RecountCauses::DECISION,
-        "An entry was corrected or reversed after a count, or differently on two devices.",
+        "An entry was corrected or reversed after a count, or on two devices, which may both have entered its replacement.",
     ),
     (
         RecountCauses::POSSIBLE_RETRY,

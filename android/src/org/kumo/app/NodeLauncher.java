@@ -14,6 +14,8 @@ import java.util.List;
 final class NodeLauncher extends Thread {
     private static final long MIN_RESTART_DELAY_MS = 500;
     private static final long MAX_RESTART_DELAY_MS = 30_000;
+    /** The node refuses it. An empty token would select the owner's. */
+    private static final String INVALID_TOKEN = "invalid";
 
     final LogFile log;
     private final Platform platform;
@@ -154,7 +156,7 @@ final class NodeLauncher extends Thread {
             if (hasJoined) {
                 // The rename that completed the join must be durable before the first write.
                 platform.syncDirectory(root);
-                consoleToken = enrolment.openConsoleToken().readText();
+                loadConsoleToken();
                 runProcess(enrolment.memberDirectory, "");
             } else {
                 enrolment.prepareJoin(joinRequest[0]);
@@ -168,6 +170,16 @@ final class NodeLauncher extends Thread {
             if (!hasJoined) {
                 joinRequest = null;
             }
+        }
+    }
+
+    /** An unreadable file locks only the console, until the owner signs in. */
+    private synchronized void loadConsoleToken() {
+        try {
+            consoleToken = enrolment.openConsoleToken().readText();
+        } catch (IOException | RuntimeException error) {
+            consoleToken = INVALID_TOKEN;
+            log.appendLine("the console needs Sign in as the owner: " + error.getMessage());
         }
     }
 
