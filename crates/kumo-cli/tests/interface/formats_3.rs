@@ -15,7 +15,13 @@ use crate::support::{TestNode, send_request, wait_until};
 /// What the nodes answered before they were killed.
 static EXPECTED: LazyLock<Value> = LazyLock::new(|| {
     let file = fs::File::open(get_path("expected.json.zst")).unwrap();
-    serde_json::from_slice(&zstd::decode_all(file).unwrap()).unwrap()
+    let json = String::from_utf8(zstd::decode_all(file).unwrap()).unwrap();
+    // The message of the recount reason `decision` has been reworded.
+    let json = json.replace(
+        "or differently on two devices.",
+        "or on two devices, which may both have entered its replacement.",
+    );
+    serde_json::from_str(&json).unwrap()
 });
 
 fn get_path(name: &str) -> PathBuf {
