@@ -65,6 +65,7 @@ pub(crate) fn inspect_disk(
 ) -> io::Result<DiskReport> {
     let stored_length = storage.chain().map(ChainState::confirmed_length);
     let is_damaged = storage.has_unhandled_loss();
+    let has_started_before = storage.durable_stamp().storage_nonce.is_some();
     if marker.is_first_since_boot {
         storage.record_power_loss();
     }
@@ -109,8 +110,18 @@ pub(crate) fn inspect_disk(
     let is_first_disk = stored_length.is_none()
         && RecordKind::FirstDisk.is_present(storage)
         && !(has_lost_data || RecordKind::DataLoss.is_present(storage));
-    // An image of a first disk lacks the votes that its key has cast since.
-    let may_be_image = is_first_disk && !marker.is_unused_key() && marker.votes().is_none();
+    // An image of a first disk lacks the votes that its key has cast since. A node that has run and still waits for the
+    // genesis record has only rebooted.
+    let may_be_image = is_first_disk
+        && (config.genesis.is_some() || !has_started_before)
+        && !marker.is_unused_key()
+        && marker.votes().is_none();
+    if is_first_disk
+        && !has_started_before
+        && let Err(error) = storage.sync_now()
+    {
+        tracing::warn!("cannot sync the first storage nonce: {error}");
+    }
     if may_be_image {
         sync_record(storage, RecordKind::DataLoss);
     }

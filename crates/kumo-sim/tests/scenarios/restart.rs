@@ -292,3 +292,16 @@ fn an_offline_device_rebuilds_its_view_from_its_history_or_its_snapshot() -> Tes
 fn known_issue_an_offline_device_that_must_replay_a_lost_checkpoint_has_no_view() {
     check_offline_rebuild(12, Some(FIRST_SEGMENT_PREFIX)).unwrap();
 }
+
+#[test]
+fn hubs_that_reboot_before_they_receive_the_genesis_record_have_lost_no_data() -> TestResult {
+    let mut cluster = kumo_sim::Cluster::start(ClusterConfig::new(3, 0))?;
+    cluster.isolate_nodes(&[0]);
+    run_seconds(&mut cluster, 1)?;
+    for hub in [1, 2] {
+        assert!(cluster.get_storage(hub).unwrap().chain().is_none());
+        cluster.stop_node(hub, true);
+    }
+    cluster.converge()?;
+    confirm_write(&mut cluster, 1).map(drop)
+}
