@@ -92,8 +92,8 @@ struct AppendedChange {
     entry: EntryId,
     /// The storage sequence number of its append.
     sequence: u64,
-    /// The checkpoints that the entry follows.
-    checkpoint_count: u64,
+    /// The node's checkpoint count when the entry was first found staged. A write on an earlier view does not follow it.
+    staged_count: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -333,7 +333,7 @@ impl MembershipChanges {
                         request: id,
                         entry,
                         sequence: context.storage.sequence(),
-                        checkpoint_count: context.storage.checkpoint_count(),
+                        staged_count: None,
                     };
                     self.appended_changes.push(appended);
                 }
@@ -372,21 +372,23 @@ impl MembershipChanges {
     }
 
     /// Answers each appended change once the view has it, since a later write follows only that view.
-    /// A staged entry is in no view, so it waits only for the checkpoints that it follows.
+    /// A staged entry is in no view, so it waits only for the checkpoints that it follows, or that have withdrawn it.
     fn answer_appended_changes(
         &mut self,
         storage: &ChainStorage,
         view: &ViewHandle,
         env: &mut Environment,
     ) {
-        for appended in std::mem::take(&mut self.appended_changes) {
+        for mut appended in std::mem::take(&mut self.appended_changes) {
             let (id, first) = (appended.request, appended.entry);
             let is_held = storage.graph().get_held_length(&first.log) > first.index;
             let is_view_current = match is_held {
                 true => view.get_published_log_length(&first.log) > Some(first.index),
-                false => (view.read(kumo_view::ViewKind::Latest)).is_some_and(|reader| {
-                    reader.chain().checkpoint_count() >= appended.checkpoint_count
-                }),
+                false => {
+                    let count = *(appended.staged_count).get_or_insert(storage.checkpoint_count());
+                    (view.read(kumo_view::ViewKind::Latest))
+                        .is_some_and(|reader| reader.chain().checkpoint_count() >= count)
+                }
             };
             let accepts_writes = storage.stop_cause().is_none()
                 && view.get_status().unsupported_rules_version.is_none();

@@ -533,3 +533,43 @@ fn a_crash_hides_no_losing_branch_of_another_writer() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_write_follows_a_change_that_a_checkpoint_withdraws_before_the_view_has_it() -> TestResult {
+    let (mut cluster, admin) = (start_cluster(3, 2)?, 4);
+    confirm_roles(&mut cluster, 0, &[(admin, ADMIN_ROLES)])?;
+    cluster.converge()?;
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[admin, clone]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, admin, losing).is_some()
+    })?;
+    cluster.stop_node(clone, false);
+    cluster.heal_network();
+    // The hubs answer the admin's probe, but get neither the losing branch nor the change.
+    cluster.stall_bulk_lane(admin);
+    cluster.block_direction(admin, DEVICE);
+    run_seconds(&mut cluster, 30)?;
+    cluster.set_view_delay(admin, Duration::from_secs(40));
+    run_seconds(&mut cluster, 5)?;
+    let change = cluster.change_membership(admin, Vec::new())?;
+    run_seconds(&mut cluster, 2)?;
+    assert_eq!(*cluster.get_write_state(change), WriteState::Pending);
+    confirm_write(&mut cluster, DEVICE)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        (get_status(cluster, admin).problems.concat()).contains("close a forked log")
+    })?;
+    run_seconds(&mut cluster, 1)?;
+    // A reply that does not wait has arrived by now, and the view takes its next step later.
+    cluster.set_view_delay(admin, Duration::ZERO);
+    let state = wait_for_reply(&mut cluster, change)?;
+    assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+    cluster.set_clock_offset(admin, -3_600_000);
+    let later_write = save_operations(&mut cluster, admin, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    let get_position = |write| find_receipt(&cluster, 0, write).unwrap().position;
+    assert!(get_position(change) < get_position(later_write));
+    Ok(())
+}
