@@ -51,6 +51,9 @@ impl RpcRequest for TrustDiskRequest {
     type Response = ();
 }
 
+/// Whether a link is no uplink, and its id. Links are asked in this order.
+type RankedLink = (bool, LinkId);
+
 #[derive(Default)]
 pub(crate) struct QuorumReports {
     /// The open requests of each key at this hub, oldest first.
@@ -60,8 +63,8 @@ pub(crate) struct QuorumReports {
     /// Whether this device's last request has had no response.
     is_unanswered: bool,
     /// The link of that request, and that of the last one that failed.
-    request_link: Option<LinkId>,
-    failed_link: Option<LinkId>,
+    request_link: Option<RankedLink>,
+    failed_link: Option<RankedLink>,
     updated_at: Duration,
     /// When `open_calls` were last checked. A former hub has some, and also sends its own request.
     answered_at: Duration,
@@ -85,19 +88,22 @@ impl QuorumReports {
         self.answer_open_calls(context, confirmation);
         let is_pending = rpc.has_pending_call(Method::QUORUM_REPORT);
         let has_failed = self.is_unanswered && !is_pending;
-        if has_failed {
+        if has_quorum {
+            (self.request_link, self.failed_link) = (None, None);
+        } else if has_failed {
             self.failed_link = self.request_link;
         }
-        // A peer that is no uplink may have one, so each is asked in turn.
+        // A request that a relay has dropped stays pending, so its renewal takes the next link too.
+        let failed_link = match self.is_unanswered && self.received.is_none() {
+            true => self.request_link,
+            false => self.failed_link,
+        };
+        // An upstream peer may have no uplink, and any other peer may have one, so each is asked in turn.
         let reachable = context.peers.iter().filter(|(_, peer)| is_reachable(peer));
         let rank_link = |(link, peer): (LinkId, &Peer)| {
             let is_relay = !context.storage.is_confirmer(&peer.key);
-            (
-                is_relay,
-                !context.peers.is_upward(link),
-                Some(link) <= self.failed_link,
-                link,
-            )
+            let ranked_link = (!context.peers.is_upward(link), link);
+            (is_relay, Some(ranked_link) <= failed_link, ranked_link)
         };
         let uplink = reachable.map(rank_link).min().map(|(.., link)| link);
         if has_quorum || uplink.is_none() || has_failed {
@@ -110,7 +116,7 @@ impl QuorumReports {
             (false, _) => REPORT_INTERVAL,
         };
         if let Some(waiting_since) = self.waiting_since
-            && let Some(link) = uplink
+            && let Some((_, link)) = uplink
             && !context.storage.is_confirmer(&env.key())
             && env.is_due((self.updated_at + interval).max(waiting_since + REPORT_INTERVAL))
         {
@@ -121,7 +127,7 @@ impl QuorumReports {
                     .as_ref()
                     .map(|(_, report)| compute_hash(report)),
             );
-            self.request_link = Some(link);
+            (self.request_link, self.failed_link) = (uplink, failed_link);
             send_request(env, Destination::ConfirmerBehind(link), &request);
         }
     }
@@ -173,12 +179,9 @@ impl QuorumReports {
     ) -> Option<String> {
         let (signer, report) = self.find_report(storage, confirmation, env)?;
         if signer != env.key() {
-            let member = storage.chain().membership().get_member(&signer)?;
-            return Some(format!(
-                "hub {:?} reports: {}",
-                member.name,
-                report.describe_wait()
-            ));
+            // A node that lags behind the hub's enrolment knows it only from the proof in its response.
+            let name = (storage.find_name(&signer)).unwrap_or_else(|| signer.to_string());
+            return Some(format!("hub {name:?} reports: {}", report.describe_wait()));
         }
         let is_current = confirmation.machine()?.is_current();
         Some(match check_imports(storage, readiness) {

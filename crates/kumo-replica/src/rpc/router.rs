@@ -162,11 +162,17 @@ impl RpcRouter {
             && request.content.body.len() <= MAX_REQUEST_BYTES;
         if is_acceptable && !is_receiver(context, &request) {
             let mut links = select_links(context, locator, &request, Some(origin));
-            if links.is_empty() && request.content.receiver.is_none() {
+            // Without a quorum, an upstream relay may have no route to a confirmer.
+            let is_known_route = |link: &LinkId| {
+                context.peers.route() == Some(*link)
+                    || (context.peers.get(*link))
+                        .is_some_and(|peer| context.storage.is_confirmer(&peer.key))
+            };
+            if !links.iter().any(is_known_route) && request.content.receiver.is_none() {
                 let is_usable = |link: &LinkId| {
                     *link != origin && context.peers.get(*link).is_some_and(is_reachable)
                 };
-                links.extend(self.answered_link.filter(is_usable));
+                links = (self.answered_link.filter(is_usable)).map_or(links, |link| vec![link]);
             }
             if let Some(link) = links.first() {
                 forward_request(&mut context.peers, &links, &request, path);

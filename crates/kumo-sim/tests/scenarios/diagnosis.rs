@@ -184,3 +184,58 @@ fn a_hubs_report_reaches_a_device_whose_relay_has_only_a_lateral_link() -> TestR
     assert!(text.contains("unreachable: node-1, node-2"), "{text}");
     Ok(())
 }
+
+#[test]
+fn a_hubs_report_reaches_a_device_whose_upstream_peer_has_no_uplink() -> TestResult {
+    let mut config = ClusterConfig::new(3, 4);
+    config.network.lateral_probability = 1.0;
+    let (mut cluster, [upstream, relay, neighbour, device]) =
+        (start_cluster_with(config)?, [3, 4, 5, 6]);
+    (1..3).for_each(|hub| cluster.stop_node(hub, false));
+    // Only `neighbour` reaches the hub, and only `relay` reaches `neighbour`.
+    for node in [upstream, relay, device] {
+        cluster.block_direction(node, HUB);
+    }
+    for (sender, receiver) in [
+        (upstream, neighbour),
+        (device, neighbour),
+        (device, upstream),
+    ] {
+        cluster.block_direction(sender, receiver);
+    }
+    run_seconds(&mut cluster, 60)?;
+    // A report that arrives only at times is no explanation.
+    for second in 0..90 {
+        for node in [relay, upstream, device] {
+            let text = get_status(&cluster, node).confirmation_wait.unwrap();
+            assert!(
+                text.contains("unreachable: node-1, node-2"),
+                "node {node} after {second} s: {text}"
+            );
+        }
+        run_seconds(&mut cluster, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lagging_device_shows_the_report_of_a_hub_that_its_chain_does_not_name() -> TestResult {
+    let config = ClusterConfig {
+        spare_count: 1,
+        ..ClusterConfig::new(1, 2)
+    };
+    let (mut cluster, [relay, device, new_hub]) = (start_cluster_with(config)?, [1, 2, 3]);
+    cluster.stop_node(device, false);
+    confirm_roles(&mut cluster, HUB, &[(new_hub, CONFIRMER_ROLES)])?;
+    cluster.stop_node(HUB, false);
+    run_seconds(&mut cluster, 20)?;
+    cluster.block_direction(device, new_hub);
+    cluster.stall_bulk_lane(relay);
+    cluster.start_node(device)?;
+    run_seconds(&mut cluster, 20)?;
+    let status = get_status(&cluster, device);
+    assert_eq!(status.checkpoint_count, 0);
+    let text = status.confirmation_wait.unwrap();
+    assert!(text.contains("unreachable: node-0"), "{text}");
+    Ok(())
+}
