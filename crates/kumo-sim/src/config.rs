@@ -107,6 +107,12 @@ pub enum Defect {
     EmptyStatus,
     /// The status always says that no peer is reachable.
     WrongCause,
+    /// A hub with an intact disk refuses to trust it.
+    FalseDataLoss,
+    /// Every retry of an unanswered write is refused as undecidable.
+    UndecidableRetry,
+    /// A promotion that takes effect is answered as abandoned.
+    FalseAbandonment,
 }
 
 impl ClusterConfig {

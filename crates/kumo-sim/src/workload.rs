@@ -24,6 +24,8 @@ pub(crate) fn write_randomly(
         .map(|_| draw_operation(random))
         .collect();
     let mut issued_key = None;
+    let checkpoint_count =
+        (cluster.nodes[node].get_chain()).map_or(0, |chain| chain.checkpoint_count());
     if cluster.config.has_issued_keys && random.random() {
         let request = Request::IssueKey {
             operation_count,
@@ -31,7 +33,7 @@ pub(crate) fn write_randomly(
         };
         match cluster.run_command(node, request)? {
             _ if !cluster.nodes[node].is_responsive() => return Ok(()),
-            Ok(Reply::IssuedKey(key)) => issued_key = Some(key),
+            Ok(Reply::IssuedKey(key)) => issued_key = Some((key, checkpoint_count)),
             _ => {}
         }
     }

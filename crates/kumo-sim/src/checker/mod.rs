@@ -22,7 +22,7 @@ use crate::{NodeId, Violation};
 use access::AccessChecker;
 pub(crate) use branches::StoredBranches;
 use model::{Model, ModelEntry};
-pub(crate) use staged::StagedAllowance;
+pub(crate) use staged::{DestroyedEntries, StagedAllowance, is_met};
 pub(crate) use writes::{Retry, Write, WriteLedger, format_tag};
 pub use writes::{WriteId, WriteState};
 

@@ -1,16 +1,40 @@
 //! Which entries a view may show without all their dependencies.
 
+use std::{collections::BTreeMap, ops::Range};
+
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, Head, Payload, PublicKey};
+use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
 use kumo_order::{TailSnapshot, reference::Lengths};
 
 use super::{StoredBranches, model::ModelEntry};
+
+/// What a machine once stored, and did not hold when its process started.
+#[derive(Debug, Default)]
+pub(crate) struct DestroyedEntries {
+    pub checkpoint_indexes: Range<u64>,
+    pub entry_indexes: BTreeMap<LogId, Range<u64>>,
+}
+
+impl DestroyedEntries {
+    /// Whether the entries before `head` include a destroyed one.
+    fn affects_head(&self, head: &Head) -> bool {
+        (self.entry_indexes.get(&head.log)).is_some_and(|indexes| indexes.start < head.length)
+    }
+
+    /// Whether the first `count` checkpoints include a destroyed one.
+    fn affects_checkpoints(&self, count: u64) -> bool {
+        !self.checkpoint_indexes.is_empty() && self.checkpoint_indexes.start < count
+    }
+}
 
 /// What is known about the node whose view is checked.
 pub(crate) struct StagedAllowance<'a> {
     pub key: PublicKey,
     /// Whether its process started on a damaged or copied disk that lacked a dependency of its writes.
     pub has_lost_data: bool,
+    pub destroyed: &'a DestroyedEntries,
+    /// Whether another machine has its key, and so writes own entries whose dependencies this one never had.
+    pub has_clone: bool,
     /// Whether its disk has damage that is not known to be repaired.
     pub needs_repair: bool,
     /// Its stored entries, for the membership changes that its view omits.
@@ -22,7 +46,7 @@ pub(crate) struct StagedAllowance<'a> {
 
 impl StagedAllowance<'_> {
     /// The unconfirmed `entries` of a view that lack a dependency, directly or not, for a permitted reason: the
-    /// node has lost data and wrote them, or every missing entry is within `losing_lengths`, the losing branches
+    /// node wrote them after a destroyed entry or checkpoint, or every missing entry is within `losing_lengths`, the losing branches
     /// that this node has stored.
     pub(super) fn find_staged_entries(
         &self,
@@ -49,13 +73,25 @@ impl StagedAllowance<'_> {
                 is_met(chain, &assumed_lengths, *head)
                     || (is_own && has_open_fork && self.is_own_change(*head))
             };
+            let follows_loss = |head: &Head| {
+                let is_staged = |id: &EntryId| id.log == head.log && id.index < head.length;
+                self.destroyed.affects_head(head)
+                    || staged_ids.iter().any(is_staged)
+                    || self.is_own_change(*head)
+            };
             if has_checkpoints && unmet_heads.is_empty() {
                 held_lengths.insert(id.log, id.index + 1);
             } else if has_checkpoints && unmet_heads.iter().all(follows_fork) {
                 let length = assumed_lengths.entry(id.log).or_default();
                 *length = (id.index + 1).max(*length);
                 staged_ids.push(id);
-            } else if is_own && self.has_lost_data {
+            } else if is_own
+                && self.has_lost_data
+                && (self.has_clone
+                    || (!has_checkpoints
+                        && self.destroyed.affects_checkpoints(parsed.checkpoint_count))
+                    || unmet_heads.iter().any(follows_loss))
+            {
                 staged_ids.push(id);
             }
         }
@@ -85,7 +121,7 @@ impl StagedAllowance<'_> {
 }
 
 /// Whether `chain` or `lengths` satisfies a dependency on `head`.
-fn is_met(chain: &ChainState, lengths: &Lengths, head: Head) -> bool {
+pub(crate) fn is_met(chain: &ChainState, lengths: &Lengths, head: Head) -> bool {
     head.length <= chain.get_log_length(&head.log)
         || lengths.get(&head.log) >= Some(&head.length)
         || (chain.logs().get(&head.log)).is_some_and(|state| state.is_closed)

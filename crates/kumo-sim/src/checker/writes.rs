@@ -56,6 +56,10 @@ pub(crate) struct Write {
     /// Whether the node still has the disk on which it may have stored the idempotency key.
     pub can_retry: bool,
     pub is_first_attempt: bool,
+    /// For a key that the node issued, the node's checkpoint count before that.
+    pub key_checkpoint_count: Option<u64>,
+    /// For a promotion that was answered as abandoned, the keys that it had added as readers.
+    pub abandoned_keys: Option<Vec<PublicKey>>,
     /// Whether it is a durable change whose reply waits for the view.
     pub is_synced: bool,
     /// Whether its node must store it or report its loss: no wipe or restore has removed it.
@@ -77,6 +81,11 @@ impl Write {
             (retry.stored_lengths.get(&first.log)).is_none_or(|length| *length <= first.index)
         };
         (self.retries.iter().rfind(lacks_entry)).is_some_and(|retry| retry.follows_lost_entries)
+    }
+
+    /// Whether it is a change that gives `key` a role.
+    fn names_key(&self, key: &PublicKey) -> bool {
+        matches!(&self.request, Request::ChangeMembership(changes, _) if iter_granted_keys(changes).any(|other| other == *key))
     }
 
     /// The lengths that the write must follow if its entries are in `log`.
@@ -281,6 +290,11 @@ impl WriteLedger {
         }
     }
 
+    /// Whether a test has imported runs that it signed with `key`.
+    pub fn has_imported_runs(&self, key: &PublicKey) -> bool {
+        self.imported_hashes.keys().any(|(writer, _)| writer == key)
+    }
+
     /// Whether `key` has a cloned process, or has signed two imported branches.
     pub fn may_have_forked(&self, key: &PublicKey) -> bool {
         self.forked_keys.contains(key) || self.imported_fork_keys.contains(key)
@@ -309,8 +323,13 @@ impl WriteLedger {
     }
 
     /// Returns a saved write that must be confirmed and is not. A fork may discard a write only if it has closed
-    /// the write's log or removed its key, which `is_removed` says for a node.
-    pub fn find_unconfirmed(&self, is_removed: impl Fn(NodeId) -> bool) -> Option<WriteId> {
+    /// the write's log or removed its key, which `is_removed` says for a node. A write may wait for a waiver only if
+    /// it `lacks_dependency` on every node.
+    pub fn find_unconfirmed(
+        &self,
+        is_removed: impl Fn(NodeId) -> bool,
+        lacks_dependency: impl Fn(WriteId) -> bool,
+    ) -> Option<WriteId> {
         (0..self.writes.len()).map(WriteId).find(|id| {
             let write = self.get(*id);
             let is_discarded = |first: EntryId| {
@@ -319,9 +338,20 @@ impl WriteLedger {
             };
             matches!(write.state, WriteState::Saved(first) if !is_discarded(first))
                 && !write.may_be_lost
-                && !write.may_need_waiver
-                && !write.has_torn_dependency
                 && !self.is_confirmed(*id)
+                && !((write.may_need_waiver || write.has_torn_dependency) && lacks_dependency(*id))
+        })
+    }
+
+    /// Returns a member of `chain` that only abandoned promotions and refused changes name.
+    pub fn find_abandoned_member(&self, chain: &ChainState) -> Option<PublicKey> {
+        let keys = (self.writes.iter()).flat_map(|write| write.abandoned_keys.iter().flatten());
+        keys.copied().find(|key| {
+            let mut requests = self.writes.iter().filter(|write| write.names_key(key));
+            !chain.membership().get_roles(key).is_empty()
+                && requests.all(|write| {
+                    write.abandoned_keys.is_some() || matches!(write.state, WriteState::Refused(_))
+                })
         })
     }
 
@@ -330,10 +360,7 @@ impl WriteLedger {
         for &(key, write_count) in &self.grants {
             let is_cause = |write: &Write| match (&write.request, &write.state) {
                 (_, WriteState::Refused(_)) => false,
-                (Request::ChangeMembership(changes, _), _) => {
-                    iter_granted_keys(changes).any(|other| other == key)
-                }
-                _ => false,
+                _ => write.names_key(&key),
             };
             ensure!(
                 self.writes[..write_count].iter().any(is_cause),
@@ -372,7 +399,11 @@ fn check_reply(
                 "{write_id:?} is {id} after: {error}"
             );
         }
-        WriteState::Pending | WriteState::Unknown => {}
+        WriteState::Pending | WriteState::Unknown => ensure!(
+            write.abandoned_keys.is_none(),
+            Availability,
+            "the abandoned promotion {write_id:?} is {id}"
+        ),
     }
     Ok(())
 }

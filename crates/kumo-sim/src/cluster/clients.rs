@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kumo_chain::{Change, Member, Role};
-use kumo_log::{EntryId, Hash, Keypair};
+use kumo_log::{EntryId, Hash, Keypair, LogId, PublicKey};
 use kumo_replica::{Idempotency, Input, Reply, Request, RequestError, RequestId};
 use kumo_view::ViewKind;
 use rand::RngExt;
@@ -44,13 +44,14 @@ impl Cluster {
         self.write_with_key(node, operations, precheck, None)
     }
 
-    /// Like [`Self::write_operations`], with an `issued_key` instead of the client's own.
+    /// Like [`Self::write_operations`], with an `issued_key` instead of the client's own. It comes with the node's
+    /// checkpoint count before the issue.
     pub(crate) fn write_with_key(
         &mut self,
         node: NodeId,
         operations: &[impl AsRef<str>],
         precheck: bool,
-        issued_key: Option<Idempotency>,
+        issued_key: Option<(Idempotency, u64)>,
     ) -> Result<WriteId, Violation> {
         let write = WriteId(self.checker.ledger.writes.len());
         let encode = |(offset, json): (usize, &str)| {
@@ -60,13 +61,15 @@ impl Cluster {
         };
         let texts = operations.iter().map(AsRef::as_ref).enumerate();
         let key = Hash::compute("simulated request", &[&write.0.to_le_bytes()]);
-        let idempotency = issued_key.unwrap_or(Idempotency { key, body: key });
+        let idempotency = issued_key.map_or(Idempotency { key, body: key }, |(key, _)| key);
         let request = Request::Write {
             operations: texts.map(encode).collect::<Result<_, _>>()?,
             precheck,
             idempotency: Some(idempotency),
         };
-        self.submit_write(node, request, operations.len())
+        let mut record = self.build_write(node, request, operations.len());
+        record.key_checkpoint_count = issued_key.map(|(_, count)| count);
+        self.submit_write(record)
     }
 
     /// Asks the running `node` for `changes`. The request also adds a reader, which identifies it.
@@ -95,7 +98,8 @@ impl Cluster {
             roles: [Role::Reader].into(),
         }));
         let options = kumo_replica::ChangeOptions::UNRESTRICTED;
-        self.submit_write(node, Request::ChangeMembership(changes, options), 1)
+        let record = self.build_write(node, Request::ChangeMembership(changes, options), 1);
+        self.submit_write(record)
     }
 
     /// The change that gives `node` exactly `roles`, or removes it if there are none.
@@ -183,6 +187,10 @@ impl Cluster {
             self.command_reply = Some(reply);
             return Ok(());
         }
+        if let Some(slot) = self.started_commands.get_mut(&id) {
+            *slot = Some(reply);
+            return Ok(());
+        }
         let request = self.get_process(node).requests.remove(&id);
         let request = request.ok_or_else(|| violation!(Robustness, "{id:?} is answered twice"))?;
         let write = request.write;
@@ -198,6 +206,15 @@ impl Cluster {
         let reply = match self.config.defect {
             Some(Defect::RefusalAfterAppend) if is_change => Err(RequestError::NoQuorum),
             Some(Defect::RefusedOfflineWrites) if !has_quorum() => Err(RequestError::NoQuorum),
+            Some(Defect::UndecidableRetry) if request.previous_state == WriteState::Unknown => {
+                Err(RequestError::RetryUndecidable {
+                    candidates: Vec::new(),
+                })
+            }
+            Some(Defect::FalseAbandonment) if is_change => Err(RequestError::PromotionAbandoned {
+                name: String::new(),
+                cause: Box::new(RequestError::Superseded),
+            }),
             _ => reply,
         };
         let state = match (reply, &request.previous_state) {
@@ -244,6 +261,11 @@ impl Cluster {
                 ),
                 _,
             ) => {
+                if matches!(error, RequestError::PromotionAbandoned { .. }) {
+                    self.statistics.count_event("abandoned promotion");
+                    let keys = self.list_enrolled_keys(&request);
+                    self.checker.ledger.writes[write.0].abandoned_keys = Some(keys);
+                }
                 self.last_promotion_error = Some(error);
                 WriteState::Unknown
             }
@@ -265,10 +287,11 @@ impl Cluster {
                 let is_excused = match error {
                     // The node has a record of each write that it has saved.
                     RequestError::RetryUndecidable { .. } => {
-                        *previous == WriteState::Unknown
-                            || (*previous == WriteState::Pending
+                        let is_retry = *previous == WriteState::Unknown;
+                        (is_retry && self.may_have_forgotten_key(write))
+                            || ((is_retry || *previous == WriteState::Pending)
                                 && ((state.is_disk_failing && may_lack_keys)
-                                    || self.may_lack_untagged_entries(node)))
+                                    || self.may_lack_untagged_entries(node, &request)))
                     }
                     RequestError::Storage(_) => {
                         is_stopped
@@ -335,17 +358,66 @@ impl Cluster {
         Ok(())
     }
 
+    /// The new confirmers of the change `request` that were no members when it arrived.
+    fn list_enrolled_keys(&self, request: &PendingRequest) -> Vec<PublicKey> {
+        let Request::ChangeMembership(changes, _) = &self.checker.ledger.get(request.write).request
+        else {
+            return Vec::new();
+        };
+        let membership = self.chain().membership();
+        let is_new = |key| (membership.get_roles_at(key, request.checkpoint_count)).is_empty();
+        let keys = changes.iter().filter_map(|change| match change {
+            Change::Put(member)
+                if member.roles.contains(Role::Confirmer) && is_new(&member.key) =>
+            {
+                Some(member.key)
+            }
+            _ => None,
+        });
+        keys.collect()
+    }
+
+    /// Whether the disk has lost data since the unanswered attempt of `write`, or its issued key has expired.
+    fn may_have_forgotten_key(&self, write: WriteId) -> bool {
+        let record = self.checker.ledger.get(write);
+        let count =
+            (self.nodes[record.node].get_chain()).map_or(0, |chain| chain.checkpoint_count());
+        let periods = self.chain().get_periods_at(count);
+        record.has_lost_reads
+            || (record.key_checkpoint_count)
+                .is_some_and(|count| periods.find_index(count) + 1 < periods.index())
+    }
+
+    /// Whether a clone of `node` has written entries that were not in the node's view when `request` arrived. A write
+    /// waits for the reload of the earlier ones.
+    fn has_new_clone_entries(&self, node: NodeId, request: &PendingRequest) -> bool {
+        let (state, ledger) = (&self.nodes[node], &self.checker.ledger);
+        let Some(graph) = self.get_storage(node).and_then(|storage| storage.graph()) else {
+            return false;
+        };
+        let seen_lengths = &ledger.get(request.write).seen_lengths;
+        let is_own_log = |log: &LogId| ledger.iter_saved(node).any(|(_, end)| end.log == *log);
+        let confirmed_logs = self.chain().logs().iter_writer_logs(state.key);
+        let unconfirmed_ends = graph.tail().iter_writer_ends(state.key);
+        let mut logs =
+            (confirmed_logs.map(|(log, _)| log)).chain(unconfirmed_ends.map(|end| end.log));
+        // The two copies of a forked process share their logs, and have no `seen_lengths`.
+        state.is_forked
+            || logs.any(|log| {
+                !is_own_log(&log)
+                    && graph.get_held_length(&log) > seen_lengths.get(&log).copied().unwrap_or(0)
+            })
+    }
+
     /// Whether `node` has lost its keys, and the history in which an earlier release may have saved one's write.
-    fn may_lack_untagged_entries(&self, node: NodeId) -> bool {
+    fn may_lack_untagged_entries(&self, node: NodeId, request: &PendingRequest) -> bool {
         let first_parameters = self.chain().membership().get_parameters_at(0);
         first_parameters.protocol_version == kumo_chain::FIRST_PROTOCOL_VERSION
             && self.get_storage(node).is_some_and(|storage| {
                 let key = self.nodes[node].key;
                 let has_other_disk =
                     (self.nodes.iter()).any(|other| other.key == key && other.is_copy);
-                // A clone's entries can arrive right after any reload.
-                let has_clone = self.nodes.iter().filter(|other| other.key == key).count() > 1;
-                has_clone
+                (self.has_clone(node) && self.has_new_clone_entries(node, request))
                     || ((has_other_disk || !storage.list_losses().is_empty())
                         && storage.history().find_missing_range(0).is_some())
             })
@@ -367,15 +439,14 @@ impl Cluster {
         })
     }
 
-    fn submit_write(
+    pub(super) fn build_write(
         &mut self,
         node: NodeId,
         request: Request,
         entry_count: usize,
-    ) -> Result<WriteId, Violation> {
-        let write = WriteId(self.checker.ledger.writes.len());
+    ) -> Write {
         let follows_lost_entries = self.follows_lost_entries(node);
-        self.checker.ledger.writes.push(Write {
+        Write {
             node,
             request,
             entry_count,
@@ -389,10 +460,17 @@ impl Cluster {
             has_torn_dependency: false,
             is_forked: self.nodes[node].is_forked,
             is_first_attempt: true,
+            key_checkpoint_count: None,
+            abandoned_keys: None,
             is_synced: false,
             is_expected_on_disk: !self.nodes[node].is_forked,
             can_retry: !self.nodes[node].is_forked,
-        });
+        }
+    }
+
+    pub(super) fn submit_write(&mut self, record: Write) -> Result<WriteId, Violation> {
+        let (write, node) = (WriteId(self.checker.ledger.writes.len()), record.node);
+        self.checker.ledger.writes.push(record);
         let reader_node = match self.config.defect {
             Some(Defect::MissingDependencies) if self.nodes[0].is_responsive() => 0,
             _ => node,

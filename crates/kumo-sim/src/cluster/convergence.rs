@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_log::EntryId;
+use kumo_log::{EntryId, LogId};
 use kumo_replica::{ConfirmerState, Request};
 use kumo_store::StoreError;
 use kumo_view::{ViewError, ViewKind, ViewReader};
@@ -134,16 +134,34 @@ impl Cluster {
         {
             return Some(violation!(Liveness, "{:?} has no reply", WriteId(index)));
         }
+        if let Some(key) = self.checker.ledger.find_abandoned_member(self.chain()) {
+            return Some(violation!(
+                Access,
+                "the reader {key} of an abandoned promotion is still a member"
+            ));
+        }
         self.check_writes_are_confirmed().err()
+    }
+
+    /// The oldest saved write that must be confirmed and is not.
+    pub(super) fn find_unconfirmed_write(&self) -> Option<WriteId> {
+        self.checker.ledger.find_unconfirmed(
+            |node| !self.is_member(node),
+            |write| self.lacks_dependency_everywhere(write),
+        )
+    }
+
+    /// Whether `log` is waived, and a confirmer has staged entries of it, which its writer's placeholders cannot displace.
+    pub(super) fn has_staged_originals(&self, log: &LogId) -> bool {
+        let hubs = self.list_confirmers().into_iter();
+        let mut graphs = hubs.filter_map(|hub| self.get_storage(hub)?.graph());
+        self.chain().membership().get_waiver(log).is_some()
+            && graphs.any(|graph| graph.get_held_length(log) < graph.get_stored_length(log))
     }
 
     /// Requires that each saved write is confirmed, unless a fault or a pending waiver excuses it.
     pub(super) fn check_writes_are_confirmed(&self) -> Result<(), Violation> {
-        if let Some(write) = self
-            .checker
-            .ledger
-            .find_unconfirmed(|node| !self.is_member(node))
-        {
+        if let Some(write) = self.find_unconfirmed_write() {
             let record = self.checker.ledger.get(write);
             let (node, state) = (record.node, &record.state);
             return Err(violation!(
@@ -172,13 +190,17 @@ impl Cluster {
         // Placeholders wait while a hub has staged the originals. `confirm_blocked_writes` waives what those lack.
         let has_gap = |log: &_| {
             (status.needed_waivers.iter()).any(|waiver| waiver.log == *log)
-                && self.checker.chain().membership().get_waiver(log).is_some()
+                && self.has_staged_originals(log)
         };
         let logs =
             (process.replica.storage().graph().into_iter()).flat_map(|graph| graph.iter_logs());
-        let held_count: u64 = (logs.filter(|(log, ..)| !has_gap(log)))
-            .map(|(.., lengths)| lengths.held - lengths.confirmed)
-            .sum();
+        let (mut held_count, mut waiting_count) = (0, 0);
+        for (log, _, lengths) in logs {
+            match has_gap(&log) {
+                true => waiting_count += lengths.held - lengths.confirmed,
+                false => held_count += lengths.held - lengths.confirmed,
+            }
+        }
         ensure!(
             held_count == 0,
             Liveness,
@@ -210,7 +232,7 @@ impl Cluster {
         let length = process.view.read(ViewKind::Latest).map(|view| {
             (
                 view.confirmed_length(),
-                view.length().wrapping_sub(count_staged_writes(&view)),
+                (view.length()).wrapping_sub(count_staged_writes(&view) + waiting_count),
             )
         });
         let expected = self.checker.chain().confirmed_length();

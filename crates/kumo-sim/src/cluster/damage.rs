@@ -206,6 +206,7 @@ impl Cluster {
             .shown
             .extend_lengths(retained.map(|(_, end)| (end.log, end.length)));
         state.shown.may_be_lost = true;
+        state.disk_loss = Some(super::operator::DiskLoss::Possible);
         state.lost_state_at = Some(self.checker.chain().checkpoint_count());
     }
 

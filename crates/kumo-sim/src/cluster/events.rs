@@ -23,6 +23,8 @@ use crate::violation::{ensure, violation};
 const STEP_DURATION: Duration = Duration::from_micros(20);
 /// A replica that asks this many times in a row to run again at once is in a busy loop.
 const MAX_SPIN_COUNT: u32 = 20_000;
+/// The error of every call of a crashed disk.
+const CRASH_ERROR: &str = "simulated crash";
 
 #[derive(Debug)]
 pub(crate) enum Event {
@@ -101,17 +103,22 @@ impl Cluster {
         limit.mul_f64(self.random.random::<f64>().powi(3)) + STEP_DURATION
     }
 
-    /// Ignores a panic after a simulated crash: every read then fails, and a real process would have ended already.
+    /// Ends only the process after a panic that a failed read explains. After a simulated crash every read fails, and
+    /// a real process would have ended already.
     pub(super) fn handle_event(
         &mut self,
         node: NodeId,
         event: ProcessEvent,
     ) -> Result<(), Violation> {
-        match catch_unwind(AssertUnwindSafe(|| self.dispatch_event(node, event))) {
-            Ok(result) => result,
-            Err(_) if self.nodes[node].disk.has_crashed() => self.finish_step(node, Step::Busy),
-            Err(payload) => resume_unwind(payload),
+        let payload = match catch_unwind(AssertUnwindSafe(|| self.dispatch_event(node, event))) {
+            Ok(result) => return result,
+            Err(payload) => payload,
+        };
+        let message = payload.downcast_ref::<String>().map_or("", String::as_str);
+        if !(self.nodes[node].disk.has_crashed() && message.contains(CRASH_ERROR)) {
+            resume_unwind(payload);
         }
+        self.finish_step(node, Step::Busy)
     }
 
     fn dispatch_event(&mut self, node: NodeId, event: ProcessEvent) -> Result<(), Violation> {
@@ -247,6 +254,8 @@ impl Cluster {
         let state = &self.nodes[node];
         let allowance = crate::checker::StagedAllowance {
             key: state.key,
+            destroyed: &state.process.as_ref().expect("it has a view").destroyed,
+            has_clone: self.has_clone(node) || self.checker.ledger.has_imported_runs(&state.key),
             needs_repair: state.needs_repair,
             has_lost_data: has_staged_writes && (state.is_damaged || state.is_copy),
             tail: (self.get_storage(node).and_then(|storage| storage.graph()))

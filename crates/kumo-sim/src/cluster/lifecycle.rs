@@ -12,6 +12,7 @@ use rand::RngExt;
 
 use super::damage::LatentDamage;
 use super::node::{Node, create_new_key_marker};
+use super::operator::DiskLoss;
 use super::{Cluster, NodeId};
 use crate::view_disk::ViewDisk;
 use crate::violation::{ensure, violation};
@@ -24,6 +25,8 @@ pub struct Backup {
     view_disk: ViewDisk,
     /// The writes that are certain to be in it.
     saved_writes: BTreeSet<WriteId>,
+    /// The checkpoints in it, if its process ran.
+    checkpoint_count: Option<u64>,
     is_damaged: bool,
     is_mirror_damaged: bool,
 }
@@ -39,6 +42,8 @@ impl Cluster {
     pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
         tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
         self.record_mirror_repair(node);
+        self.record_holdings(node);
+        self.update_disk_loss(node, is_power_loss);
         let own_logs = self.collect_own_logs(node);
         let state = &mut self.nodes[node];
         for (_, request) in state
@@ -131,6 +136,7 @@ impl Cluster {
     pub fn restore_files(&mut self, node: NodeId, backup: &Backup) {
         self.restore_disk(node, backup);
         self.nodes[node].is_data_copied = true;
+        self.record_detectable_loss(node, false);
     }
 
     /// Copies the data directory of `node` at one instant.
@@ -145,6 +151,7 @@ impl Cluster {
             disk: state.disk.copy_disk(),
             view_disk: state.view_disk.copy_disk(),
             saved_writes: saved.map(|(index, _)| WriteId(index)).collect(),
+            checkpoint_count: state.get_chain().map(|chain| chain.checkpoint_count()),
             is_damaged: state.is_damaged,
             is_mirror_damaged: state.is_mirror_damaged,
         }
@@ -152,9 +159,16 @@ impl Cluster {
 
     /// Kills the process of `node` and puts `backup` in place of its data directory.
     pub fn restore_disk(&mut self, node: NodeId, backup: &Backup) {
+        let storage = self.get_storage(node);
+        let durable_count = storage.map(|storage| storage.history().durable_checkpoint_count());
         self.stop_node(node, false);
         tracing::info!(now = ?self.now, "node {node} gets a disk with {} files", backup.disk.list_files().len());
         self.record_disk_loss(node, &backup.saved_writes);
+        if backup.disk.list_files().is_empty() {
+            self.record_detectable_loss(node, false);
+        } else if backup.checkpoint_count.is_some() && backup.checkpoint_count < durable_count {
+            self.record_detectable_loss(node, true);
+        }
         let state = &mut self.nodes[node];
         (state.disk, state.view_disk) = (backup.disk.copy_disk(), backup.view_disk.copy_disk());
         (state.is_damaged, state.is_copy) = (backup.is_damaged, true);
@@ -212,6 +226,7 @@ impl Cluster {
     /// Adds a stopped machine with the key of `node` and a copy of its data directory.
     pub fn clone_node(&mut self, node: NodeId) -> NodeId {
         self.checker.ledger.record_disk_copy(node);
+        self.record_holdings(node);
         let original = &self.nodes[node];
         let clone = Node {
             genesis: original.genesis.clone(),
@@ -219,6 +234,8 @@ impl Cluster {
             view_disk: original.view_disk.copy_disk(),
             marker: MemoryBootMarker::new(),
             is_copy: true,
+            disk_loss: Some(DiskLoss::Possible),
+            max_holdings: original.max_holdings.clone(),
             is_damaged: original.is_damaged,
             needs_repair: original.needs_repair,
             latent_damage: original.latent_damage,
@@ -297,6 +314,7 @@ impl Cluster {
                     "node {node} lacks dependencies of its writes on an intact disk"
                 );
                 state.process = Some(process);
+                self.get_process(node).destroyed = self.compute_destroyed_entries(node);
                 self.record_recovered_logs(node);
                 self.start_router(node);
                 if !self.nodes[node].disk.has_crashed() {

@@ -7,6 +7,7 @@ mod damage;
 mod dialing;
 mod events;
 mod lifecycle;
+mod lost_entries;
 mod network;
 mod node;
 mod operator;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_log::{DatabaseId, Keypair};
-use kumo_replica::{Reply, RequestError, Status};
+use kumo_replica::{Reply, RequestError, RequestId, Status};
 use kumo_store::Storage;
 use kumo_sync::replication::Message;
 use kumo_sync::topology::MemberSet;
@@ -105,6 +106,8 @@ pub struct Cluster {
     /// Orders events of equal time, and numbers processes and requests.
     event_number: u64,
     command_reply: Option<Result<Reply, RequestError>>,
+    /// The requests of [`Self::start_command`], with their replies.
+    started_commands: BTreeMap<RequestId, Option<Result<Reply, RequestError>>>,
     last_promotion_error: Option<RequestError>,
 }
 
@@ -153,6 +156,7 @@ impl Cluster {
             queue: BTreeMap::new(),
             event_number: 0,
             command_reply: None,
+            started_commands: BTreeMap::new(),
             last_promotion_error: None,
         };
         cluster.schedule_at(Duration::ZERO, Event::UpdateTopology);
@@ -219,6 +223,12 @@ impl Cluster {
         let hubs = 0..self.config.hub_count;
         hubs.filter(|hub| keys.contains(&self.nodes[*hub].key))
             .collect()
+    }
+
+    /// Whether another machine has the key of `node`.
+    fn has_clone(&self, node: NodeId) -> bool {
+        let key = self.nodes[node].key;
+        self.nodes.iter().filter(|other| other.key == key).count() > 1
     }
 
     fn get_process(&mut self, node: NodeId) -> &mut Process {

@@ -18,8 +18,10 @@ use super::clients::PendingRequest;
 use super::damage::LatentDamage;
 use super::dialing::Router;
 use super::events::ProcessEvent;
+use super::lost_entries::Holdings;
+use super::operator::DiskLoss;
 use super::shown::ShownState;
-use crate::checker::StoredBranches;
+use crate::checker::{DestroyedEntries, StoredBranches};
 use crate::view_disk::ViewDisk;
 use crate::{ClusterConfig, WriteId};
 
@@ -41,6 +43,10 @@ pub(crate) struct Node {
     pub is_crash_power_loss: bool,
     /// The checkpoint count when the node lost durable state, until it has recovered.
     pub lost_state_at: Option<u64>,
+    /// The fault of its disk since the node was last a `current` confirmer.
+    pub disk_loss: Option<DiskLoss>,
+    /// All that the machine's ended processes have stored.
+    pub max_holdings: Holdings,
     /// Whether this disk was ever damaged, so that the node may have lost data.
     pub is_damaged: bool,
     /// Whether it was damaged since [`super::Cluster::check_histories`] last passed, so that reads may fail.
@@ -82,6 +88,7 @@ pub(crate) struct Process {
     /// The node's key, if the process started with own writes that wait for lost data.
     pub staged_writer: Option<PublicKey>,
     pub started_without_genesis: bool,
+    pub destroyed: DestroyedEntries,
     /// What the replica last reported to the transport.
     pub members: Option<MemberSet>,
     /// Present if the cluster has camps.
@@ -123,6 +130,8 @@ impl Node {
             process: None,
             is_crash_power_loss: false,
             lost_state_at: None,
+            disk_loss: None,
+            max_holdings: Holdings::default(),
             is_damaged: false,
             needs_repair: false,
             latent_damage: None,
@@ -217,6 +226,7 @@ impl Node {
         Ok(Process {
             id,
             started_without_genesis: replica.storage().chain().is_none(),
+            destroyed: DestroyedEntries::default(),
             staged_writer: replica.has_staged_writes().then_some(self.key),
             replica,
             view,

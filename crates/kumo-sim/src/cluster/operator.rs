@@ -9,24 +9,110 @@ use kumo_sync::replication::Message;
 
 use super::events::ProcessEvent;
 use super::{Cluster, NodeId};
-use crate::Violation;
+use crate::violation::ensure;
+use crate::{Defect, Violation};
 
 pub(super) const COMMAND_ID: RequestId = RequestId(0);
 pub(super) const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 /// A slow import pauses after this many of its first records.
 const MAX_PAUSE_COUNT: usize = 3;
 
+/// What a hub can know about a fault of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskLoss {
+    /// Damage may be unread or harmless, and a restored image may look like a reboot.
+    Possible,
+    /// The disk of a confirmer of `epoch` is empty, is a recognized copy or, if `needs_marker`, is behind its boot marker.
+    Detectable { epoch: u64, needs_marker: bool },
+}
+
 impl Cluster {
-    /// Vouches for the disk of the running `node`, as its operator would.
+    /// Records that `node`, if it is a confirmer, must notice the loss of its data.
+    pub(super) fn record_detectable_loss(&mut self, node: NodeId, needs_marker: bool) {
+        let epoch = self.chain().confirmers().epoch;
+        if self.list_confirmers().contains(&node) && self.config.defect.is_none() {
+            self.nodes[node].disk_loss = Some(DiskLoss::Detectable {
+                epoch,
+                needs_marker,
+            });
+        }
+    }
+
+    /// Ends the loss of a hub that is `current` again. Call it before each stop of `node`.
+    pub(super) fn update_disk_loss(&mut self, node: NodeId, is_power_loss: bool) {
+        let state = &self.nodes[node];
+        if state.disk_loss.is_none() {
+            return;
+        }
+        let confirmer_state = (self.get_status(node)).and_then(|status| status.confirmer_state);
+        self.nodes[node].disk_loss = match state.disk_loss {
+            // A damaged segment of the WAL counts as a loss at each start, until it is compacted.
+            _ if state.is_damaged => Some(DiskLoss::Possible),
+            _ if confirmer_state == Some(ConfirmerState::Current) => None,
+            // A process that has run has recorded the loss.
+            Some(DiskLoss::Detectable {
+                needs_marker: true, ..
+            }) if is_power_loss && (state.process.is_none() || state.disk.has_crashed()) => {
+                Some(DiskLoss::Possible)
+            }
+            loss => loss,
+        };
+    }
+
+    /// Vouches for the disk of the running `node`, as its operator would: the loss of data is accepted only once the
+    /// node has refused the plain command. It must do so after a detectable loss, and must not with an intact disk.
     pub fn trust_disk(&mut self, node: NodeId) -> Result<(), Violation> {
         tracing::info!(now = ?self.now, "trust the disk of node {node}");
-        self.run_command(
-            node,
-            Request::TrustDisk {
-                accepts_data_loss: true,
-            },
-        )
-        .map(drop)
+        self.update_disk_loss(node, false);
+        let (loss, has_chain) = (
+            self.nodes[node].disk_loss,
+            self.nodes[node].get_chain().is_some(),
+        );
+        let request = |accepts_data_loss| Request::TrustDisk { accepts_data_loss };
+        // An election may follow within milliseconds, so the refusal must not take a poll interval.
+        let id = self.start_command(node, request(false))?;
+        let deadline = self.now + COMMAND_TIMEOUT;
+        while self.get_command_reply(id).is_none() && self.nodes[node].process.is_some() {
+            ensure!(
+                self.now < deadline,
+                Liveness,
+                "node {node} does not answer `trust-disk`"
+            );
+            self.run_for(Duration::from_millis(1))?;
+        }
+        let Some(reply) = self.started_commands.remove(&id).flatten() else {
+            return Ok(());
+        };
+        let reply = match reply {
+            Ok(_) if self.config.defect == Some(Defect::FalseDataLoss) => {
+                Err(RequestError::HubLostData(self.nodes[node].name.clone()))
+            }
+            reply => reply,
+        };
+        let current_epoch = self.chain().confirmers().epoch;
+        match reply {
+            Ok(_) => ensure!(
+                !(has_chain
+                    && matches!(loss, Some(DiskLoss::Detectable { epoch, .. }) if epoch == current_epoch)),
+                StablePrefix,
+                "node {node} trusts its disk after the loss {loss:?}"
+            ),
+            Err(error @ RequestError::HubLostData(_)) => {
+                ensure!(
+                    loss.is_some(),
+                    Robustness,
+                    "node {node} does not trust an intact disk: {error}"
+                );
+                if self.nodes[node].is_responsive()
+                    && self.run_command(node, request(true))?.is_ok()
+                {
+                    self.statistics.count_event("accepted data loss");
+                    self.nodes[node].disk_loss = Some(DiskLoss::Possible);
+                }
+            }
+            Err(_) => {}
+        }
+        Ok(())
     }
 
     /// Has the running `node` save a waiver of `logs`, and returns the reply.
@@ -172,6 +258,24 @@ impl Cluster {
         request: Request,
     ) -> Result<Result<Reply, RequestError>, Violation> {
         self.run_command_within(node, request, COMMAND_TIMEOUT)
+    }
+
+    /// Sends a request that is not a write, and lets no time pass.
+    pub fn start_command(
+        &mut self,
+        node: NodeId,
+        request: Request,
+    ) -> Result<RequestId, Violation> {
+        self.event_number += 1;
+        let id = RequestId(self.event_number);
+        self.started_commands.insert(id, None);
+        self.handle_event(node, ProcessEvent::Input(Input::Request { id, request }))?;
+        Ok(id)
+    }
+
+    /// The reply to a request of [`start_command`](Self::start_command), once it has arrived.
+    pub fn get_command_reply(&self, id: RequestId) -> Option<&Result<Reply, RequestError>> {
+        self.started_commands.get(&id)?.as_ref()
     }
 
     /// Like [`run_command`](Self::run_command), but waits up to `timeout`.

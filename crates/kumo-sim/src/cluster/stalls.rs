@@ -9,7 +9,7 @@ use kumo_view::ViewKind;
 
 use super::{Cluster, NodeId};
 use crate::violation::violation;
-use crate::{Defect, Property, Violation, WriteId};
+use crate::{Defect, Violation, WriteId};
 
 /// How long a saved write may stay unconfirmed on a node that names no true cause.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -89,10 +89,8 @@ impl Cluster {
     }
 
     /// After convergence, waives each log that a status reports as missing, and requires that every
-    /// saved write which its member still stores is then confirmed.
+    /// saved write which its member still stores is then confirmed, and that no member needs another waiver.
     pub(crate) fn confirm_blocked_writes(&mut self) -> Result<(), Violation> {
-        // A writer's placeholders stay unconfirmed while the hubs have staged the originals, until a further waiver.
-        let mut obstacle = None;
         for round in 0.. {
             let has_staged_writes = |node| {
                 let view = self
@@ -110,7 +108,10 @@ impl Cluster {
                 !self.nodes[*node].is_forked
                     && match self.is_member(*node) {
                         true => {
-                            self.find_stalled_write(*node).is_some() || has_staged_writes(*node)
+                            self.find_stalled_write(*node).is_some()
+                                || has_staged_writes(*node)
+                                || (self.get_status(*node))
+                                    .is_some_and(|status| !status.needed_waivers.is_empty())
                         }
                         false => is_waivable(*node),
                     }
@@ -166,7 +167,7 @@ impl Cluster {
                     && !logs.is_empty()
                     && self.waive_logs(self.list_confirmers()[0], &logs)?.is_ok()
                 {
-                    obstacle = self.find_convergence_obstacle()?;
+                    self.converge()?;
                     continue;
                 }
                 self.statistics.count_event("waiver of ranges");
@@ -177,7 +178,7 @@ impl Cluster {
                 let reply = self.run_command_within(hub, request, timeout)?;
                 reply.map_err(|error| violation!(Liveness, "cannot waive ranges: {error}"))?;
                 self.run_for(WAIVER_DELAY)?;
-                obstacle = self.find_convergence_obstacle()?;
+                self.converge()?;
                 continue;
             }
             let writers = statuses
@@ -192,10 +193,8 @@ impl Cluster {
                     .map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
             }
             self.converge()?;
-            obstacle = None;
             self.check_histories()?;
         }
-        obstacle.map_or(Ok(()), Err)?;
         for index in 0..self.checker.ledger.writes.len() {
             let node = self.checker.ledger.writes[index].node;
             self.checker.ledger.writes[index].has_torn_dependency = false;
@@ -204,20 +203,11 @@ impl Cluster {
             }
         }
         // No convergence has waited for the fork proof that discards a write which was excused until now.
-        let ledger = &self.checker.ledger;
-        let unconfirmed = ledger.find_unconfirmed(|node| !self.is_member(node));
-        if unconfirmed.is_some_and(|write| ledger.get(write).is_forked) {
+        let unconfirmed = self.find_unconfirmed_write();
+        if unconfirmed.is_some_and(|write| self.checker.ledger.get(write).is_forked) {
             self.converge()?;
         }
         self.check_writes_are_confirmed()
-    }
-
-    /// Like [`Self::converge`], but returns a violation of liveness instead of failing.
-    fn find_convergence_obstacle(&mut self) -> Result<Option<Violation>, Violation> {
-        match self.converge() {
-            Err(violation) if violation.property == Property::Liveness => Ok(Some(violation)),
-            result => result.map(|()| None),
-        }
     }
 
     /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.
