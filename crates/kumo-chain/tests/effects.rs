@@ -204,6 +204,28 @@ fn a_removal_prevails_over_a_concurrent_role_change_in_either_order() {
 }
 
 #[test]
+fn a_stale_removal_does_not_prevail_over_a_readmission() {
+    let (chain, put) = (
+        create_chain(Parameters::default()),
+        build_put("tablet", 0, Role::Writer),
+    );
+    let (chain, _) = confirm_requests(&chain, &[build_request(&chain, put.clone())]);
+    let removal = build_request(&chain, Change::Remove("tablet".into()));
+    let (removed, _) = confirm_requests(&chain, std::slice::from_ref(&removal));
+    let readmission = build_request(&removed, put);
+    let (readmitted, _) = confirm_requests(&removed, std::slice::from_ref(&readmission));
+    // A second admin's removal follows the readmission in the same checkpoint, or in a later one.
+    for (chain, requests, expected_indexes) in [
+        (&removed, vec![readmission, removal.clone()], &[0][..]),
+        (&readmitted, vec![removal], &[]),
+    ] {
+        let (next, indexes) = confirm_requests(chain, &requests);
+        assert_eq!(indexes, expected_indexes);
+        assert!(next.membership().find_member("tablet").is_some());
+    }
+}
+
+#[test]
 fn only_the_first_of_a_promotion_and_a_concurrent_raise_of_the_rules_applies() {
     let chain = create_chain(Parameters::default());
     let mut changes = [

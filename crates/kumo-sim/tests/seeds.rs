@@ -60,6 +60,9 @@ const REGRESSION_SEEDS: &[u64] = &[
     1_919_014_930,
     11_000_206,
     2_000_012_000_183,
+    1_000_422_013_043,
+    510_000_430,
+    1_510_000_007,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.
@@ -113,16 +116,12 @@ fn check_defect_is_caught(defect: Defect, property: Property) {
 }
 
 #[test]
-fn a_former_hub_with_open_calls_requests_a_quorum_report() {
+fn seeds_that_once_failed_in_other_modes_keep_every_promise() {
     assert_eq!(
         kumo_sim::run_seed_with_custom_application(410_128_089).err(),
         None
     );
-}
-
-#[test]
-fn a_placeholder_at_a_lost_checkpoint_is_no_divergence() {
-    assert_eq!(kumo_sim::run_seed(1_000_422_013_043).err(), None);
+    assert_eq!(run_seed_with_camps(1_914_000_429).err(), None);
 }
 
 #[test]
@@ -180,11 +179,6 @@ fn fixed_seeds_without_a_planned_hub_count_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     check_seeds(REGRESSION_SEEDS.iter().copied());
-}
-
-#[test]
-fn a_repeated_report_of_the_confirmed_branch_hides_no_fork() {
-    assert_eq!(run_seed_with_camps(1_914_000_429).err(), None);
 }
 
 #[test]
@@ -324,6 +318,30 @@ fn a_stall_that_the_status_omits_is_caught() {
 #[test]
 fn a_false_cause_of_a_stall_is_caught() {
     check_defect_is_caught(Defect::WrongCause, Property::Diagnosis);
+}
+
+#[test]
+fn a_refusal_to_trust_an_intact_disk_is_caught() {
+    check_defect_is_caught(Defect::FalseDataLoss, Property::Robustness);
+}
+
+#[test]
+fn an_undecidable_retry_after_a_plain_crash_is_caught() {
+    let mut config = ClusterConfig::new(1, 0);
+    config.defect = Some(Defect::UndecidableRetry);
+    let mut cluster = Cluster::start(config).unwrap();
+    cluster.converge().unwrap();
+    let operations = [r#"{"type":"kv.delete","key":"k"}"#];
+    let write = cluster.write_operations(0, &operations, false).unwrap();
+    cluster.stop_node(0, false);
+    cluster.converge().unwrap();
+    let result = cluster.retry_write(write).and_then(|()| cluster.converge());
+    assert_eq!(result.unwrap_err().property, Property::Availability);
+}
+
+#[test]
+fn an_abandoned_promotion_that_takes_effect_is_caught() {
+    check_defect_is_caught(Defect::FalseAbandonment, Property::Availability);
 }
 
 #[test]

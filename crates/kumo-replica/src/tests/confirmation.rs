@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Runs the only confirmer, which holds one entry, for ten seconds. Returns its confirmed length.
-fn run_confirmer(node: &mut Fixture, are_votes_synced: bool) -> u64 {
+pub(super) fn run_confirmer(node: &mut Fixture, are_votes_synced: bool) -> u64 {
     let mut marker = MemoryBootMarker::default();
     marker.write_marker(&[]).unwrap();
     let mut driver = ConfirmationDriver::new(MarkerState::read(Box::new(marker)), false, None);
@@ -96,4 +96,31 @@ fn a_device_without_a_quorum_report_repeats_a_dropped_request_within_seconds() {
         node.advance_clock(Duration::from_secs(1));
     }
     assert_eq!(request_count, 2);
+}
+
+#[test]
+fn a_former_hub_with_open_calls_requests_a_quorum_report() {
+    use crate::{
+        confirmation::quorum_requests::{QuorumReportRequest, QuorumReports},
+        context::calls::RpcCommand,
+        rpc::router::RpcRouter,
+    };
+
+    // The call arrived at a confirmer, and stays open, since a node that is none has no report.
+    let (mut hub, mut reports) = (Fixture::new(HUB), QuorumReports::default());
+    let link = hub.add_peer(DEVICE, Access::Member);
+    let request: QuorumReportRequest = kumo_log::codec::decode("request", &[0]).unwrap();
+    let call = super::rpc::receive_call(&mut hub, link, &request);
+    let mut node = Fixture::new(DEVICE);
+    reports.add_call(call, &mut node.context.env);
+    node.add_peer(HUB, Access::Member);
+    let marker = MarkerState::read(Box::new(MemoryBootMarker::default()));
+    let driver = ConfirmationDriver::new(marker, false, None);
+    for _ in 0..3 {
+        node.advance_clock(Duration::from_secs(1));
+        reports.advance(&mut node.context, &driver, &RpcRouter::default());
+    }
+    let events = node.take_events();
+    assert!(!events.is_empty());
+    assert!((events.iter()).all(|event| matches!(event, Event::Rpc(RpcCommand::SendRequest(_)))));
 }

@@ -273,3 +273,73 @@ fn a_commit_that_fails_after_extending_the_history_reports_the_new_chain() {
     assert_eq!(storage.checkpoint_count(), 1);
     assert!(matches!(node.take_events()[..], [Event::ChainChanged]));
 }
+
+#[test]
+fn a_removed_device_shows_a_final_receipt_only_once_its_revocation_is_durable() {
+    use kumo_log::batch::Batch;
+    use kumo_view::{ConfirmedOutcome, OutcomeCode, Revocation, ViewKind};
+
+    use crate::membership::{
+        revocations::{RevocationMessage, Revocations},
+        signed_revocation::SignedRevocation,
+    };
+
+    let (mut node, mut revocations) = (Fixture::new(DEVICE), Revocations::default());
+    let link = node.add_peer(HUB, Access::Member);
+    let storage = &mut node.context.storage;
+    let run = kumo_sync::test_support::write_first_run(storage.graph(), DEVICE, 0, &[], b"");
+    let id = run.slice.get_id(0);
+    (storage.append_batch(Batch::encode(vec![run.clone()]), Vec::new())).unwrap();
+    let status = kumo_sync::replication::Status {
+        is_receiver_removed: true,
+        ..Default::default()
+    };
+    node.context.peers.handle_status(link, status);
+    let mut writer =
+        crate::local_log::writer::LocalWriter::new(node.view.clone(), &mut node.context.env);
+    // Returns whether the view has the final receipt, and whether it applies the revocation.
+    let mut advance = |node: &mut Fixture, revocations: &mut Revocations| {
+        revocations.advance(&mut node.context, &node.view, &mut writer);
+        node.publish_view();
+        let view = node.view.read(ViewKind::Latest).unwrap();
+        (
+            view.find_reported_outcome(id).is_some(),
+            view.revocation().is_some(),
+        )
+    };
+    assert_eq!(advance(&mut node, &mut revocations), (false, false));
+
+    let revocation = Revocation {
+        writer: node.context.env.key(),
+        checkpoint_count: 1,
+        confirmed_lengths: Default::default(),
+        rejections: Default::default(),
+        first_known_indexes: Default::default(),
+    };
+    let outcome = ConfirmedOutcome {
+        position: 1,
+        outcome: OutcomeCode::from_reason(Reason::WRITER_REVOKED),
+    };
+    let statement = (
+        revocation,
+        Vec::new(),
+        vec![(id, vec![outcome], run.end_hash)],
+    );
+    let signed = SignedRevocation::sign(&Fixture::new(HUB).context, statement, 0);
+    // The disk has space for the record of the outcome, and not for that of the revocation.
+    node.context.storage.sync_now().unwrap();
+    node.disk.set_free_bytes(Some(120));
+    let message = RevocationMessage::Answer(signed);
+    revocations.handle_message(&mut node.context, &node.view, link, message);
+    node.disk.set_free_bytes(None);
+    let record_count = |node: &Fixture| {
+        let prefix = crate::context::records::RecordKind::Revocation.build_key(&[]);
+        node.context.storage.iter_records(&prefix).count()
+    };
+    assert_eq!(record_count(&node), 1);
+    node.context.storage.sync_now().unwrap();
+    assert_eq!(advance(&mut node, &mut revocations), (false, false));
+    assert_eq!(record_count(&node), 2);
+    node.context.storage.sync_now().unwrap();
+    assert_eq!(advance(&mut node, &mut revocations), (true, true));
+}

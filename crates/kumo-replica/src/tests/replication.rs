@@ -294,3 +294,52 @@ fn history_that_was_read_for_a_member_is_not_sent_after_its_removal() {
     repair.send_history_reply(&mut node.context.peers, link, Vec::new());
     assert!(!(node.take_messages().iter()).any(|message| matches!(message, Message::History(_))));
 }
+
+#[test]
+fn a_placeholder_at_a_lost_checkpoint_is_no_divergence() {
+    use crate::local_log::written_chain::{build_position_record, find_lost_position};
+    use kumo_log::{Head, LogId};
+
+    let mut hub = Fixture::new(HUB);
+    super::confirmation::confirm_entry(&mut hub);
+    let record = hub.context.storage.history().read_record(0).unwrap();
+    // Only a checkpoint with entries has a hash that says which chain it is of.
+    for (confirmed_length, is_conflict) in [(0, false), (2, true)] {
+        let (mut node, mut replicator) = (Fixture::new(DEVICE), Replicator::default());
+        let Context {
+            storage,
+            peers,
+            env,
+        } = &mut node.context;
+        let (link, key) = (LinkId(1), hub.context.env.key());
+        peers.insert(env.now(), link, key, LinkKind::Upstream, Access::Member);
+        let status = kumo_sync::replication::Status {
+            checkpoint_count: 2,
+            ..Default::default()
+        };
+        peers.handle_status(link, status);
+        replicator.select_checkpoint_sources(peers, env, 0);
+        let lost_head = Head {
+            log: LogId([7; 16]),
+            length: 1,
+        };
+        let staged_run = write_first_run(storage.graph(), DEVICE, 0, &[lost_head], b"");
+        let position = build_position_record(&hub.context.storage).unwrap();
+        (storage.append_batch(Batch::encode(vec![staged_run]), vec![position])).unwrap();
+        assert!(find_lost_position(storage, &get_keypair(DEVICE).public_key()).is_some());
+        let mut item = CheckpointItem {
+            checkpoint: record.checkpoint.clone(),
+            pack: kumo_log::pack::encode(&[]).bytes,
+            is_partial: true,
+            certificate: None,
+        };
+        item.checkpoint.confirmed_length = confirmed_length;
+        item.checkpoint.logs.clear();
+        let messages = vec![Message::Checkpoints(vec![item])];
+        exchange_messages(&mut node, &mut replicator, link, messages);
+        let events = node.take_events();
+        let has_failed = (events.iter()).any(|event| matches!(event, Event::LinkFailed { .. }));
+        let is_diverged = node.context.peers.get(link).unwrap().is_diverged();
+        assert_eq!(has_failed || is_diverged, is_conflict, "{confirmed_length}");
+    }
+}

@@ -72,3 +72,35 @@ fn a_flood_in_batches_of_any_size_does_not_delay_another_writers_backlog() -> Te
     }
     Ok(())
 }
+
+#[test]
+fn a_hub_with_a_full_queue_of_queries_answers_a_ping_before_the_running_query() -> TestResult {
+    use kumo_replica::{ApplicationQuery, Destination, PingRequest, Reply, Request, RpcRequest};
+
+    let (mut cluster, [hub, device]) = (start_cluster(1, 1)?, [0, 1]);
+    let server = cluster.start_command(hub, Request::ServeQuery(None))?;
+    let mut queries = Vec::new();
+    for index in 0..40_u8 {
+        let call = ApplicationQuery(vec![index].into()).to_call(Destination::NearestConfirmer);
+        queries.push(cluster.start_command(device, Request::Call(call))?);
+    }
+    run_seconds(&mut cluster, 1)?;
+    let reply = cluster.get_command_reply(server);
+    assert!(matches!(reply, Some(Ok(Reply::Query(_)))), "{reply:?}");
+    // The queue is full, since its oldest query has failed.
+    let reply = cluster.get_command_reply(queries[1]);
+    assert!(matches!(reply, Some(Ok(Reply::Answer(None)))), "{reply:?}");
+
+    let ping = PingRequest.to_call(Destination::NearestConfirmer);
+    let reply = cluster.run_command(device, Request::Call(ping))?;
+    assert!(matches!(reply, Ok(Reply::Answer(Some(_)))), "{reply:?}");
+    assert!(cluster.get_command_reply(queries[0]).is_none());
+    cluster.start_command(hub, Request::ServeQuery(Some("page".into())))?;
+    run_seconds(&mut cluster, 1)?;
+    let reply = cluster.get_command_reply(queries[0]);
+    assert!(
+        matches!(reply, Some(Ok(Reply::Answer(Some(_))))),
+        "{reply:?}"
+    );
+    Ok(())
+}

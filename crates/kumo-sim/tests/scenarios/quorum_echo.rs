@@ -66,3 +66,15 @@ fn the_loss_of_a_quorum_reaches_every_node_on_slow_links_without_an_echo() -> Te
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "a device still reports a quorum")]
+fn known_issue_a_device_on_slow_links_reports_a_lost_quorum_for_more_than_10_seconds() {
+    for seed in 0..20 {
+        let [_, seconds] = measure_false_quorum_seconds(seed).unwrap();
+        assert!(
+            seconds < 10,
+            "seed {seed}: a device still reports a quorum {seconds} s after its loss"
+        );
+    }
+}

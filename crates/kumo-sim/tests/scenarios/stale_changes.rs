@@ -526,3 +526,27 @@ fn a_candidate_that_another_request_has_named_outlasts_its_sponsor() -> TestResu
     assert_eq!(get_roles(cluster, SPARE), [Role::Reader].into());
     Ok(())
 }
+
+#[test]
+fn a_promotion_at_the_change_limit_is_confirmed_or_enrols_no_reader() -> TestResult {
+    for excess_count in [0, 1] {
+        let mut cluster = start_with_laptop()?;
+        // The simulator appends one change to each request.
+        let count = kumo_chain::MAX_CHANGES - 2 + excess_count;
+        let mut changes = vec![cluster.build_change(TABLET, &[Role::Writer]); count];
+        changes.push(cluster.build_change(SPARE, CONFIRMER_ROLES));
+        let request = cluster.change_membership(HUB, changes)?;
+        let state = wait_for_reply(&mut cluster, request)?;
+        run_seconds(&mut cluster, 5)?;
+        if excess_count == 0 {
+            assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+            assert!(get_roles(&cluster, SPARE).contains(Role::Confirmer));
+        } else {
+            let error = RequestError::ItemCount(kumo_chain::MAX_CHANGES + 1);
+            assert_eq!(state, WriteState::Refused(error));
+            let key = cluster.get_keypair(SPARE).public_key();
+            assert_eq!(cluster.chain().membership().count_changes(&key), 0);
+        }
+    }
+    Ok(())
+}
