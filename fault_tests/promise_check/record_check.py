@@ -1,0 +1,1678 @@
+"""Checks a record of run_record.py against the promises.
+
+Usage: record_check.py DIRECTORY [--self-test]. `--self-test` corrupts the record in many ways, and requires a new violation for each.
+A violation is labelled NEW, or with the id of the known bug or documented limit that explains it. Both kinds are printed and counted:
+K1 the only copy was destroyed; K12 another body under a lost key; K13 a retry counted twice, flagged; K15 and K28 a node that lost data shows less;
+K16 a decision on an outdated entry; K17 a guaranteed issue of a removed device; K25 own writes without a dependency; K29 a removed device's view;
+K57 and K67 catching_up or retry_undecidable after a loss; K62 a skipped own receipt; K68 a full disk; K76 a view lag below 5 s.
+"""
+
+import bisect, collections, copy, gc, json, re, sys, zlib
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from record_model import Ledger, get_client_note, is_modelled_site, list_dependencies, order_segment, order_tail
+from record_stock_check import StockChecker
+
+encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
+LOSS_FAULTS = ("wipe", "restore", "damage")
+PROCESS_FAULTS = ("kill", "terminate", "pause", "reboot", "backup", "crash", *LOSS_FAULTS)
+
+
+def shorten_id(entry_id):
+    return entry_id[:10] + entry_id[32:]
+
+
+def remove_recorded_fields(operation):
+    return {
+        field: [remove_recorded_fields(inner) for inner in value] if field == "operations" else value
+        for field, value in operation.items()
+        if not field.startswith("observed_") and field != "instance"
+    }
+
+
+def load_record(directory):
+    records = [
+        json.loads(line) for path in directory.glob("record-*.jsonl") for line in open(path) if line.endswith("\n")
+    ]
+    records.sort(key=lambda record: record["end"])
+    return {
+        "records": records,
+        "history": [entry for line in open(directory / "history.jsonl") for entry in json.loads(line)],
+        "lists": json.loads((directory / "lists.json").read_text()),
+        "final": json.loads((directory / "final.json").read_text()),
+        "logs": {path.stem: path.read_text(errors="replace") for path in (directory / "logs").glob("*.log")},
+    }
+
+
+class Checker:
+    def __init__(self, data):
+        self.records, self.history, self.lists, self.final, self.logs = (
+            data[name] for name in ("records", "history", "lists", "final", "logs")
+        )
+        self.check_counts, self.violations, self.notes = (
+            collections.Counter(),
+            collections.defaultdict(list),
+            collections.Counter(),
+        )
+        self.by_kind, self.by_node, self.node_faults = (collections.defaultdict(list) for _ in range(3))
+        for record in self.records:
+            if record["kind"] == "status" and record["status"] == 200 and record["result"]["state"] != "ready":
+                record.pop("lengths", None)  # A node without a view reports lengths of 0.
+            self.by_kind[record["kind"]].append(record)
+            if "node" in record:
+                self.by_node[record["node"]].append(record)
+            elif record.get("fault") in (*PROCESS_FAULTS, "full"):
+                for node in record["nodes"]:
+                    self.node_faults[node].append(record)
+        for entry in self.history:
+            entry["short_id"], entry["writer"] = (
+                shorten_id(entry["id"]),
+                self.final["keys"].get(entry["writer"], entry["writer"]),
+            )
+        self.by_id = {entry["short_id"]: entry for entry in self.history}
+        self.log_writers = {
+            receipt[0][:10]: record["node"]
+            for record in self.by_kind["write"]
+            for receipt in (record["receipts"] or ())[:1]
+        }
+        self.partitions = [fault for fault in self.by_kind["fault"] if "sides" in fault]
+        self.one_way_partitions = [fault for fault in self.by_kind["fault"] if fault["fault"] == "one_way"]
+        self.hubs = [name for name in self.final["nodes"] if name.startswith("hub")]
+
+    def check(self, promise, description, condition, evidence=None, known_bug=None):
+        """Counts one check. `known_bug` is a function that returns the id of the known bug that explains a failure, if any."""
+        self.check_counts[promise, description] += 1
+        if not condition:
+            self.violations[promise, description, (known_bug and known_bug()) or "NEW"].append(evidence)
+        return condition
+
+    def find_period(self, position):
+        return bisect.bisect_right(self.period_starts, position)
+
+    def list_effective_entries(self, entries):
+        """Returns the entries that are applied, or that became a conflict."""
+        effective_entries = []
+        for entry in entries:
+            if entry["reason"] is None or (
+                entry["writer_outcome"] == "applied"
+                and entry["reason"] != "duplicate"
+                and not entry["operation"]["type"].startswith(("entry.", "conflict."))
+                and not (entry["reason"] == "writer_revoked" and effective_entries)
+            ):
+                effective_entries.append(entry)
+        return effective_entries
+
+    def has_fault(self, node, start, end, faults=PROCESS_FAULTS):
+        return any(
+            fault["fault"] in faults and fault["start"] <= end and start <= fault["end"]
+            for fault in self.node_faults[node]
+        )
+
+    def has_lost_data(self, node, start, end=float("inf"), directories="wal"):
+        """Whether `node` was wiped, restored, or damaged in one of `directories` (a regular expression) between `start` and `end`."""
+        return any(
+            fault["fault"] in LOSS_FAULTS
+            and fault["start"] <= end
+            and start <= fault["loss_time"]
+            and (fault["fault"] != "damage" or re.match(rf"\w+ ({directories})[/ ]", fault["detail"] or ""))
+            for fault in self.node_faults[node]
+        )
+
+    def check_history(self):
+        history, checkpoints, log_lengths = self.history, self.lists["checkpoints"], collections.Counter()
+        self.check("BR1 G2", "no id appears twice in the order", len(self.by_id) == len(history))
+        self.checkpoint_ends = [0] + [checkpoint["confirmed_length"] for checkpoint in checkpoints]
+        self.period_starts = [
+            self.checkpoint_ends[count]
+            for count in self.lists["periods"]["history"]["starts"]
+            if count < len(self.checkpoint_ends)
+        ]
+        self.notes["period starts"] = len(self.period_starts)
+        waived_logs = {waiver[0] for waiver in self.final["waivers"]}
+        for position, entry in enumerate(history):
+            self.check(
+                "BR1 H10",
+                "positions and log indexes have no gap",
+                (entry["position"], entry["index"]) == (position, log_lengths[entry["log"]]),
+                entry,
+            )
+            self.check(
+                "BR3 BR8 G7",
+                "an entry follows its heads and checkpoints",
+                self.checkpoint_ends[entry["checkpoint_count"]] <= position
+                and all(log_lengths[log] >= length for log, length in entry["heads"]),
+                entry,
+                lambda: any(log in waived_logs for log, _ in entry["heads"]) and "K1",
+            )
+            log_lengths[entry["log"]] += 1
+        position, log_lengths = 0, collections.Counter()
+        for checkpoint in checkpoints:
+            if checkpoint["confirmed_length"] > len(history):
+                break
+            for cut in checkpoint["cuts"]:
+                segment = history[position : position + sum(length - log_lengths[log] for log, length in cut.items())]
+                self.check(
+                    "BR8 G27 H10",
+                    "a confirmed segment has its cut's entries in (timestamp, log id) order",
+                    all(entry["index"] < cut.get(entry["log"], 0) for entry in segment)
+                    and order_segment(segment) == segment,
+                    checkpoint,
+                )
+                position += len(segment)
+                dict.update(log_lengths, cut)
+            self.check(
+                "H10",
+                "a checkpoint's cuts add up to its confirmed length",
+                position == checkpoint["confirmed_length"],
+                checkpoint,
+            )
+
+    def check_rows(self, ledger, promise, description, path, items, record):
+        route, selector = re.match(r"/v1/(\w+)\??(?:(?:site|prefix)=(\w+))?", path).groups()
+        # The model has no recount flags. check_reads and check_lists compare them between nodes.
+        expected, items = (
+            ledger.list_rows(route, selector),
+            [
+                {
+                    field: value
+                    for field, value in item.items()
+                    if field not in ("needs_recount", "recount_reasons", "flagged_by")
+                }
+                for item in items
+                if is_modelled_site(item.get("site", ""))
+                and not (item.get("needs_recount") and item["quantity"] == item.get("shortfall", 0) == 0)
+            ],
+        )
+        if route == "stock":
+            items = [item | {"reserved": min(item["reserved"], item["quantity"])} for item in items]
+        elif route == "reservations":
+            items = [{field: value for field, value in item.items() if field != "shortfall"} for item in items]
+        explain_difference = lambda: (
+            all(
+                (item.get("site"), item.get("item")) in ledger.outdated_corrections
+                for item in items + expected
+                if item not in items or item not in expected
+            )
+            and "NEW history1"
+        )
+        if not self.check(promise, description, items == expected, evidence := {}, explain_difference):
+            evidence |= {field: record.get(field) for field in ("node", "end", "lengths")} | {
+                "path": path,
+                "got": [item for item in items if item not in expected][:3],
+                "expected": [item for item in expected if item not in items][:3],
+            }
+
+    def check_tail(self, ledger, record):
+        entries, summary = (
+            [self.by_id.get(entry_id) for _, entry_id, _ in record["result"]],
+            {field: record[field] for field in ("node", "end", "lengths")},
+        )
+        if None in entries:
+            self.notes["tails skipped because they have an entry that was never confirmed"] += 1
+            return
+        members = ledger.members
+        confirmed_length, tail_ids = record["lengths"][0], {(entry["log"], entry["index"]) for entry in entries}
+        explain_by_damage = lambda: self.has_fault(record["node"], 0, record["end"], ["damage"]) and "K25"
+        self.check(
+            "BR1 G2",
+            "a tail repeats no entry",
+            len(tail_ids) == len(entries) and all(entry["position"] >= confirmed_length for entry in entries),
+            summary,
+        )
+        is_closed = self.check(
+            "BR3 G7",
+            "a tail has the dependencies of its entries",
+            all(
+                dependency in tail_ids
+                or self.by_id.get(f"{dependency[0][:10]}:{dependency[1]}", entry)["position"] < confirmed_length
+                for entry in entries
+                for dependency in list_dependencies(entry)
+            )
+            and all(self.checkpoint_ends[entry["checkpoint_count"]] <= confirmed_length for entry in entries),
+            summary,
+            explain_by_damage,
+        )
+        if is_closed:
+            self.check(
+                "BR4 BR8 G27 G28",
+                "a tail is in the order of the documented rule",
+                order_tail(entries, ledger.members) == entries,
+                summary,
+            )
+        mark = len(ledger.undo_log), len(ledger.card)
+        for entry, (position, _, reason) in zip(entries, record["result"]):
+            # P4: a removed device gets no checkpoints, so a hub tells it that its own entries are rejected.
+            if (
+                reason == "writer_revoked"
+                and entry["writer"] == record["node"]
+                and self.is_removed(record["node"], record["end"])
+            ):
+                self.notes["own entries that a removed device shows as writer_revoked"] += 1
+                ledger.members = {name: roles for name, roles in members.items() if name != record["node"]}
+            self.check_outcome(
+                "BR4 G9 L1",
+                "a tentative outcome equals the model's",
+                ledger.apply_entry(entry, position, reason),
+                reason,
+                entry,
+                summary,
+            )
+        for path, items in record["rows"].items():
+            self.check_rows(ledger, "BR4 G9 G29 H6", "rows of the latest view equal the model's", path, items, record)
+        ledger.roll_back(*mark)
+        ledger.members = members
+
+    def is_removed(self, node, time):
+        """Whether a removal of `node` was requested before `time`, and not reversed more than 60 s before it."""
+        changes = [
+            (record, roles)
+            for record in self.by_kind["member"]
+            if record["start"] < time
+            for name, roles in record["changes"]
+            if name == node
+        ]
+        readmission_time = max(
+            (
+                record["end"]
+                for record, roles in changes
+                if roles and record["status"] == 200 and record["end"] < time - 60
+            ),
+            default=0,
+        )
+        return any(not roles and record["start"] > readmission_time for record, roles in changes)
+
+    def check_outcome(self, promise, description, expected, reason, entry, summary=None):
+        self.check(
+            promise,
+            description,
+            expected == reason,
+            (expected, reason, summary, entry),
+            lambda: (
+                reason == "duplicate"
+                and entry.get("request", {}).get("type") == "duplicate"
+                and "NEW history5"
+                or {expected, reason} == {None, "insufficient_stock"}
+                and any(
+                    (operation.get("site") or operation.get("from"), operation.get("item"))
+                    in self.ledger.outdated_corrections
+                    for operation in entry["operation"].get("operations", [entry["operation"]])
+                )
+                and "NEW history1"
+            ),
+        )
+
+    def replay_history(self):
+        members = {hub: ["admin"] * (hub == "hub-00") + ["confirmer", "writer"] for hub in self.hubs}
+        ledger, pending_changes, checkpoint_ends, reads = (
+            Ledger(members),
+            [],
+            set(self.checkpoint_ends),
+            collections.defaultdict(list),
+        )
+        self.membership_history, self.ledger, ledger.find_period = [(0, dict(members))], ledger, self.find_period
+        for record in self.by_kind["rows"] + self.by_kind["tail"] + self.by_kind["members"]:
+            if "lengths" in record and (record["kind"] != "rows" or record["lengths"][0] == record["lengths"][1]):
+                reads[record["lengths"][0]].append(record)
+        for length, entry in enumerate(self.history, 1):
+            self.check_outcome(
+                "L1 L4 L9 L10 L13 L16 L17 L19 L26 G4",
+                "a confirmed outcome equals the model's",
+                ledger.apply_entry(entry, length - 1, entry["reason"]),
+                entry["reason"],
+                entry,
+            )
+            ledger.undo_log.clear()
+            if entry["kind"] == "membership" and entry["reason"] is None:
+                pending_changes += entry["operation"]["changes"]
+            if pending_changes and length in checkpoint_ends:
+                for change in pending_changes:
+                    members.pop(change.get("name"), None)
+                    if change["type"] == "member.put":
+                        members[change["name"]] = change["roles"]
+                pending_changes = []
+                self.membership_history.append((length, dict(members)))
+            for record in reads.get(length, ()):
+                if record["kind"] == "tail":
+                    self.check_tail(ledger, record)
+                elif record["kind"] == "members":
+                    self.check(
+                        "BR9", "the member list equals the confirmed changes", record["result"] == members, record
+                    )
+                else:
+                    self.check_rows(
+                        ledger,
+                        "BR2 G5 H8 L29",
+                        "rows of a confirmed view equal the model's",
+                        record["path"],
+                        record["result"],
+                        record,
+                    )
+        self.temporary_hubs = {
+            hub
+            for hub in self.hubs
+            for _, members in self.membership_history
+            if "confirmer" not in members.get(hub, ())
+        }
+        if self.final["converged"]:
+            for route in ("stock", "kv", "tasks", "reservations"):
+                self.check_rows(
+                    ledger, "BR6 H8", "the final lists equal the model's", "/v1/" + route, self.lists[route], {}
+                )
+            conflicts = {
+                item["id"]: item["reason"] for item in self.lists["conflicts"] if get_client_note(item["operation"])
+            }
+            self.check(
+                "L18",
+                "no automatic entry is a conflict",
+                len(conflicts) == len(self.lists["conflicts"]),
+                [item for item in self.lists["conflicts"] if item["id"] not in conflicts],
+            )
+            self.check(
+                "L20 L22",
+                "the final conflicts equal the model's",
+                conflicts == ledger.tables["conflict"],
+                list(conflicts.items() ^ ledger.tables["conflict"].items())[:5],
+            )
+            for site, item in (("depot", "vaccine"), ("annex0", "nets")):
+                card, balance = (
+                    self.lists[f"stock-card?site={site}&item={item}"],
+                    sum(row["quantity"] for row in self.lists["stock"] if (row["site"], row["item"]) == (site, item)),
+                )
+                self.check(
+                    "L28",
+                    "a stock card adds up to the stock row",
+                    sum(line["change"] for line in card) == balance == (card[-1]["balance"] if card else 0),
+                    (site, balance, card[-1:]),
+                )
+        for record in self.by_kind["card"]:
+            if record["status"] == 200:
+                end = (
+                    record["lengths"][0]
+                    if record["next"] is None
+                    else min(record["lengths"][0], record["result"][-1][0] if record["result"] else 0)
+                )
+                got, expected = (
+                    [line for line in lines if line[0] < end and line[2]] for lines in (record["result"], ledger.card)
+                )
+                self.check(
+                    "L28",
+                    "a stock card equals the model's",
+                    got == expected,
+                    (
+                        record | {"result": len(got)},
+                        len(expected),
+                        next((pair for pair in zip(got, expected) if pair[0] != pair[1]), None),
+                    ),
+                )
+
+    def is_permanent_hub(self, node):
+        return node not in self.temporary_hubs and node in self.hubs
+
+    def check_confirmed_item(self, promise, description, item, evidence, known_bug=None):
+        position, entry_id, reason = item
+        if position < len(self.history) or self.final["converged"] and evidence["end"] < self.final["convergence_time"]:
+            entry = self.history[position] if position < len(self.history) else {}
+            self.check(
+                promise,
+                description,
+                (entry.get("short_id"), entry.get("reason")) == (entry_id, reason),
+                (item, entry.get("short_id"), entry.get("reason"), evidence),
+                known_bug,
+            )
+
+    def check_receipt(self, receipt, record):
+        entry_id, position, is_confirmed, reason, is_guaranteed = receipt
+        self.check(
+            "H3",
+            "a receipt's status agrees with its lengths",
+            is_confirmed == (position < record["lengths"][0]) and position < record["lengths"][1],
+            record,
+            lambda: self.is_removed(record["node"], record["end"]) and "K29",
+        )
+        if is_confirmed:
+            self.check_confirmed_item(
+                "BR2 G5 H3", "a confirmed receipt equals the final order", (position, entry_id, reason), record
+            )
+        if is_guaranteed and (entry := self.by_id.get(entry_id)):
+            self.check(
+                "G16 L11",
+                "a guaranteed entry is applied",
+                entry["reason"] is None,
+                (receipt, entry, record),
+                lambda: (entry["reason"] == "writer_revoked" or self.has_lost_data(entry["writer"], 0)) and "K17",
+            )
+
+    def explain_repetition(self, entries, first_attempt):
+        """A retry that the view cannot recognize is documented to be a conflict, or to flag its rows."""
+        if not self.has_lost_data(entries[0]["writer"], first_attempt["start"]):
+            return None
+        if any(entry["reason"] for entry in entries[1:]):
+            return (
+                "K67 the retry is a conflict"
+                if all(entry["reason"] in ("retry_undecidable", "writer_revoked") for entry in entries[1:])
+                else None
+            )
+        if entries[0]["operation"]["type"].startswith(("kv.", "task.")):
+            return None
+        return "K13 with an issued key" if first_attempt["is_issued"] else "K13"
+
+    def check_writes(self):
+        by_note, by_key = collections.defaultdict(list), collections.defaultdict(list)
+        for entry in self.history:
+            if entry["kind"] == "operation" and get_client_note(entry["operation"]):
+                by_note[entry["operation"]["note"].rpartition("/")[0]].append(entry)
+            elif entry["kind"] == "operation":
+                kind = entry["operation"]["type"]
+                self.notes[f"automatic {kind}"] += 1
+                self.check(
+                    "BR1",
+                    "an entry without a request is automatic",
+                    kind
+                    in (
+                        "stock.reserve",
+                        "stock.release",
+                        "stock.reconcile",
+                        "conflict.correct",
+                        "escrow.transfer",
+                        "clock.verify",
+                    )
+                    or kind == "batch"
+                    and all(inner["type"] == "conflict.correct" for inner in entry["operation"]["operations"]),
+                    entry,
+                )
+        self.entries_by_key, self.destroyed_keys = dict(by_note), set()
+        for record in self.by_kind["write"]:
+            by_key[record["key"]].append(record)
+        self.first_attempts, self.conflict_ids = [], {item["id"] for item in self.lists["conflicts"]}
+        for key, records in by_key.items():
+            attempts, node = [record for record in records if record["role"] != "mismatch"], records[0]["node"]
+            first = next(record for record in attempts if record["checksums"])
+            start, entries, accepted = (
+                min(record["start"] for record in attempts),
+                by_note.pop(key, []),
+                [record for record in attempts if record["status"] == 200],
+            )
+            explain_key_loss = lambda: (
+                self.has_lost_data(node, start, records[-1]["end"]) and "H7 saved again after a loss"
+            )
+            self.check(
+                "BR1 G14",
+                "a write appears at most once, whatever its retries",
+                len(entries) <= first["line_count"],
+                attempts,
+                explain_key_loss,
+            )
+            if len(entries) > first["line_count"]:
+                by_line = collections.defaultdict(list)
+                for entry in entries:
+                    by_line[entry["operation"]["note"]].append(entry)
+                for line_entries in by_line.values():
+                    effective_entries = self.list_effective_entries(line_entries)
+                    self.check(
+                        "H7 G16",
+                        "a write that is saved again counts once",
+                        len(effective_entries) <= 1,
+                        (
+                            first["is_issued"],
+                            [[entry["position"], entry["reason"], entry["writer_outcome"]] for entry in line_entries],
+                            line_entries[-1],
+                            attempts,
+                        ),
+                        lambda: self.explain_repetition(effective_entries, first),
+                    )
+            self.check(
+                "G15",
+                "an NDJSON body is ordered whole or not at all",
+                len(entries) % first["line_count"] == 0,
+                (len(entries), first),
+                lambda: self.has_lost_data(node, start) and "K1",
+            )
+            for entry in entries:
+                checksum = zlib.crc32(encode_canonical(remove_recorded_fields(entry["operation"])).encode())
+                self.check(
+                    "G2 L27",
+                    "an entry has the operation and writer of its request",
+                    entry["writer"] == node
+                    and (
+                        checksum == first["checksums"][int(entry["operation"]["note"].rpartition("/")[2])]
+                        or entry["operation"]["type"] == "stock.count"
+                    ),
+                    entry,
+                )
+            if entries:
+                # If the node lost data between two attempts, it is unknown which view the entry was written on.
+                if len(attempts) == 1 or not self.has_lost_data(
+                    node, start, (accepted or attempts[::-1])[0]["end"], "wal|history"
+                ):
+                    self.first_attempts.append((node, start, entries[0]))
+                self.check(
+                    "G15 H4",
+                    "a refused write saved nothing",
+                    any(record["status"] in (0, 200) or record["error"].get("possibly_saved") for record in attempts),
+                    attempts,
+                )
+                self.check(
+                    "G14 G15",
+                    "a write whose last retry got a 4xx is not saved",
+                    not 400 <= attempts[-1]["status"] < 500
+                    or any(record["timeout"] < 1 for record in attempts)
+                    and not accepted
+                    or attempts[-1]["error"]["code"] == "retry_undecidable",
+                    attempts,
+                    lambda: explain_key_loss() and ("K12" if attempts[-1]["status"] == 422 else "NEW history2"),
+                )
+            for record in attempts:
+                if record.get("error", {}).get("code") == "retry_undecidable":
+                    self.check(
+                        "BR5 BR6 H7",
+                        "a write is not refused as retry_undecidable",
+                        False,
+                        attempts,
+                        lambda: (
+                            first["is_issued"]
+                            and "H8 an issued key has expired"
+                            or self.has_lost_data(node, 0, record["end"], "wal|integrity|history")
+                            and "K67"
+                        ),
+                    )
+            for record in accepted:
+                receipts = record["receipts"]
+                if receipts[0][1] >= len(self.history) and record["start"] > self.final["convergence_time"]:
+                    continue
+                self.check("H3", "a write has one receipt per line", len(receipts) == first["line_count"], record)
+                self.check(
+                    "BR1 G2",
+                    "an acknowledged write is in the final order",
+                    all(
+                        self.by_id.get(receipt[0], {}).get("operation", {}).get("note") == f"{key}/{index}"
+                        for index, receipt in enumerate(receipts)
+                    ),
+                    record,
+                    lambda: (
+                        self.has_lost_data(node, start) and "K1" or not self.final["converged"] and "no convergence"
+                    ),
+                )
+                if receipts[0][0] not in self.by_id:
+                    self.destroyed_keys.add(key)
+                if (
+                    receipts[0][0] not in self.by_id
+                    and self.final["converged"]
+                    and not self.has_fault(node, start, float("inf"), ["wipe", "restore"])
+                ):
+                    self.check(
+                        "G3 O18",
+                        "a node reports a write that damage destroyed",
+                        "acknowledge-loss" in str(self.final["nodes"][node]["status"]["problems"]),
+                        record,
+                    )
+                for receipt in receipts:
+                    self.check_receipt(receipt, record)
+                if "precheck=false" not in record["query"]:
+                    self.check(
+                        "H4",
+                        "a write that passed the precheck was applied on its node",
+                        all(
+                            self.by_id[receipt[0]]["writer_outcome"] == "applied"
+                            or "duplicate" in (self.by_id[receipt[0]]["reason"], receipt[3])
+                            for receipt in receipts
+                            if receipt[0] in self.by_id
+                        ),
+                        record,
+                    )
+                if timeout := re.search(r"timeout_ms=(\d+)", record["query"]):
+                    self.check(
+                        "H5",
+                        "wait=confirmed is tentative only after timeout_ms",
+                        receipts[-1][2]
+                        or record["end"] - record["start"] >= int(timeout[1]) / 1000 - 0.002
+                        or self.has_fault(node, record["start"], record["end"], ["terminate"]),
+                        record,
+                    )
+                    self.check(
+                        "H5",
+                        "wait=confirmed ends within 3 s of timeout_ms",
+                        record["end"] - record["start"] < int(timeout[1]) / 1000 + 3
+                        or self.has_fault(node, record["start"], record["end"])
+                        or record.get("replayed"),
+                        record,
+                    )
+            self.check(
+                "G14",
+                "one response per key lacks Idempotent-Replayed",
+                sum(not record.get("replayed") for record in accepted) <= 1,
+                attempts,
+                explain_key_loss,
+            )
+            for record in records:
+                if accepted and record["start"] > accepted[0]["end"] and 200 <= record["status"] < 500:
+                    if record["role"] == "mismatch":
+                        self.check(
+                            "G14",
+                            "another body under a used key is a 422",
+                            record["status"] == 422 or record["status"] == 403,
+                            (accepted[0], record),
+                            lambda: not first["is_issued"] and explain_key_loss() and "K12",
+                        )
+                    else:
+                        self.check(
+                            "G14",
+                            "a retry returns the first entries",
+                            record.get("replayed") and record["receipts"][0][0] == accepted[0]["receipts"][0][0],
+                            (accepted[0], record),
+                            explain_key_loss,
+                        )
+            if "mismatch-" + key in by_note:
+                self.check(
+                    "G14",
+                    "another body under a used key is not saved",
+                    False,
+                    by_note.pop("mismatch-" + key),
+                    lambda: not first["is_issued"] and explain_key_loss() and "K12",
+                )
+        self.check("BR1", "every operation in the order was sent by a client", not by_note, list(by_note)[:5])
+
+    def check_reads(self):
+        confirmed_hashes, latest_hashes, order_views, annex_rows, checkpoint_ends = (
+            {},
+            {},
+            {},
+            {},
+            set(self.checkpoint_ends),
+        )
+        writer_positions = collections.defaultdict(list)
+        for entry in self.history:
+            writer_positions[entry["writer"]].append(entry["position"])
+        for record in self.records:
+            if record.get("status") != 200 or "path" not in record or record["kind"] == "status":
+                continue
+            kind, path, result = record["kind"], record["path"], record.get("result")
+            if not self.check(
+                "BR2 H6",
+                "a read reports equal lengths in headers and body",
+                "lengths" in record and record["lengths"] == record.get("header"),
+                record,
+            ):
+                continue
+            confirmed_length, length = record["lengths"]
+            self.check(
+                "H6",
+                "the confirmed view has only confirmed entries",
+                confirmed_length == length if "view=confirmed" in path else confirmed_length <= length,
+                record,
+            )
+            self.check(
+                "BR2 G29", "a confirmed length is the end of a checkpoint", confirmed_length in checkpoint_ends, record
+            )
+            if minimum := re.search(r"min_confirmed_length=(\d+)", path):
+                self.check(
+                    "H7", "a read has at least min_confirmed_length", confirmed_length >= int(minimum[1]), record
+                )
+            if kind == "digest":
+                if confirmed_length == length:
+                    other = confirmed_hashes.setdefault(length, record)
+                    self.check(
+                        "BR2 G5 H10",
+                        "equal confirmed lengths have equal hashes",
+                        other["result"][:2] == result[:2],
+                        (other, record),
+                    )
+                if "view=confirmed" not in path:
+                    other = latest_hashes.setdefault(result[2], record)
+                    self.check(
+                        "BR4 G9 H10",
+                        "equal heads_hash gives equal lengths and hashes",
+                        (other["result"], other["lengths"]) == (result, record["lengths"]),
+                        (other, record),
+                    )
+                    self.notes["tentative digests compared between two nodes"] += (
+                        other["node"] != record["node"] and confirmed_length < length
+                    )
+                    other = order_views.setdefault((result[0], confirmed_length), record)
+                    self.check(
+                        "H10",
+                        "equal orders and confirmed lengths give equal view_hash and heads_hash",
+                        other["result"] == result,
+                        (other, record),
+                        lambda: any(self.is_removed(read["node"], read["end"]) for read in (other, record)) and "K29",
+                    )
+            elif kind == "descending":
+                positions = [item[0] for item in result if item[0] < confirmed_length]
+                all_positions = writer_positions[re.search(r"writer=([\w-]+)", path)[1]]
+                expected = all_positions[: bisect.bisect_left(all_positions, confirmed_length)][::-1]
+                self.check(
+                    "H18",
+                    "a descending history omits none of its writer's entries",
+                    positions == expected[: len(positions) if record["next"] else None],
+                    (expected[:60], record),
+                )
+            elif kind in ("history", "writer"):
+                start = int(re.search(r"from=(\d+)", path)[1])
+                positions = [item[0] for item in result]
+                if kind == "history":
+                    self.check(
+                        "H8 H10",
+                        "a history page has the requested positions",
+                        positions == list(range(start, min(length, start + 20))),
+                        record,
+                    )
+                else:
+                    all_positions = writer_positions[re.search(r"writer=([\w-]+)", path)[1]]
+                    end = confirmed_length if record["next"] is None else min(confirmed_length, int(record["next"]) + 1)
+                    expected = all_positions[
+                        bisect.bisect_left(all_positions, start) : bisect.bisect_left(all_positions, end)
+                    ]
+                    self.check(
+                        "L28",
+                        "a writer's history omits none of its entries",
+                        [position for position in positions if position < end] == expected,
+                        (expected[:60], record),
+                    )
+                for item in result:
+                    if item[0] < confirmed_length:
+                        self.check_confirmed_item(
+                            "BR2 G5", "a confirmed history item equals the final order", item, record
+                        )
+            elif kind == "receipt":
+                self.check(
+                    "H3",
+                    "a receipt has the requested id",
+                    shorten_id(path.split("/")[3].split("?")[0]) == result[0],
+                    record,
+                )
+                self.check_receipt(result, record)
+            elif kind == "checkpoints":
+                self.check(
+                    "BR2 H10",
+                    "checkpoints equal the final ones",
+                    all(item == self.lists["checkpoints"][item["index"]] for item in result),
+                    record,
+                )
+            elif kind == "rows" and confirmed_length == length:
+                other = annex_rows.setdefault((length, re.sub(r"&view=.*", "", path)), record)
+                if other is not record:
+                    self.check(
+                        "BR2 G5",
+                        "rows and their flags are equal at equal confirmed lengths",
+                        other["result"] == result,
+                        (other, record),
+                    )
+            elif kind == "annex" and confirmed_length == length:
+                other = annex_rows.setdefault(length, record)
+                self.check(
+                    "BR2 G5",
+                    "rows with counts and corrections are equal at equal confirmed lengths",
+                    other["result"] == result,
+                    (other, record),
+                )
+                self.check(
+                    "L29",
+                    "only a row with needs_recount is listed at 0",
+                    all(row["quantity"] or row.get("needs_recount") for row in result),
+                    record,
+                )
+
+    def check_lists(self):
+        """Compares the paged lists of pinned views between nodes."""
+        references = {}
+        for record in self.by_kind["lists"]:
+            confirmed_length, length = record["lengths"]
+            self.notes["pages of pinned lists"] += record["page_count"]
+            self.check(
+                "BR2 H6",
+                "all pages of a pinned view have its lengths",
+                record["page_lengths"] in ([], [record["lengths"]]),
+                record,
+            )
+            for path, list_hash in record["hashes"].items():
+                other = references.setdefault(
+                    (path, length if confirmed_length == length else record["digest"][2]), record
+                )
+                if other is not record:
+                    self.check(
+                        "BR2 BR4",
+                        "paged lists are equal at equal "
+                        + ("confirmed lengths" if confirmed_length == length else "heads"),
+                        other["hashes"][path] == list_hash,
+                        (path, other, record),
+                    )
+
+    def list_shown_ids(self, record):
+        match record["kind"]:
+            case "write":
+                return [receipt[0] for receipt in record["receipts"][-1:]]
+            case "receipt":
+                return [record["result"][0]]
+            case "history" | "tail" | "writer":
+                return [item[1] for item in record["result"]]
+            case "event":
+                return [item[1] for item in record["event"].get("items", ())]
+        return []
+
+    def is_catching_up(self, node, time):
+        """Whether the first status of `node` that was requested after `time` says so."""
+        return next(
+            (
+                record["result"]["state"] != "ready"
+                for record in self.by_node[node]
+                if record["kind"] == "status" and record["result"] and record["start"] > time
+            ),
+            False,
+        )
+
+    def check_real_time_order(self):
+        """Compares each request with the responses of its node that ended before it started."""
+        writes = collections.defaultdict(list)
+        for node, start, entry in self.first_attempts:
+            writes[node].append((start, 0, entry))
+        for node, records in self.by_node.items():
+            steps = writes[node] + [(record["start"], 1, record) for record in records if "start" in record]
+            steps += [(record["end"], 2, record) for record in records if record.get("status", 200) == 200]
+            steps += [
+                (fault["loss_time"], 3, fault)
+                for fault in self.node_faults[node]
+                if "loss_time" in fault and self.has_lost_data(node, fault["start"], fault["start"], "wal|history")
+            ]
+            # `shown` is reset by a loss of data. `ever_shown` is not, and follows the wording of the brief.
+            create_state = lambda: {"confirmed_length": (0, None), "length": (0, None), "position": (0, None)}
+            shown, ever_shown, log_lengths = create_state(), create_state(), collections.Counter()
+            for _, step, item in sorted(steps, key=lambda step: step[:2]):
+                if step == 0:
+                    bound = max(shown.values(), key=lambda pair: pair[0])
+                    self.check(
+                        "BR3 G7",
+                        "a write follows everything that its node had shown",
+                        item["position"] >= max(value for value, _ in ever_shown.values()),
+                        (item, bound),
+                        lambda: (
+                            item["position"] >= bound[0]
+                            and "K15/K28"
+                            or self.has_fault(node, 0, float("inf"), ["damage"])
+                            and self.final["waivers"]
+                            and "K1"
+                        ),
+                    )
+                elif step == 1 and "lengths" in item:
+                    self.check(
+                        "BR2 G6",
+                        "a node's confirmed length never falls",
+                        item["lengths"][0] >= ever_shown["confirmed_length"][0],
+                        (item, shown["confirmed_length"]),
+                        lambda: (
+                            item["lengths"][0] >= shown["confirmed_length"][0]
+                            and (
+                                "NEW history7"
+                                if item.get("replayed") and self.is_catching_up(node, item["end"])
+                                else "K15/K28"
+                            )
+                        ),
+                    )
+                    if (
+                        "path" in item
+                        and self.is_permanent_hub(node)
+                        and ever_shown["confirmed_length"][1]
+                        and not any(
+                            "reboot" in fault["fault"] + str(fault.get("detail"))
+                            and ever_shown["confirmed_length"][1]["end"] < fault["end"]
+                            and fault["start"] < item["end"]
+                            for fault in self.node_faults[node]
+                        )
+                    ):
+                        self.check(
+                            "G17",
+                            "a hub with an old or empty disk catches up before it answers reads",
+                            item["lengths"][0] >= ever_shown["confirmed_length"][0],
+                            (item, ever_shown["confirmed_length"]),
+                        )
+                    if "view=confirmed" not in item.get("path", "") and item.get("view") != "confirmed":
+                        self.check(
+                            "G6 G10",
+                            "a node's latest view never shrinks while it keeps its disk",
+                            item["lengths"][1] >= shown["length"][0],
+                            (item, shown["length"]),
+                        )
+                elif step == 2:
+                    event = item.get("event", {})
+                    lengths = (
+                        item.get("lengths") or (event["end"] * (event["type"] == "confirmed"), event["end"])
+                        if "lengths" in item or "end" in event
+                        else (0, 0)
+                    )
+                    entry_ids = self.list_shown_ids(item)
+                    for entry_id in entry_ids:
+                        log_lengths[entry_id[:10]] = max(log_lengths[entry_id[:10]], int(entry_id[11:]) + 1)
+                    position = max(
+                        (self.by_id[entry_id]["position"] + 1 for entry_id in entry_ids if entry_id in self.by_id),
+                        default=0,
+                    )
+                    for state in (shown, ever_shown):
+                        for field, value in zip(("confirmed_length", "length", "position"), (*lengths, position)):
+                            if value > state[field][0]:
+                                state[field] = value, item
+                elif step == 3:
+                    shown, log_lengths = create_state(), collections.Counter()
+                if step == 1 and item["kind"] == "receipt" and item["status"]:
+                    entry_id = shorten_id(item["path"].split("/")[3].split("?")[0])
+                    entry = self.by_id.get(entry_id)
+                    if (
+                        int(entry_id[11:]) < log_lengths[entry_id[:10]]
+                        or entry
+                        and entry["position"] < shown["confirmed_length"][0]
+                    ):
+                        self.check(
+                            "G6 G10 H3",
+                            "an entry that a node has shown is not a 404 there",
+                            item["status"] != 404,
+                            item,
+                        )
+
+    def check_events(self):
+        streams = collections.defaultdict(list)
+        for record in self.by_kind["event"]:
+            streams[record["stream"]].append(record)
+        for records in streams.values():
+            first = records[0]["event"]
+            if not self.check("H13", "a stream begins with start", first["type"] == "start", records[0]):
+                continue
+            confirmed_length, length, ids, reasons, recent = (
+                first["confirmed_length"],
+                first["length"],
+                {},
+                {},
+                collections.deque(maxlen=4),
+            )
+            for record in records[1:]:
+                event = record["event"]
+                recent.append(record | {"event": event | {"items": None}})
+                match event["type"]:
+                    case "entries":
+                        self.check(
+                            "H13 H14",
+                            "entries events skip no position",
+                            event["start"] <= length,
+                            (length, list(recent)),
+                        )
+                        length = max(length, event["end"])
+                        for position, entry_id, reason in event.get("items", ()):
+                            if position < confirmed_length:
+                                self.check_confirmed_item(
+                                    "BR2 H13",
+                                    "an announced entry below the confirmed length equals the final order",
+                                    (position, entry_id, reason),
+                                    record,
+                                )
+                            else:
+                                ids[position], reasons[entry_id] = entry_id, (reason, record["id"])
+                    case "reorder":
+                        self.check(
+                            "BR2 H13",
+                            "a reorder starts at or after the stream's confirmed length",
+                            event["position"] >= confirmed_length,
+                            (confirmed_length, list(recent)),
+                        )
+                        ids = {position: entry_id for position, entry_id in ids.items() if position < event["position"]}
+                        if not event["outcomes_listed"]:
+                            reasons = {entry_id: reasons[entry_id] for entry_id in ids.values() if entry_id in reasons}
+                    case "outcome":
+                        reasons[shorten_id(event["id"])] = event["reason"], record["id"]
+                    case "confirmed":
+                        self.check(
+                            "H13 H14",
+                            "confirmed ranges have no gap or overlap",
+                            confirmed_length == event["start"] < event["end"],
+                            (confirmed_length, list(recent)),
+                        )
+                        self.check(
+                            "H13", "a confirmed position was announced", event["end"] <= length, (length, list(recent))
+                        )
+                        confirmed_length = event["end"]
+                        for entry in self.history[event["start"] : event["end"]] if ids or reasons else ():
+                            if entry["position"] in ids:
+                                self.check(
+                                    "H13",
+                                    "an entry moves only after a reorder event",
+                                    ids.pop(entry["position"]) == entry["short_id"],
+                                    (entry, list(recent)),
+                                )
+                            if entry["short_id"] in reasons:
+                                announced = reasons.pop(entry["short_id"])
+                                self.check(
+                                    "H13",
+                                    "an outcome changes only with an outcome event",
+                                    announced[0] == entry["reason"],
+                                    (announced, entry, list(recent)),
+                                )
+
+    def find_side(self, node, start, end):
+        """Returns the nodes from which data could reach `node` between `start` and `end`, or None if that is all of them."""
+        first = bisect.bisect_right(self.partitions, start, key=lambda fault: fault["end"]) - 1
+        if first < 0:
+            return None
+        side = {node}
+        for fault in self.partitions[
+            first : bisect.bisect_right(self.partitions, end, key=lambda fault: fault["start"])
+        ][::-1]:
+            side = {name for names in fault["sides"] if side.intersection(names) for name in names}
+            if len(side) == len(self.final["nodes"]):
+                return None
+        return side
+
+    def lacks_majority(self, node, start, end, includes_one_way=False):
+        """Whether partitions kept `node` from any majority of hubs from `start` to `end`, even with the last hub demoted."""
+        side = self.find_side(node, start, end)
+        for fault in self.one_way_partitions:  # No round trip crosses a one-way partition.
+            if fault["start"] <= start and end <= fault["end"] and includes_one_way:
+                side = set(next(group for group in fault["groups"] if node in group)) & (
+                    side or set(self.final["nodes"])
+                )
+        if not side or "rotate" in self.final["options"]["faults"]:
+            return False
+        return all(2 * len(set(side) & set(hubs)) <= len(hubs) for hubs in (self.hubs, self.hubs[:-1]))
+
+    def check_membership(self):
+        by_marker = collections.defaultdict(list)
+        for entry in self.history:
+            if entry["kind"] == "membership":
+                for change in entry["operation"]["changes"]:
+                    by_marker[f"{change['type']} {change.get('name')}"].append(entry)
+        for record in self.by_kind["member"]:
+            status, applied_count = (
+                record["status"],
+                sum(entry["reason"] is None for entry in by_marker[record["marker"]]),
+            )
+            if status and self.lacks_majority(record["node"], record["start"], record["end"], True):
+                self.check("BR5 G12", "a membership change without a majority is refused", status >= 400, record)
+            if (
+                status
+                and not self.has_fault(record["node"], record["start"], record["end"])
+                and record.get("error", {}).get("code") == "no_quorum"
+            ):
+                self.check("G12", "no_quorum takes at most 10 s", record["end"] - record["start"] <= 10, record)
+            if record["marker"]:
+                self.check("H15", "a membership change applies at most once", applied_count <= 1, record)
+                if status == 200:
+                    self.check(
+                        "BR9 H15",
+                        "a membership change with a 200 is confirmed and applied",
+                        applied_count == 1 and record["result"]["status"] == "confirmed",
+                        record,
+                    )
+                    self.check_confirmed_item(
+                        "BR2 H15",
+                        "a membership receipt equals the final order",
+                        (record["result"]["position"], shorten_id(record["result"]["id"]), None),
+                        record,
+                    )
+                elif status >= 400 and not record["error"].get("possibly_saved"):
+                    self.check("BR5 G12", "a refused membership change never takes effect", applied_count == 0, record)
+        for record in self.by_kind["write"]:
+            if (
+                record["role"] in ("first", "keyless")
+                and record["status"] == 200
+                and self.lacks_majority(record["node"], record["start"], record["end"], True)
+            ):
+                self.check(
+                    "BR5 G11",
+                    "a write without a majority is accepted and tentative",
+                    not record["receipts"][0][2],
+                    record,
+                )
+
+    def explain_catching_up(self, record):
+        """A loss excuses the wait only until the process accepts a write."""
+        node, start = record["node"], record["start"]
+        if "still restoring" in record["error"]["message"] and "rotate" in self.final["options"]["faults"]:
+            return "K72 a hub fetches history"
+        if (
+            "still restoring" in record["error"]["message"]
+            or record["kind"] not in ("write", "digest", "rows", "status", "annex", "members", "length")
+            and node in self.hubs
+        ):
+            return (
+                self.has_fault(node, 0, start, LOSS_FAULTS) or node in self.temporary_hubs
+            ) and "K72 a hub fetches history"
+        if (
+            record["kind"] != "write"
+            and node in self.hubs
+            and self.has_lost_data(node, start - 60, start)
+            and self.is_catching_up(node, start - 0.5)
+        ):
+            return "K57/K67"  # G22: such a hub accepts writes before it answers reads.
+        last_start = max(
+            (
+                fault["start"]
+                for fault in self.node_faults[node]
+                if fault["start"] < start and fault["fault"] not in ("pause", "full")
+            ),
+            default=0,
+        )
+        times = self.write_times[node]
+        if bisect.bisect_left(times, last_start + 0.5) == bisect.bisect_left(times, start) and self.has_fault(
+            node, 0, record["end"], LOSS_FAULTS
+        ):
+            return "K57/K67"
+        if any(
+            fault["fault"] == "damage" and "while running" in (fault["detail"] or "") and fault["start"] < start
+            for fault in self.node_faults[node]
+        ):
+            return "K57 after damage to a running node"
+        return (
+            self.has_fault(node, start - 33, record["end"], ["full"])
+            and "K68"
+            or self.is_removed(node, start)
+            and "K84"
+            or any(
+                other.get("error", {}).get("code") == "not_writer" and start - 10 < other["end"] < start
+                for other in self.by_node[node]
+            )
+            and "K84"
+        )
+
+    def check_errors(self):
+        self.write_times = collections.defaultdict(list)
+        for record in self.by_kind["write"]:
+            if record["status"] == 200 and not record.get("replayed"):
+                self.write_times[record["node"]].append(record["end"])
+        for record in self.records:
+            if "status" not in record or record["kind"] == "tail":
+                continue
+            node, start, end = record["node"], record["start"], record["end"]
+            if (
+                record["kind"] in ("write", "digest", "rows", "receipt", "status")
+                and "wait" not in record.get("query", "")
+                and not record.get("replayed")
+            ):
+                self.check(
+                    "BR10 G29",
+                    "a read or write on a running node takes less than 5 s",
+                    end - start < 5 or self.has_fault(node, start, end),
+                    record,
+                )
+            if "error" not in record:
+                continue
+            code, message, is_write = (
+                record["error"]["code"],
+                record["error"].get("message", ""),
+                record["kind"] == "write",
+            )
+            self.notes[
+                f"{record['kind'] if record['kind'] in ('write', 'member') else 'read'} error {record['status']} {code}"
+            ] += 1
+            if code == "storage_failed":
+                self.check(
+                    "O20",
+                    "only a full disk gives storage_failed",
+                    (is_write or record["kind"] == "group")
+                    and self.has_fault(node, start - 33, end, ["full"])
+                    or record["kind"] == "member",
+                    record,
+                    lambda: self.has_fault(node, 0, end, ["damage"]) and "damage",
+                )
+                continue
+            if code == "view_expired" and self.has_fault(node, start - 25, end):
+                continue
+            if record["status"] in (429, 503):
+                self.check("H18", "a 429 or 503 has Retry-After: 1", record["retry_after"] == "1", record)
+            if record["status"] == 0 or code == "stopping":
+                self.check(
+                    "G11 G13",
+                    "a running node answers",
+                    record.get("timeout", 75) < 1 or self.has_fault(node, start - 0.3, end + 0.3),
+                    record,
+                )
+            elif code == "catching_up" and "outcome is still being fetched" in message:
+                self.check(
+                    "G14 H3",
+                    "an own receipt is available" + " after convergence" * (start > self.final["convergence_time"]),
+                    False,
+                    record,
+                    lambda: start < self.final["convergence_time"] and "K62",
+                )
+            elif code == "catching_up":
+                self.check(
+                    "BR5 BR6 G11" if is_write else "G29",
+                    f"a node that has run for 3 s answers {'writes' if is_write else 'reads'}",
+                    self.has_fault(node, start - 3, end),
+                    record,
+                    lambda: self.explain_catching_up(record),
+                )
+            elif code == "timeout":
+                self.check(
+                    "H7",
+                    "a 504 follows timeout_ms",
+                    end - start >= 0.298 and "min_confirmed_length" in record.get("path", ""),
+                    record,
+                )
+            elif code == "pruned":
+                if self.is_permanent_hub(node):
+                    self.check(
+                        "O11",
+                        "a hub has all history",
+                        False,
+                        record,
+                        lambda: (
+                            self.has_lost_data(node, start - 60, end, "history")
+                            and "K57 a hub has not refetched its history"
+                        ),
+                    )
+                elif (
+                    record["kind"] == "history"
+                    and "fast-forwarded" not in self.logs[node]
+                    and not self.has_fault(node, 0, end, LOSS_FAULTS)
+                ):
+                    later_length = next(
+                        (
+                            other["lengths"][0]
+                            for other in self.by_node[node]
+                            if other.get("start", 0) > end and "lengths" in other
+                        ),
+                        len(self.history),
+                    )
+                    self.check(
+                        "O11",
+                        "a device keeps the last 100,000 entries",
+                        int(re.search(r"from=(\d+)", record["path"])[1]) < later_length - 100000,
+                        (later_length, record),
+                    )
+                elif (
+                    record["kind"] == "audit_error"
+                    and f"site={self.final['nodes'][node]['status'].get('site')}&" in record["path"]
+                ):
+                    self.check(
+                        "H18",
+                        "a device has the cards and reports of its own site",
+                        False,
+                        record,
+                        lambda: (
+                            "download" in message
+                            and "H18 after a fast-forward"
+                            or self.has_lost_data(node, 0, end, "site-index|history")
+                            and "H18 after a loss"
+                        ),
+                    )
+                elif record["kind"] == "receipt":
+                    self.check(
+                        "H5", "any node serves a receipt", False, record, lambda: "H18 a device has pruned the entry"
+                    )
+                    self.check(
+                        "H3",
+                        "an own receipt is never pruned",
+                        self.log_writers.get(record["path"].split("/")[3][:10]) != node,
+                        record,
+                        lambda: self.has_lost_data(node, 0, end) and "H7 saved again after a loss",
+                    )
+            elif record["kind"] == "group":
+                self.check(
+                    "H10",
+                    "a group correction is refused only for a documented cause",
+                    code in ("not_writer", "writer_revoked", "retry_undecidable"),
+                    record,
+                )
+            elif is_write:
+                is_expected = (
+                    record["status"] in (409, 422)
+                    or record["role"] == "invalid"
+                    and record["error"].get("line")
+                    or code == "not_writer"
+                    and any(
+                        "writer" not in members.get(node, ())
+                        for length, members in self.membership_history
+                        if length > 0
+                    )
+                )
+                self.check("BR6 G11 H18", "a write is refused only for a documented cause", is_expected, record)
+            elif record["kind"] == "member":
+                self.check(
+                    "H15",
+                    "a membership change is refused only for a documented cause",
+                    code
+                    in (
+                        "no_quorum",
+                        "invalid_change",
+                        "promotion_abandoned",
+                        "superseded",
+                        "not_caught_up",
+                        "not_found",
+                        "plan_exceeded",
+                    ),
+                    record,
+                )
+            else:
+                self.check(
+                    "H6",
+                    "a read is refused only for a documented cause",
+                    code == "not_found"
+                    and record["kind"] == "receipt"
+                    or code == "hub_busy"
+                    and record["kind"] in ("card", "writer", "descending", "audit_error")
+                    and not self.is_permanent_hub(node)
+                    or code == "entry_detached"
+                    and self.has_fault(node, 0, end, ["damage"]),
+                    record,
+                    lambda: (
+                        code == "hub_busy"
+                        and self.has_lost_data(node, start - 60, end, "history|wal")
+                        and "K72 a hub fetches history"
+                    ),
+                )
+        for fault in self.by_kind["fault"]:
+            if fault["fault"] == "quiescence":
+                self.notes["longest quiescence in s"] = max(
+                    self.notes["longest quiescence in s"], int(fault["end"] - fault["start"])
+                )
+                self.check(
+                    "BR1 BR4 N4",
+                    "connected nodes reach equal digests while the other faults last",
+                    not fault["unequal_groups"],
+                    fault,
+                    lambda: (
+                        all(
+                            any(
+                                (status.get("staged_entry_count") or status["state"] != "ready")
+                                and self.has_fault(name, 0, fault["end"], ["damage"])
+                                for name, status in group.items()
+                            )
+                            for group in fault["unequal_groups"]
+                        )
+                        and "K25/K57"
+                    ),
+                )
+            elif fault["fault"] == "bundle":
+                self.notes[f"bundle {fault['result'][:2]}"] += 1
+                self.check("O8", "an intact bundle is accepted", fault["result"][1] not in (400, 500), fault)
+                self.check(
+                    "O8 H18",
+                    "an export from a healthy disk is not storage_failed",
+                    fault["result"][1] != 507
+                    or self.has_fault(fault["nodes"][0], 0, fault["end"], ["damage"])
+                    or any(
+                        self.has_fault(node, fault["start"] - 33, fault["end"], ["full"]) for node in fault["nodes"]
+                    ),
+                    fault,
+                )
+
+    def check_statuses(self):
+        has_lost_data = any(self.has_fault(node, 0, float("inf"), LOSS_FAULTS) for node in self.final["nodes"])
+        for record in self.by_kind["fleet"]:
+            if record["status"] == 200 and not self.has_fault(
+                record["node"], record["start"] - 15, record["end"], ["pause"]
+            ):
+                if side := self.find_side(record["node"], record["start"] - 15, record["end"]):
+                    self.check(
+                        "O9",
+                        "a member that has been cut off for 15 s is not connected",
+                        set(record["result"]) <= side,
+                        (sorted(set(record["result"]) - side), record),
+                    )
+        for node, records in self.by_node.items():
+            samples = [record for record in records if record["kind"] == "status" and "lengths" in record]
+            writes = [
+                (record["end"], self.by_id[record["receipts"][0][0]]["position"])
+                for record in records
+                if record["kind"] == "write"
+                and record["status"] == 200
+                and not record.get("replayed")
+                and record["receipts"][0][0] in self.by_id
+            ]
+            last_cause_time, lagging = self.final["start"], collections.deque()
+            for sample in samples:
+                status = sample["result"]
+                if (
+                    any(field in status for field in ("confirmation_wait", "problems", "snapshot_download", "merges"))
+                    or "quorum" not in status
+                ):
+                    last_cause_time = sample["end"]
+                if self.lacks_majority(node, sample["start"] - 13, sample["end"]) and not self.has_fault(
+                    node, sample["start"] - 13, sample["end"]
+                ):
+                    self.check(
+                        "O1 N8",
+                        "a node that has lacked a majority for 13 s says so",
+                        "quorum" not in status and "confirmation_wait" in status,
+                        sample,
+                    )
+                for fault in self.node_faults[node] if "confirmer_state" in status else ():
+                    if (
+                        fault["fault"] in ("reboot", "wipe")
+                        and fault["end"] < sample["start"]
+                        and self.lacks_majority(node, fault["start"], sample["end"])
+                    ):
+                        self.check(
+                            "G23 O12",
+                            "a rebooted hub without a majority stays recovering",
+                            status["confirmer_state"] == "recovering",
+                            sample,
+                        )
+                if not has_lost_data:
+                    self.check(
+                        "O1 O19",
+                        "the status advises no waiver unless data was lost",
+                        "log waive" not in str(status.get("problems")),
+                        sample,
+                    )
+                index = bisect.bisect_left(writes, (sample["start"] - 20,))
+                if index and not self.has_fault(node, writes[index - 1][0], sample["end"]):
+                    self.check(
+                        "O1",
+                        "a write that is unconfirmed for 20 s has a cause in the status",
+                        writes[index - 1][1] < sample["lengths"][0] or last_cause_time > sample["start"] - 20,
+                        sample,
+                    )
+                while lagging and (
+                    lagging[0]["result"].get("checkpoint_count", 0)
+                    <= status.get("applied_checkpoint_count", float("inf"))
+                    or self.has_fault(node, lagging[0]["start"], sample["end"])
+                ):
+                    lagging.popleft()
+                if status.get("snapshot_length", 0) > sample["lengths"][0]:
+                    lagging.clear()  # G29: the node uses its old view until the snapshot is installed.
+                lag = sample["start"] - lagging[0]["end"] if lagging else 0
+                lagging.append(sample)
+                self.notes["longest view lag in ms"] = max(self.notes["longest view lag in ms"], int(lag * 1000))
+                # The allowance is 4 times the cost of the missing and the unconfirmed entries at 200,000 entries per second.
+                entry_count = (
+                    self.checkpoint_ends[min(status.get("checkpoint_count", 0), len(self.checkpoint_ends) - 1)]
+                    + sample["lengths"][1]
+                    - 2 * sample["lengths"][0]
+                )
+                self.check(
+                    "G10",
+                    "a view trails a held checkpoint by at most 1 s",
+                    lag <= 1 + max(0.25, 4 * entry_count / 200000),
+                    (lag, entry_count, sample),
+                    lambda: lag < 5 and "K76",
+                )
+                self.notes["most heads"] = max(self.notes["most heads"], status.get("head_count", 0))
+                self.notes["most MiB of memory"] = max(self.notes["most MiB of memory"], status["rss_mib"])
+            self.notes["fast-forwards"] += sum(
+                max(0, second["result"]["jumps"] - first["result"]["jumps"])
+                for first, second in zip(samples, samples[1:])
+            )
+
+    def check_final_state(self):
+        nodes, reference = self.final["nodes"], self.final["nodes"]["hub-00"]
+        fields = (
+            "state",
+            "quorum",
+            "confirmer_state",
+            "confirmation_wait",
+            "problems",
+            "notices",
+            "confirmed_length",
+            "length",
+            "staged_entry_count",
+            "own_unconfirmed_count",
+        )
+        self.check(
+            "BR6 BR7 G13",
+            "all nodes converge within 120 s",
+            self.final["converged"],
+            {
+                name: {field: node["status"].get(field) for field in fields if node["status"].get(field)}
+                for name, node in nodes.items()
+            },
+        )
+        for waiver in self.final["waivers"]:
+            self.check(
+                "BR1 G13",
+                "convergence needs no waiver",
+                False,
+                waiver,
+                lambda: any(self.has_lost_data(node, 0) for node in nodes) and "K1",
+            )
+        for name, node in nodes.items():
+            self.check("G13", "the final reads succeed", "error" not in node, (name, node.get("error")))
+            if not self.final["converged"]:
+                continue
+            self.check(
+                "G13 O1",
+                "no problem remains in the status",
+                not [
+                    text
+                    for text in node["status"]["problems"]
+                    if "acknowledge-loss" not in text or not self.has_fault(name, 0, float("inf"), ["damage"])
+                ],
+                (name, node["status"]["problems"]),
+            )
+            for start, page in node["pages"].items():
+                if isinstance(page, str):
+                    self.check(
+                        "BR6 BR7",
+                        "a page of the final history is equal on all nodes",
+                        page == reference["pages"][start],
+                        (name, start),
+                    )
+                else:
+                    self.notes["final history pages that a device has pruned"] += 1
+                    self.check(
+                        "G13 O11",
+                        "only a device lacks final history",
+                        not name.startswith("hub") and page["code"] == "pruned",
+                        (name, start, page),
+                    )
+            self.check(
+                "BR4",
+                "the digest does not change during the final reads",
+                node.get("digest_after_lists") == node["digest"],
+                (name, node.get("digest_after_lists")),
+            )
+            for path, list_hash in node["lists"].items():
+                self.check("G13", "a final list has no error", isinstance(list_hash, str), (name, path, list_hash))
+                self.check(
+                    "BR6 H8 L20 L28",
+                    "a final list is equal on all nodes",
+                    list_hash == reference["lists"][path],
+                    (name, path, list_hash),
+                )
+        terminations = collections.Counter(
+            node for fault in self.by_kind["fault"] if fault["fault"] == "terminate" for node in fault["nodes"]
+        )
+        for line in self.final["launcher_log"].splitlines():
+            if line.startswith("warning:"):
+                node = re.search(r"hub-\d+|device-\d+|$", line)[0]
+                terminations[node] -= 1
+                self.check(
+                    "G13 G30",
+                    "a node exits only on a signal, with status 0",
+                    "exit status: 0" in line and terminations[node] >= 0,
+                    line,
+                )
+        for fault in self.by_kind["fault"]:
+            self.check(
+                "G13 G30",
+                "a node starts and stops on request",
+                fault["fault"] not in ("command_failed", "shutdown_timeout", "crash"),
+                fault,
+            )
+        for name, text in self.logs.items():
+            self.check(
+                "G13 G30",
+                "no log has a panic",
+                "panicked" not in text,
+                (name, re.findall(r".*panicked.*\n.*", text)[:3]),
+            )
+
+    def run_checks(self):
+        for step in (
+            self.check_history,
+            self.replay_history,
+            self.check_writes,
+            self.check_reads,
+            self.check_lists,
+            self.check_real_time_order,
+            self.check_events,
+            self.check_membership,
+            self.check_errors,
+            self.check_statuses,
+            self.check_final_state,
+            lambda: StockChecker(self).run_checks(),
+        ):
+            step()
+        return self
+
+
+def shorten_evidence(value):
+    if isinstance(value, dict):
+        return {
+            key: shorten_evidence(item)
+            for key, item in value.items()
+            if item is not None and key not in ("header", "checksums", "log", "short_id", "cards", "stock", "report")
+        }
+    return [shorten_evidence(item) for item in value[:8]] if isinstance(value, (list, tuple)) else value
+
+
+def check_directory(directory):
+    """Prints the report for the record in `directory`, and returns whether a promise is broken."""
+    gc.disable()
+    sys.setrecursionlimit(20000)
+    checker = Checker(load_record(directory)).run_checks()
+    faults = collections.Counter(fault["fault"] for fault in checker.by_kind["fault"])
+    totals = {
+        "requests": sum("status" in record and record["kind"] != "tail" for record in checker.records),
+        "events": len(checker.by_kind["event"]),
+        "entries": len(checker.history),
+    }
+    print(
+        totals,
+        f"convergence took {checker.final['convergence_seconds']:.1f} s\nfaults:",
+        dict(faults),
+        "\nnotes:",
+        dict(sorted(checker.notes.items())),
+        flush=True,
+    )
+    print(f"{sum(checker.check_counts.values())} checks of {len(checker.check_counts)} kinds")
+    violations = [
+        [*key, len(evidence), [shorten_evidence(item) for item in evidence[:200]]]
+        for key, evidence in sorted(checker.violations.items(), key=lambda item: item[0][::-1])
+    ]
+    print(
+        "violations:",
+        sum(item[3] for item in violations if item[2].startswith("NEW")),
+        "new,",
+        sum(item[3] for item in violations if not item[2].startswith("NEW")),
+        "known or documented",
+    )
+    for promise, description, bug, count, examples in violations:
+        print(f"{bug}: {count} of {checker.check_counts[promise, description]} break [{promise}] {description}")
+        for example in examples[: 2 * (bug == "NEW")]:
+            print("    ", json.dumps(example)[:900])
+    (directory / "report.json").write_text(
+        json.dumps(
+            {
+                "totals": totals,
+                "faults": faults,
+                "notes": checker.notes,
+                "violations": violations,
+                "checks": [[*key, count] for key, count in checker.check_counts.items()],
+            }
+        )
+    )
+    return any(violation[2].startswith("NEW") for violation in violations)
+
+
+if __name__ == "__main__":
+    if "--self-test" in sys.argv:
+        from record_self_test import run_self_test
+
+        sys.exit(run_self_test(Path(sys.argv[1])))
+    sys.exit(int(check_directory(Path(sys.argv[1]))))

@@ -1,0 +1,234 @@
+"""Shows that the checker can fail: corrupts a record in many ways, and requires a further violation for each."""
+
+import copy, gc, sys
+from record_check import Checker, load_record
+
+# A fault that is planted on a node which has lost data gets a known bug's label in these checks. Every other must be NEW.
+LABELLED_CHECKS = (
+    "a write appears at most once",
+    "a retry returns the first entries",
+    "a guaranteed entry is applied",
+    "an NDJSON body is ordered whole",
+    "an acknowledged write is in the final order",
+)
+
+
+def run_self_test(directory):
+    gc.disable()
+    sys.setrecursionlimit(20000)
+    data = load_record(directory)
+    baseline, records, history, used_ids, expected = (
+        Checker(data).run_checks(),
+        data["records"],
+        data["history"],
+        set(),
+        [],
+    )
+
+    def take_record(description, kind, predicate=lambda record: True):
+        """Returns an unused successful record from the middle of the run, whose corruption must fail the check `description`."""
+        candidates = [
+            record
+            for record in records
+            if record["kind"] == kind
+            and record.get("status", 200) == 200
+            and id(record) not in used_ids
+            and predicate(record)
+        ]
+        used_ids.add(id(candidates[len(candidates) // 2]))
+        expected.append(description)
+        return candidates[len(candidates) // 2]
+
+    is_confirmed = lambda record: record["lengths"][0] == record["lengths"][1] and record["result"]
+    is_confirmed_later = lambda record: all(item[1] in baseline.by_id for item in record["result"])
+    is_keyless = lambda record: (
+        record["role"] == "keyless" and record["line_count"] == 1 and record["receipts"][0][0] in baseline.by_id
+    )
+    take_record("an acknowledged write is in the final order", "write", is_keyless)["receipts"][0][0] = "0000000000:0"
+    take_record("an entry has the operation and writer", "write", is_keyless)["checksums"][0] += 1
+    take_record("a refused write saved nothing", "write", is_keyless).update(status=409, error={"code": "not_found"})
+    take_record(
+        "an NDJSON body is ordered whole",
+        "write",
+        lambda record: record["role"] == "keyless" and record["line_count"] > 2,
+    )["line_count"] += 1
+    take_record(
+        "a write appears at most once", "write", lambda record: record["role"] == "keyless" and record["line_count"] > 2
+    )["line_count"] = 1
+    take_record(
+        "a retry returns the first entries",
+        "write",
+        lambda record: record["role"] == "repeat" and record.get("replayed"),
+    ).pop("replayed")
+    take_record(
+        "a guaranteed entry is applied",
+        "write",
+        lambda record: is_keyless(record) and baseline.by_id[record["receipts"][0][0]]["reason"],
+    )["receipts"][0][4] = True
+    take_record("a write follows everything", "write", is_keyless).update(
+        start=data["final"]["convergence_time"] - 0.002, end=data["final"]["convergence_time"] - 0.001
+    )
+    take_record(
+        "wait=confirmed is tentative only", "write", lambda record: is_keyless(record) and not record["receipts"][0][2]
+    )["query"] = "?precheck=false&timeout_ms=9000"
+    take_record("a confirmed receipt equals", "receipt", lambda record: record["result"][2])["result"][1] -= 1
+    take_record("a confirmed history item equals", "history", is_confirmed)["result"][0][2] = "overflow"
+    take_record(
+        "rows of a confirmed view equal", "rows", lambda record: is_confirmed(record) and "stock" in record["path"]
+    )["result"][0]["quantity"] += 1
+    take_record(
+        "a tentative outcome equals",
+        "tail",
+        lambda record: (
+            record["result"]
+            and is_confirmed_later(record)
+            and baseline.by_id[record["result"][0][1]]["kind"] == "operation"
+        ),
+    )["result"][0][2] = "writer_revoked"
+    take_record(
+        "a tail is in the order", "tail", lambda record: len(record["result"]) > 1 and is_confirmed_later(record)
+    )["result"].reverse()
+    take_record("rows of the latest view equal", "tail", is_confirmed_later)["rows"]["/v1/kv?prefix=hot/"] = []
+    take_record("a read reports equal lengths", "rows").pop("header")
+    take_record("a read has at least min_confirmed_length", "rows", lambda record: "min_" not in record["path"])[
+        "path"
+    ] += "&min_confirmed_length=999999999"
+    take_record("a node's confirmed length never falls", "status", lambda record: "lengths" in record)["lengths"][0] = 2
+    take_record("the member list equals", "members")["result"].pop("hub-00")
+    take_record("a writer's history omits", "writer", is_confirmed)["result"].pop(0)
+    take_record("a stock card equals", "card", is_confirmed)["result"][0][2] += 100
+    take_record("confirmed ranges have no gap", "event", lambda record: record["event"]["type"] == "confirmed")[
+        "event"
+    ]["start"] -= 1
+    take_record("entries events skip no position", "event", lambda record: record["event"]["type"] == "entries")[
+        "event"
+    ]["start"] += 10**7
+    take_record("a refused membership change never", "member", lambda record: record["marker"]).update(
+        status=503, error={"code": "no_quorum"}, retry_after="1"
+    )
+    digest = copy.deepcopy(
+        take_record(
+            "equal heads_hash gives",
+            "digest",
+            lambda record: is_confirmed(record) and "view=confirmed" not in record["path"],
+        )
+    )
+    digest["result"][1] = "0" * 16
+    records.append(digest)
+    pinned = copy.deepcopy(
+        take_record("paged lists are equal at equal", "lists", lambda record: "conflicts?" in record["hashes"])
+    )
+    pinned["node"], pinned["hashes"]["conflicts?"][1] = "hub-01" if pinned["node"] == "hub-00" else "hub-00", "0"
+    records.append(pinned)
+    flagged = copy.deepcopy(
+        take_record(
+            "rows and their flags are equal",
+            "rows",
+            lambda record: is_confirmed(record) and record["result"][0].get("needs_recount"),
+        )
+    )
+    flagged["node"], flagged["result"][0]["needs_recount"] = (
+        "hub-01" if flagged["node"] == "hub-00" else "hub-00",
+        False,
+    )
+    records.append(flagged)
+    is_final_audit = lambda record: (
+        record["start"] > data["final"]["convergence_time"] and record["node"].startswith("hub")
+    )
+    final_audits = [record["result"] for record in records if record["kind"] == "audit" and is_final_audit(record)]
+    for row in final_audits[0]["stock"]:
+        row["quantity"] += 1
+    for row in final_audits[1]["losses"]:
+        row["quantity"] += 1
+    final_audits[1]["handoffs"].append(
+        {
+            "handoff": next(
+                record["shipment"]["shipment"]
+                for record in records
+                if record["kind"] == "step"
+                and "shipment" in record
+                and record["shipment"]["to"] == final_audits[1]["stock"][0]["site"]
+            ),
+            "quantity": 1000,
+        }
+    )
+    for row in final_audits[1]["report"]:
+        row["received"], row["issued"] = row["received"] + 1, row["issued"] + 1
+    for _, outflows in final_audits[1]["recalls"].values():
+        outflows.clear()
+    for lines in final_audits[2]["cards"].values():
+        for line in (lines or ())[:1]:
+            line["type"] = "stock.unexplained"
+    expected += [
+        "a stock row equals its shelf",
+        "a row that is never counted equals",
+        "a card ends at the row",
+        "a report adds up",
+        "equal views give an equal stock",
+        "a loss row equals",
+        "transit equals",
+        "a report's columns equal",
+        "a recall lists",
+        "a card explains",
+        "the confirmed lines of a card",
+        "equal views give an equal card",
+    ]
+    for record in records:  # The same clerks overdraw the unprotected item.
+        if record["kind"] == "withdrawal":
+            record["item"] = "protected" if record["item"] == "unprotected" else "unprotected"
+    expected += ["clerks take no more of a protected lot", "no merge rejects an issue of protected"]
+    take_record(
+        "a descending history omits", "descending", lambda record: is_confirmed(record) and len(record["result"]) > 2
+    )["result"].pop(1)
+    take_record("only a full disk gives storage_failed", "digest").update(
+        status=507, error={"code": "storage_failed"}, node="hub-00"
+    )
+    take_record(
+        "another body under a used key is a 422",
+        "write",
+        lambda record: record["role"] == "repeat" and record["is_issued"] and record.get("replayed"),
+    )["role"] = "mismatch"
+    first, second = [
+        entry
+        for entry in history
+        if entry["kind"] == "operation"
+        and entry["operation"]["type"] == "kv.put"
+        and entry["operation"]["note"].endswith("/0")
+    ][:2]
+    second["operation"]["note"] = first["operation"]["note"]
+    next(
+        entry
+        for entry in reversed(history)
+        if entry["kind"] == "operation" and entry["operation"]["type"] == "kv.delete" and not entry["reason"]
+    )["reason"] = "duplicate"
+    expected += ["a write that is saved again counts once", "a confirmed outcome equals"]
+    data["final"]["nodes"]["device-0003"]["lists"]["tasks"] = "0"
+    data["lists"]["conflicts"].pop()
+    expected += ["a final list is equal on all nodes", "the final conflicts equal"]
+    history[len(history) // 2]["heads"].append([history[-1]["log"], history[-1]["index"] + 1])
+    data["final"]["nodes"]["hub-01"]["pages"]["0"] = "0"
+    data["final"]["launcher_log"] += "warning: hub-01 exited (signal: 6 (SIGABRT))\n"
+    data["logs"]["hub-01"] += "thread 'core' panicked at\n"
+    expected += [
+        "equal confirmed lengths have equal hashes",
+        "an entry follows its heads",
+        "a page of the final history is equal",
+        "a node exits only",
+        "no log has a panic",
+    ]
+    corrupted, missed_count = Checker(data).run_checks(), 0
+    for description in expected:
+        before, after = (
+            sum(
+                len(evidence)
+                for key, evidence in checker.violations.items()
+                if key[1].startswith(description) and (key[2] == "NEW" or description in LABELLED_CHECKS)
+            )
+            for checker in (baseline, corrupted)
+        )
+        missed_count += after <= before
+        print(
+            f"{'detected' if after > before else 'MISSED  '} {description}: {before} violations before, {after} after"
+        )
+    print(f"{len(expected) - missed_count} of {len(expected)} corruptions were detected")
+    return int(missed_count > 0)
