@@ -7,10 +7,18 @@ K16 a decision on an outdated entry; K17 a guaranteed issue of a removed device;
 K57 and K67 catching_up or retry_undecidable after a loss; K62 a skipped own receipt; K68 a full disk; K76 a view lag below 5 s.
 """
 
-import bisect, collections, copy, gc, json, re, sys, zlib
+import bisect
+import collections
+import gc
+import json
+import re
+import sys
+import zlib
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import itertools
+
 from record_model import Ledger, get_client_note, is_modelled_site, list_dependencies, order_segment, order_tail
 from record_stock_check import StockChecker
 
@@ -33,7 +41,7 @@ def remove_recorded_fields(operation):
 
 def load_record(directory):
     records = [
-        json.loads(line) for path in directory.glob("record-*.jsonl") for line in open(path) if line.endswith("\n")
+        json.loads(line) for path in directory.glob("record-*.jsonl") for line in path.read_text().split("\n")[:-1]
     ]
     records.sort(key=lambda record: record["end"])
     return {
@@ -1394,16 +1402,17 @@ class Checker:
     def check_statuses(self):
         has_lost_data = any(self.has_fault(node, 0, float("inf"), LOSS_FAULTS) for node in self.final["nodes"])
         for record in self.by_kind["fleet"]:
-            if record["status"] == 200 and not self.has_fault(
-                record["node"], record["start"] - 15, record["end"], ["pause"]
+            if (
+                record["status"] == 200
+                and not self.has_fault(record["node"], record["start"] - 15, record["end"], ["pause"])
+                and (side := self.find_side(record["node"], record["start"] - 15, record["end"]))
             ):
-                if side := self.find_side(record["node"], record["start"] - 15, record["end"]):
-                    self.check(
-                        "O9",
-                        "a member that has been cut off for 15 s is not connected",
-                        set(record["result"]) <= side,
-                        (sorted(set(record["result"]) - side), record),
-                    )
+                self.check(
+                    "O9",
+                    "a member that has been cut off for 15 s is not connected",
+                    set(record["result"]) <= side,
+                    (sorted(set(record["result"]) - side), record),
+                )
         for node, records in self.by_node.items():
             samples = [record for record in records if record["kind"] == "status" and "lengths" in record]
             writes = [
@@ -1486,7 +1495,7 @@ class Checker:
                 self.notes["most MiB of memory"] = max(self.notes["most MiB of memory"], status["rss_mib"])
             self.notes["fast-forwards"] += sum(
                 max(0, second["result"]["jumps"] - first["result"]["jumps"])
-                for first, second in zip(samples, samples[1:])
+                for first, second in itertools.pairwise(samples)
             )
 
     def check_final_state(self):

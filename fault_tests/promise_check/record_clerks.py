@@ -1,7 +1,12 @@
 """Clerks who move goods on simulated physical shelves and record that, and auditors who read stock, cards and reports."""
 
-import asyncio, collections, datetime, random, time
+import asyncio
+import collections
+import datetime
+import random
+import time
 from urllib.parse import quote
+
 from record_load import Connection, get_time, retry_after_losses, shorten_id, sleep_while_running, write_until_answered
 
 PROTECTED_ITEM, CONTROL_ITEM = "protected", "unprotected"

@@ -1,7 +1,23 @@
 """Runs clients and faults against a cluster, and records every request, response, event and fault."""
 
-import asyncio, collections, concurrent.futures, contextlib, hashlib, json, multiprocessing, os, random, re, shutil, signal, subprocess, time, traceback, zlib
+import asyncio
+import collections
+import concurrent.futures
+import contextlib
+import hashlib
+import json
+import multiprocessing
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+import traceback
+import zlib
 from urllib.parse import quote
+
 from record_support import Cluster, generate_public_key
 
 encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
@@ -49,7 +65,7 @@ class Recorder:
 
     def __init__(self, cluster, options, shared):
         self.cluster, self.options, self.shared = cluster, options, shared
-        self.output, self.key_count = open(cluster.root / f"record-{os.getpid()}.jsonl", "a"), 0
+        self.output, self.key_count = (cluster.root / f"record-{os.getpid()}.jsonl").open("a"), 0
         self.known_ids, self.saved_writes = collections.defaultdict(list), collections.defaultdict(list)
         self.issued_keys = {}
 
@@ -58,8 +74,7 @@ class Recorder:
 
     def save_record(self, kind, record, **fields):
         confirmed_length = (record.get("lengths") or [0])[0] or 0
-        if confirmed_length > self.shared["confirmed_length"].value:
-            self.shared["confirmed_length"].value = confirmed_length
+        self.shared["confirmed_length"].value = max(self.shared["confirmed_length"].value, confirmed_length)
         self.output.write(encode_compact({"kind": kind, **record, **fields}) + "\n")
 
     def generate_key(self):
@@ -965,16 +980,17 @@ class FaultInjector:
                 random.sample([side, [node for node in nodes if node not in side]], 2),
                 random.choice(("data", "data", "packets")),
             )
-            match = "ip saddr {%s} ip daddr {%s}" % tuple(",".join(node.host for node in group) for group in sides)
+            sources, destinations = (",".join(node.host for node in group) for group in sides)
+            match = f"ip saddr {{{sources}}} ip daddr {{{destinations}}}"
             rules = (
                 f"{match} counter drop"
                 if mode == "packets"
                 else f"{match} ip protocol udp counter drop\n{match} ip length > 64 counter drop"
             )
-            apply_rules("table ip one_way {\nchain input {\ntype filter hook input priority 0\n%s\n}\n}\n" % rules)
+            apply_rules(f"table ip one_way {{\nchain input {{\ntype filter hook input priority 0\n{rules}\n}}\n}}\n")
             start = get_time()
             await asyncio.sleep(random.uniform(2, self.options.partition_seconds))
-            counters = subprocess.run(["nft", "list", "table", "ip", "one_way"], capture_output=True, text=True).stdout
+            counters = await asyncio.to_thread(subprocess.getoutput, "nft list table ip one_way")
             self.save_fault(
                 "one_way",
                 start,

@@ -3,7 +3,10 @@
 It covers movements without counts, reservations, tasks and values. record_stock_check.py checks the other operations against physical shelves.
 """
 
-import collections, functools, heapq, struct
+import collections
+import functools
+import heapq
+import struct
 
 XXH3_SECRET = struct.unpack("<4Q", bytes.fromhex("7240a4a4b7b3671fcb79e64eccc0e578825ad07dccff7221b8084674f743248e"))
 MASK = 2**64 - 1

@@ -1,6 +1,9 @@
 """Shows that the checker can fail: corrupts a record in many ways, and requires a further violation for each."""
 
-import copy, gc, sys
+import copy
+import gc
+import sys
+
 from record_check import Checker, load_record
 
 # A fault that is planted on a node which has lost data gets a known bug's label in these checks. Every other must be NEW.

@@ -1,6 +1,8 @@
 """Checks the audits of record_clerks.py against the physical shelves: stock rows, transit, losses, cards, reports, recalls and escrow."""
 
-import bisect, collections, itertools
+import bisect
+import collections
+import itertools
 
 INFINITY = float("inf")
 REPORT_SIGNS = {"opening": 1, "imported": 1, "received": 1, "issued": -1, "lost": -1, "disposed": -1, "adjusted": 1}

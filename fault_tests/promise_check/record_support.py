@@ -1,6 +1,17 @@
 """Starts a `kumo cluster` of real processes, and calls the HTTP API of its nodes."""
 
-import contextlib, http.client, json, os, random, shutil, signal, subprocess, sys, tempfile, time, traceback
+import contextlib
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
 from pathlib import Path
 from urllib.parse import quote, urlparse
 

@@ -5,7 +5,14 @@ Exit code: 1 if a promise is broken beyond its documented limits, 0 if not, 2 on
 The script runs itself in a private network namespace, and needs `unshare`, `ip` and `nft`. Run `record_check.py D --self-test` to test the checker.
 """
 
-import argparse, os, random, shutil, subprocess, sys, tempfile, traceback
+import argparse
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import traceback
 from pathlib import Path
 
 sys.dont_write_bytecode = True
