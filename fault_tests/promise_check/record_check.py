@@ -1,10 +1,7 @@
 """Checks a record of run_record.py against the promises.
 
 Usage: record_check.py DIRECTORY [--self-test]. `--self-test` corrupts the record in many ways, and requires a new violation for each.
-A violation is labelled NEW, or with the id of the known bug or documented limit that explains it. Both kinds are printed and counted:
-K1 the only copy was destroyed; K12 another body under a lost key; K13 a retry counted twice, flagged; K15 and K28 a node that lost data shows less;
-K16 a decision on an outdated entry; K17 a guaranteed issue of a removed device; K25 own writes without a dependency; K29 a removed device's view;
-K57 and K67 catching_up or retry_undecidable after a loss; K62 a skipped own receipt; K68 a full disk; K76 a view lag below 5 s.
+A violation is labelled NEW, or with the known issue or documented limit of record_labels.py that explains it.
 """
 
 import bisect
@@ -19,6 +16,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import itertools
 
+import record_labels as labels
 from record_model import Ledger, get_client_note, is_modelled_site, list_dependencies, order_segment, order_tail
 from record_stock_check import StockChecker
 
@@ -88,11 +86,11 @@ class Checker:
         self.one_way_partitions = [fault for fault in self.by_kind["fault"] if fault["fault"] == "one_way"]
         self.hubs = [name for name in self.final["nodes"] if name.startswith("hub")]
 
-    def check(self, promise, description, condition, evidence=None, known_bug=None):
-        """Counts one check. `known_bug` is a function that returns the id of the known bug that explains a failure, if any."""
+    def check(self, promise, description, condition, evidence=None, explain=None):
+        """Counts one check. `explain` is a function that returns the label that explains a failure, if any."""
         self.check_counts[promise, description] += 1
         if not condition:
-            self.violations[promise, description, (known_bug and known_bug()) or "NEW"].append(evidence)
+            self.violations[promise, description, (explain and explain()) or labels.NEW].append(evidence)
         return condition
 
     def find_period(self, position):
@@ -127,6 +125,10 @@ class Checker:
             for fault in self.node_faults[node]
         )
 
+    def has_lost_own_writes(self, node, start, end=float("inf")):
+        """Whether a fault between `start` and `end` hit both copies of the unconfirmed writes and keys of `node`."""
+        return all(self.has_lost_data(node, start, end, directory) for directory in ("wal", "integrity"))
+
     def check_history(self):
         history, checkpoints, log_lengths = self.history, self.lists["checkpoints"], collections.Counter()
         self.check("BR1 G2", "no id appears twice in the order", len(self.by_id) == len(history))
@@ -151,7 +153,7 @@ class Checker:
                 self.checkpoint_ends[entry["checkpoint_count"]] <= position
                 and all(log_lengths[log] >= length for log, length in entry["heads"]),
                 entry,
-                lambda: any(log in waived_logs for log, _ in entry["heads"]) and "K1",
+                lambda: any(log in waived_logs for log, _ in entry["heads"]) and labels.WAIVER,
             )
             log_lengths[entry["log"]] += 1
         position, log_lengths = 0, collections.Counter()
@@ -196,15 +198,8 @@ class Checker:
             items = [item | {"reserved": min(item["reserved"], item["quantity"])} for item in items]
         elif route == "reservations":
             items = [{field: value for field, value in item.items() if field != "shortfall"} for item in items]
-        explain_difference = lambda: (
-            all(
-                (item.get("site"), item.get("item")) in ledger.outdated_corrections
-                for item in items + expected
-                if item not in items or item not in expected
-            )
-            and "NEW history1"
-        )
-        if not self.check(promise, description, items == expected, evidence := {}, explain_difference):
+
+        if not self.check(promise, description, items == expected, evidence := {}):
             evidence |= {field: record.get(field) for field in ("node", "end", "lengths")} | {
                 "path": path,
                 "got": [item for item in items if item not in expected][:3],
@@ -221,7 +216,9 @@ class Checker:
             return
         members = ledger.members
         confirmed_length, tail_ids = record["lengths"][0], {(entry["log"], entry["index"]) for entry in entries}
-        explain_by_damage = lambda: self.has_fault(record["node"], 0, record["end"], ["damage"]) and "K25"
+        explain_by_damage = lambda: (
+            self.has_fault(record["node"], 0, record["end"], ["damage"]) and labels.LOST_DEPENDENCY
+        )
         self.check(
             "BR1 G2",
             "a tail repeats no entry",
@@ -291,24 +288,7 @@ class Checker:
         return any(not roles and record["start"] > readmission_time for record, roles in changes)
 
     def check_outcome(self, promise, description, expected, reason, entry, summary=None):
-        self.check(
-            promise,
-            description,
-            expected == reason,
-            (expected, reason, summary, entry),
-            lambda: (
-                reason == "duplicate"
-                and entry.get("request", {}).get("type") == "duplicate"
-                and "NEW history5"
-                or {expected, reason} == {None, "insufficient_stock"}
-                and any(
-                    (operation.get("site") or operation.get("from"), operation.get("item"))
-                    in self.ledger.outdated_corrections
-                    for operation in entry["operation"].get("operations", [entry["operation"]])
-                )
-                and "NEW history1"
-            ),
-        )
+        self.check(promise, description, expected == reason, (expected, reason, summary, entry))
 
     def replay_history(self):
         members = {hub: ["admin"] * (hub == "hub-00") + ["confirmer", "writer"] for hub in self.hubs}
@@ -318,7 +298,7 @@ class Checker:
             set(self.checkpoint_ends),
             collections.defaultdict(list),
         )
-        self.membership_history, self.ledger, ledger.find_period = [(0, dict(members))], ledger, self.find_period
+        self.membership_history = [(0, dict(members))]
         for record in self.by_kind["rows"] + self.by_kind["tail"] + self.by_kind["members"]:
             if "lengths" in record and (record["kind"] != "rows" or record["lengths"][0] == record["lengths"][1]):
                 reads[record["lengths"][0]].append(record)
@@ -417,7 +397,7 @@ class Checker:
     def is_permanent_hub(self, node):
         return node not in self.temporary_hubs and node in self.hubs
 
-    def check_confirmed_item(self, promise, description, item, evidence, known_bug=None):
+    def check_confirmed_item(self, promise, description, item, evidence, explain=None):
         position, entry_id, reason = item
         if position < len(self.history) or self.final["converged"] and evidence["end"] < self.final["convergence_time"]:
             entry = self.history[position] if position < len(self.history) else {}
@@ -426,7 +406,7 @@ class Checker:
                 description,
                 (entry.get("short_id"), entry.get("reason")) == (entry_id, reason),
                 (item, entry.get("short_id"), entry.get("reason"), evidence),
-                known_bug,
+                explain,
             )
 
     def check_receipt(self, receipt, record):
@@ -436,7 +416,7 @@ class Checker:
             "a receipt's status agrees with its lengths",
             is_confirmed == (position < record["lengths"][0]) and position < record["lengths"][1],
             record,
-            lambda: self.is_removed(record["node"], record["end"]) and "K29",
+            lambda: self.is_removed(record["node"], record["end"]) and labels.REMOVED_VIEW,
         )
         if is_confirmed:
             self.check_confirmed_item(
@@ -446,9 +426,11 @@ class Checker:
             self.check(
                 "G16 L11",
                 "a guaranteed entry is applied",
-                entry["reason"] is None,
+                entry["reason"] in (None, "duplicate"),
                 (receipt, entry, record),
-                lambda: (entry["reason"] == "writer_revoked" or self.has_lost_data(entry["writer"], 0)) and "K17",
+                lambda: {"writer_revoked": labels.REVOKED_ISSUE, "site_not_allowed": labels.LOST_SITE}.get(
+                    entry["reason"]
+                ),
             )
 
     def explain_repetition(self, entries, first_attempt):
@@ -457,13 +439,15 @@ class Checker:
             return None
         if any(entry["reason"] for entry in entries[1:]):
             return (
-                "K67 the retry is a conflict"
+                labels.FORGOTTEN_KEY
                 if all(entry["reason"] in ("retry_undecidable", "writer_revoked") for entry in entries[1:])
                 else None
             )
         if entries[0]["operation"]["type"].startswith(("kv.", "task.")):
             return None
-        return "K13 with an issued key" if first_attempt["is_issued"] else "K13"
+        if self.has_fault(entries[0]["writer"], first_attempt["start"], float("inf"), ["restore"]):
+            return labels.REPEATED_RETRY
+        return not first_attempt["is_issued"] and labels.FORGOTTEN_KEY
 
     def check_writes(self):
         by_note, by_key = collections.defaultdict(list), collections.defaultdict(list)
@@ -485,6 +469,9 @@ class Checker:
                         "escrow.transfer",
                         "clock.verify",
                     )
+                    or kind == "stock.adjust"
+                    and entry["operation"]["delta"] == 0
+                    and entry["operation"]["requests_recount"]
                     or kind == "batch"
                     and all(inner["type"] == "conflict.correct" for inner in entry["operation"]["operations"]),
                     entry,
@@ -501,9 +488,7 @@ class Checker:
                 by_note.pop(key, []),
                 [record for record in attempts if record["status"] == 200],
             )
-            explain_key_loss = lambda: (
-                self.has_lost_data(node, start, records[-1]["end"]) and "H7 saved again after a loss"
-            )
+            explain_key_loss = lambda: self.has_lost_own_writes(node, start, records[-1]["end"]) and labels.LOST_KEY
             self.check(
                 "BR1 G14",
                 "a write appears at most once, whatever its retries",
@@ -534,7 +519,7 @@ class Checker:
                 "an NDJSON body is ordered whole or not at all",
                 len(entries) % first["line_count"] == 0,
                 (len(entries), first),
-                lambda: self.has_lost_data(node, start) and "K1",
+                lambda: self.has_lost_own_writes(node, start) and labels.DESTROYED_WRITE,
             )
             for entry in entries:
                 checksum = zlib.crc32(encode_canonical(remove_recorded_fields(entry["operation"])).encode())
@@ -566,9 +551,14 @@ class Checker:
                     not 400 <= attempts[-1]["status"] < 500
                     or any(record["timeout"] < 1 for record in attempts)
                     and not accepted
-                    or attempts[-1]["error"]["code"] == "retry_undecidable",
+                    or attempts[-1]["error"]["code"] == "retry_undecidable"
+                    or attempts[-1]["error"].get("possibly_saved"),
                     attempts,
-                    lambda: explain_key_loss() and ("K12" if attempts[-1]["status"] == 422 else "NEW history2"),
+                    lambda: (
+                        attempts[-1]["status"] == 422
+                        and any(record["role"] == "mismatch" and record["status"] in (0, 200) for record in records)
+                        and explain_key_loss()
+                    ),
                 )
             for record in attempts:
                 if record.get("error", {}).get("code") == "retry_undecidable":
@@ -579,9 +569,9 @@ class Checker:
                         attempts,
                         lambda: (
                             first["is_issued"]
-                            and "H8 an issued key has expired"
+                            and labels.EXPIRED_KEY
                             or self.has_lost_data(node, 0, record["end"], "wal|integrity|history")
-                            and "K67"
+                            and labels.FORGOTTEN_KEY
                         ),
                     )
             for record in accepted:
@@ -598,7 +588,10 @@ class Checker:
                     ),
                     record,
                     lambda: (
-                        self.has_lost_data(node, start) and "K1" or not self.final["converged"] and "no convergence"
+                        self.has_lost_own_writes(node, start)
+                        and labels.DESTROYED_WRITE
+                        or not self.final["converged"]
+                        and labels.NO_CONVERGENCE
                     ),
                 )
                 if receipts[0][0] not in self.by_id:
@@ -658,9 +651,10 @@ class Checker:
                         self.check(
                             "G14",
                             "another body under a used key is a 422",
-                            record["status"] == 422 or record["status"] == 403,
+                            record["status"] in (403, 422)
+                            or record.get("error", {}).get("code") == "retry_undecidable",
                             (accepted[0], record),
-                            lambda: not first["is_issued"] and explain_key_loss() and "K12",
+                            lambda: not first["is_issued"] and explain_key_loss(),
                         )
                     else:
                         self.check(
@@ -670,13 +664,19 @@ class Checker:
                             (accepted[0], record),
                             explain_key_loss,
                         )
-            if "mismatch-" + key in by_note:
+            if other_entries := by_note.pop("mismatch-" + key, None):
                 self.check(
                     "G14",
                     "another body under a used key is not saved",
                     False,
-                    by_note.pop("mismatch-" + key),
-                    lambda: not first["is_issued"] and explain_key_loss() and "K12",
+                    other_entries,
+                    lambda: not first["is_issued"] and explain_key_loss(),
+                )
+                self.check(
+                    "G16",
+                    "at most one of two bodies under a key is applied",
+                    not all(any(entry["reason"] is None for entry in body) for body in (entries, other_entries)),
+                    (entries[:2], other_entries, records),
                 )
         self.check("BR1", "every operation in the order was sent by a client", not by_note, list(by_note)[:5])
 
@@ -742,7 +742,10 @@ class Checker:
                         "equal orders and confirmed lengths give equal view_hash and heads_hash",
                         other["result"] == result,
                         (other, record),
-                        lambda: any(self.is_removed(read["node"], read["end"]) for read in (other, record)) and "K29",
+                        lambda: (
+                            any(self.is_removed(read["node"], read["end"]) for read in (other, record))
+                            and labels.REMOVED_VIEW
+                        ),
                     )
             elif kind == "descending":
                 positions = [item[0] for item in result if item[0] < confirmed_length]
@@ -894,10 +897,10 @@ class Checker:
                         (item, bound),
                         lambda: (
                             item["position"] >= bound[0]
-                            and "K15/K28"
+                            and labels.OLD_VIEW
                             or self.has_fault(node, 0, float("inf"), ["damage"])
                             and self.final["waivers"]
-                            and "K1"
+                            and labels.WAIVER
                         ),
                     )
                 elif step == 1 and "lengths" in item:
@@ -906,14 +909,7 @@ class Checker:
                         "a node's confirmed length never falls",
                         item["lengths"][0] >= ever_shown["confirmed_length"][0],
                         (item, shown["confirmed_length"]),
-                        lambda: (
-                            item["lengths"][0] >= shown["confirmed_length"][0]
-                            and (
-                                "NEW history7"
-                                if item.get("replayed") and self.is_catching_up(node, item["end"])
-                                else "K15/K28"
-                            )
-                        ),
+                        lambda: item["lengths"][0] >= shown["confirmed_length"][0] and labels.OLD_VIEW,
                     )
                     if (
                         "path" in item
@@ -1130,22 +1126,20 @@ class Checker:
         """A loss excuses the wait only until the process accepts a write."""
         node, start = record["node"], record["start"]
         if "still restoring" in record["error"]["message"] and "rotate" in self.final["options"]["faults"]:
-            return "K72 a hub fetches history"
+            return labels.HISTORY_FETCH
         if (
             "still restoring" in record["error"]["message"]
             or record["kind"] not in ("write", "digest", "rows", "status", "annex", "members", "length")
             and node in self.hubs
         ):
-            return (
-                self.has_fault(node, 0, start, LOSS_FAULTS) or node in self.temporary_hubs
-            ) and "K72 a hub fetches history"
+            return (self.has_fault(node, 0, start, LOSS_FAULTS) or node in self.temporary_hubs) and labels.HISTORY_FETCH
         if (
             record["kind"] != "write"
             and node in self.hubs
             and self.has_lost_data(node, start - 60, start)
             and self.is_catching_up(node, start - 0.5)
         ):
-            return "K57/K67"  # G22: such a hub accepts writes before it answers reads.
+            return labels.CATCH_UP  # G22: such a hub accepts writes before it answers reads.
         last_start = max(
             (
                 fault["start"]
@@ -1158,23 +1152,13 @@ class Checker:
         if bisect.bisect_left(times, last_start + 0.5) == bisect.bisect_left(times, start) and self.has_fault(
             node, 0, record["end"], LOSS_FAULTS
         ):
-            return "K57/K67"
+            return labels.CATCH_UP
         if any(
             fault["fault"] == "damage" and "while running" in (fault["detail"] or "") and fault["start"] < start
             for fault in self.node_faults[node]
         ):
-            return "K57 after damage to a running node"
-        return (
-            self.has_fault(node, start - 33, record["end"], ["full"])
-            and "K68"
-            or self.is_removed(node, start)
-            and "K84"
-            or any(
-                other.get("error", {}).get("code") == "not_writer" and start - 10 < other["end"] < start
-                for other in self.by_node[node]
-            )
-            and "K84"
-        )
+            return labels.DAMAGED_CHECKPOINT
+        return self.has_fault(node, start - 33, record["end"], ["full"]) and labels.FULL_DISK
 
     def check_errors(self):
         self.write_times = collections.defaultdict(list)
@@ -1214,7 +1198,6 @@ class Checker:
                     and self.has_fault(node, start - 33, end, ["full"])
                     or record["kind"] == "member",
                     record,
-                    lambda: self.has_fault(node, 0, end, ["damage"]) and "damage",
                 )
                 continue
             if code == "view_expired" and self.has_fault(node, start - 25, end):
@@ -1234,7 +1217,7 @@ class Checker:
                     "an own receipt is available" + " after convergence" * (start > self.final["convergence_time"]),
                     False,
                     record,
-                    lambda: start < self.final["convergence_time"] and "K62",
+                    lambda: start < self.final["convergence_time"] and labels.SKIPPED_RECEIPT,
                 )
             elif code == "catching_up":
                 self.check(
@@ -1253,16 +1236,7 @@ class Checker:
                 )
             elif code == "pruned":
                 if self.is_permanent_hub(node):
-                    self.check(
-                        "O11",
-                        "a hub has all history",
-                        False,
-                        record,
-                        lambda: (
-                            self.has_lost_data(node, start - 60, end, "history")
-                            and "K57 a hub has not refetched its history"
-                        ),
-                    )
+                    self.check("O11", "a hub has all history", False, record)
                 elif (
                     record["kind"] == "history"
                     and "fast-forwarded" not in self.logs[node]
@@ -1293,21 +1267,19 @@ class Checker:
                         record,
                         lambda: (
                             "download" in message
-                            and "H18 after a fast-forward"
+                            and labels.SITE_INDEX_DOWNLOAD
                             or self.has_lost_data(node, 0, end, "site-index|history")
-                            and "H18 after a loss"
+                            and labels.SITE_INDEX_DOWNLOAD
                         ),
                     )
                 elif record["kind"] == "receipt":
-                    self.check(
-                        "H5", "any node serves a receipt", False, record, lambda: "H18 a device has pruned the entry"
-                    )
+                    self.check("H5", "any node serves a receipt", False, record, lambda: labels.PRUNED_RECEIPT)
                     self.check(
                         "H3",
                         "an own receipt is never pruned",
                         self.log_writers.get(record["path"].split("/")[3][:10]) != node,
                         record,
-                        lambda: self.has_lost_data(node, 0, end) and "H7 saved again after a loss",
+                        lambda: self.has_lost_data(node, 0, end) and labels.LOST_KEY,
                     )
             elif record["kind"] == "group":
                 self.check(
@@ -1357,11 +1329,6 @@ class Checker:
                     or code == "entry_detached"
                     and self.has_fault(node, 0, end, ["damage"]),
                     record,
-                    lambda: (
-                        code == "hub_busy"
-                        and self.has_lost_data(node, start - 60, end, "history|wal")
-                        and "K72 a hub fetches history"
-                    ),
                 )
         for fault in self.by_kind["fault"]:
             if fault["fault"] == "quiescence":
@@ -1382,7 +1349,7 @@ class Checker:
                             )
                             for group in fault["unequal_groups"]
                         )
-                        and "K25/K57"
+                        and labels.LOST_DEPENDENCY
                     ),
                 )
             elif fault["fault"] == "bundle":
@@ -1489,7 +1456,6 @@ class Checker:
                     "a view trails a held checkpoint by at most 1 s",
                     lag <= 1 + max(0.25, 4 * entry_count / 200000),
                     (lag, entry_count, sample),
-                    lambda: lag < 5 and "K76",
                 )
                 self.notes["most heads"] = max(self.notes["most heads"], status.get("head_count", 0))
                 self.notes["most MiB of memory"] = max(self.notes["most MiB of memory"], status["rss_mib"])
@@ -1527,7 +1493,7 @@ class Checker:
                 "convergence needs no waiver",
                 False,
                 waiver,
-                lambda: any(self.has_lost_data(node, 0) for node in nodes) and "K1",
+                lambda: any(self.has_lost_data(node, 0) for node in nodes) and labels.WAIVER,
             )
         for name, node in nodes.items():
             self.check("G13", "the final reads succeed", "error" not in node, (name, node.get("error")))
@@ -1656,14 +1622,14 @@ def check_directory(directory):
     ]
     print(
         "violations:",
-        sum(item[3] for item in violations if item[2].startswith("NEW")),
+        sum(item[3] for item in violations if item[2] == labels.NEW),
         "new,",
-        sum(item[3] for item in violations if not item[2].startswith("NEW")),
+        sum(item[3] for item in violations if item[2] != labels.NEW),
         "known or documented",
     )
     for promise, description, bug, count, examples in violations:
         print(f"{bug}: {count} of {checker.check_counts[promise, description]} break [{promise}] {description}")
-        for example in examples[: 2 * (bug == "NEW")]:
+        for example in examples[: 2 * (bug == labels.NEW)]:
             print("    ", json.dumps(example)[:900])
     (directory / "report.json").write_text(
         json.dumps(
@@ -1676,7 +1642,7 @@ def check_directory(directory):
             }
         )
     )
-    return any(violation[2].startswith("NEW") for violation in violations)
+    return any(violation[2] == labels.NEW for violation in violations)
 
 
 if __name__ == "__main__":

@@ -62,7 +62,6 @@ def get_client_note(operation):
 class Ledger:
     def __init__(self, members):
         self.tables, self.undo_log, self.members, self.card = collections.defaultdict(dict), [], members, []
-        self.find_period, self.outdated_corrections = lambda position: 0, set()
 
     def put_row(self, table_name, key, value):
         table = self.tables[table_name]
@@ -213,8 +212,6 @@ class Ledger:
                 "stock.move": [("from", -quantity), ("to", quantity)],
             }.get(operation["type"], ()):
                 self.change_stock(operation[field], goods, change)
-                if target["observed_period"] + 1 < self.find_period(self.position):
-                    self.outdated_corrections.add((operation[field], goods[0]))
 
     def apply_entry(self, entry, position, reported_reason):
         """Applies `entry` and returns its expected reason. An operation outside the model takes `reported_reason`.

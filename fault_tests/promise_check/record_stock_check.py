@@ -4,6 +4,8 @@ import bisect
 import collections
 import itertools
 
+import record_labels as labels
+
 INFINITY = float("inf")
 REPORT_SIGNS = {"opening": 1, "imported": 1, "received": 1, "issued": -1, "lost": -1, "disposed": -1, "adjusted": 1}
 
@@ -67,19 +69,18 @@ class StockChecker:
         self.unfixed_shelves = {tuple(shelf) for record in self.by_kind["unfixed"] for shelf in record["shelves"]}
 
     def explain_difference(self, steps):
-        """Returns the known bug that explains a wrong balance after `steps`, if any."""
+        """Returns the label that explains a wrong balance after `steps`, if any."""
         if any(step["is_destroyed"] for step in steps):
-            return "K1/K18 a write was destroyed"
+            return labels.DESTROYED_WRITE
         if any(step["is_repeated"] for step in steps):
-            return "K13 a retry counted twice"
+            return labels.FORGOTTEN_KEY
         amendment_periods = {}
         for step in steps:
             for entry in self.checker.list_effective_entries(step["entries"])[:1] if "target_key" in step else ():
                 period = self.checker.find_period(entry["position"])
-                if step["action"] == "repeated reversal":
-                    return "NEW history3"
+
                 if amendment_periods.setdefault(step["target_key"], period) + 1 < period:
-                    return "K16 a reversal two periods after an amendment"
+                    return labels.FORGOTTEN_AMENDMENT
 
     def has_outdated_decision(self, steps):
         return any(
@@ -135,7 +136,7 @@ class StockChecker:
                 "a stock row equals its shelf, or is marked",
                 is_equal or is_flagged or item in named_items or row.get("early_receipt_count"),
                 evidence,
-                lambda: (label := self.explain_difference(steps)) and label.startswith("K1/") and label,
+                lambda: any(step["is_destroyed"] for step in steps) and labels.DESTROYED_WRITE,
             )
             if kind == "plain" and item not in named_items:
                 self.check(
@@ -143,7 +144,7 @@ class StockChecker:
                     "a row that is never counted equals its shelf",
                     is_equal,
                     evidence,
-                    lambda: self.explain_difference(steps) or self.has_outdated_decision(steps) and "NEW history1",
+                    lambda: self.explain_difference(steps),
                 )
                 if result["report"] is not None and is_equal and not report.get(item, {}).get("opening"):
                     expected = {
@@ -236,14 +237,7 @@ class StockChecker:
         explain_item = lambda item: (
             (site, item) in self.shelves
             and self.has_outdated_decision(self.shelves[site, item].steps)
-            and "D26 a decision on an outdated entry"
-            or (site, item) in self.shelves
-            and any(
-                step["action"] == "stock.count" and entry["reason"] == "writer_revoked"
-                for step in self.shelves[site, item].steps
-                for entry in step["entries"]
-            )
-            and "NEW history6"
+            and labels.OUTDATED_DECISION
         )
         if result["report"] is not None:
             report = {row["item"]: row for row in result["report"]}
@@ -403,9 +397,9 @@ class StockChecker:
                     (record, entry),
                     lambda: (
                         entry["reason"] == "writer_revoked"
-                        and "K17"
+                        and labels.REVOKED_ISSUE
                         or record["lot"] in revoked_lots
-                        and "D4 a removed owner granted the share"
+                        and labels.REVOKED_GRANT
                     ),
                 )
         for (item, lot), records in totals.items():
@@ -424,9 +418,7 @@ class StockChecker:
                         [[entry["position"], entry["writer"], entry["reason"]] for entry in entries if entry["reason"]],
                     ),
                     lambda: (
-                        any(record["key"] in checker.destroyed_keys for record in records)
-                        and "K78 a wipe destroyed issues"
-                        or (
+                        (
                             lot in revoked_lots
                             and any(entry["reason"] for entry in entries)
                             or total
@@ -434,9 +426,7 @@ class StockChecker:
                             <= 60
                             and lot in released_lots
                         )
-                        and "K17/D4 a removed or demoted spender"
-                        or any(entry["reason"] == "lot_held" for entry in entries)
-                        and "K78 an offline device issued a held lot"
+                        and labels.REVOKED_ISSUE
                     ),
                 )
 

@@ -1,0 +1,28 @@
+"""The labels of the violations that the README lists as known issues, or that the manual states as limits."""
+
+NEW = "NEW"
+
+REPEATED_RETRY = "known issue: a retry counts twice on a restored node"
+REVOKED_ISSUE = "known issue: a removed or demoted device issues its share"
+FORGOTTEN_AMENDMENT = "known issue: a reversal merges two periods after an amendment"
+DAMAGED_CHECKPOINT = "known issue: a node that must replay a damaged checkpoint refuses requests"
+
+DESTROYED_WRITE = "guarantees.md, P1: a wipe, a restore or damage to both copies destroys a write"
+WAIVER = "guarantees.md, P1: writes that depend on a lost entry need a waiver"
+SKIPPED_RECEIPT = "guarantees.md, P2: a device has fast-forwarded past its own write"
+OLD_VIEW = "guarantees.md, P3: a node does not remember the entries that it lost"
+LOST_DEPENDENCY = "guarantees.md, P4: a node shows own writes that wait for lost data"
+REMOVED_VIEW = "guarantees.md, P4: a hub tells a removed device its outcomes"
+FULL_DISK = "guarantees.md, P4: the view pauses on a full disk"
+CATCH_UP = "guarantees.md, P5: a wiped, restored or damaged node first catches up"
+LOST_KEY = "guarantees.md, Idempotency: a node that has lost a key saves the request again"
+FORGOTTEN_KEY = "guarantees.md, Idempotency: a view has forgotten the key"
+EXPIRED_KEY = "guarantees.md, Idempotency: an issued key has expired"
+LOST_SITE = "guarantees.md, Reservations: the device lost both the site and the reservation"
+REVOKED_GRANT = "guarantees.md, Escrow: the owner that granted the share was removed"
+HISTORY_FETCH = "api.md, Errors: a hub still fetches old entries or outcomes"
+PRUNED_RECEIPT = "api.md, Errors: a device has pruned the entry, or forgotten its log"
+SITE_INDEX_DOWNLOAD = "api.md, Cards without a hub: the device downloads what it has skipped or lost"
+OUTDATED_DECISION = "api.md, Cards and reports: a decision on an outdated entry"
+
+NO_CONVERGENCE = "a consequence of the failed convergence"
