@@ -17,12 +17,25 @@ sys.dont_write_bytecode = True
 import itertools
 
 import record_labels as labels
+from record_escrow_check import EscrowChecker
 from record_model import Ledger, get_client_note, is_modelled_site, list_dependencies, order_segment, order_tail
 from record_stock_check import StockChecker
 
 encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
-LOSS_FAULTS = ("wipe", "restore", "damage")
-PROCESS_FAULTS = ("kill", "terminate", "pause", "reboot", "backup", "crash", *LOSS_FAULTS)
+
+# The checks that an overloaded machine can fail.
+TIMING_CHECKS = (
+    "a read or write on a running node takes",
+    "wait=confirmed ends within",
+    "no_quorum takes at most",
+    "a view trails",
+    "a node that has run for 3 s",
+    "a member that has been cut off",
+    "a node that has lacked a majority",
+    "a write that is unconfirmed for 20 s",
+)
+LOSS_FAULTS = ("wipe", "restore", "damage", "replace")
+PROCESS_FAULTS = ("kill", "terminate", "pause", "reboot", "backup", "crash", "upgrade", *LOSS_FAULTS)
 
 
 def shorten_id(entry_id):
@@ -85,13 +98,31 @@ class Checker:
         self.partitions = [fault for fault in self.by_kind["fault"] if "sides" in fault]
         self.one_way_partitions = [fault for fault in self.by_kind["fault"] if fault["fault"] == "one_way"]
         self.hubs = [name for name in self.final["nodes"] if name.startswith("hub")]
+        self.waivers = [record for record in self.by_kind["waiver"] if not 400 <= record["response_status"] < 500]
+        # The time by which each node had the newest rules, and that of each node's upgrade.
+        self.raise_time = max(
+            (
+                record["end"]
+                for record in self.by_kind["status"]
+                if (record["result"] or {}).get("rules_version") == 5 and "lengths" in record
+            ),
+            default=0,
+        )
+        self.upgrade_times = {
+            fault["nodes"][0]: fault["end"] for fault in self.by_kind["fault"] if fault["fault"] == "upgrade"
+        }
 
     def check(self, promise, description, condition, evidence=None, explain=None):
         """Counts one check. `explain` is a function that returns the label that explains a failure, if any."""
+        if description.startswith(TIMING_CHECKS) and self.final["options"].get("no_timing_checks"):
+            return True
         self.check_counts[promise, description] += 1
         if not condition:
             self.violations[promise, description, (explain and explain()) or labels.NEW].append(evidence)
         return condition
+
+    def is_upgraded(self, node, time):
+        return not self.final["options"]["upgrade_from"] or self.upgrade_times.get(node, float("inf")) <= time
 
     def find_period(self, position):
         return bisect.bisect_right(self.period_starts, position)
@@ -139,7 +170,9 @@ class Checker:
             if count < len(self.checkpoint_ends)
         ]
         self.notes["period starts"] = len(self.period_starts)
-        waived_logs = {waiver[0] for waiver in self.final["waivers"]}
+        if log_count := self.final["options"].get("generation_logs"):
+            self.notes["generations of logs"] = len({entry["log"] for entry in history}) // log_count
+        waived_logs = {log for waiver in self.waivers for log in waiver["logs"]}
         for position, entry in enumerate(history):
             self.check(
                 "BR1 H10",
@@ -270,8 +303,11 @@ class Checker:
 
     def is_removed(self, node, time):
         """Whether a removal of `node` was requested before `time`, and not reversed more than 60 s before it."""
+        return self.has_lost_role(node, time, includes_demotion=False)
+
+    def has_lost_role(self, node, time, includes_demotion=True):
         changes = [
-            (record, roles)
+            (record, "writer" in roles if includes_demotion else bool(roles))
             for record in self.by_kind["member"]
             if record["start"] < time
             for name, roles in record["changes"]
@@ -280,15 +316,43 @@ class Checker:
         readmission_time = max(
             (
                 record["end"]
-                for record, roles in changes
-                if roles and record["status"] == 200 and record["end"] < time - 60
+                for record, has_role in changes
+                if has_role and record["status"] == 200 and record["end"] < time - 60
             ),
             default=0,
         )
-        return any(not roles and record["start"] > readmission_time for record, roles in changes)
+        return any(not has_role and record["start"] > readmission_time for record, has_role in changes)
 
     def check_outcome(self, promise, description, expected, reason, entry, summary=None):
         self.check(promise, description, expected == reason, (expected, reason, summary, entry))
+
+    def check_rights(self, ledger, entry):
+        """Checks keys and site limits, also for the movements that the model does not execute."""
+        operation, writer = entry.get("operation") or {}, entry["writer"]
+        if entry["kind"] == "operation" and entry.get("writer_key") not in (None, ledger.keys.get(writer)):
+            self.check(
+                "G24", "an entry of a replaced key is rejected", entry["reason"] in ("writer_revoked", "waived"), entry
+            )
+        if writer in ledger.tables["sites"] and operation.get("type") in (
+            "stock.receive",
+            "stock.issue",
+            "stock.move",
+            "stock.count",
+        ):
+            is_allowed = all(
+                ledger.is_site_allowed(writer, operation[field])
+                for field in ("site", "from", "to")
+                if field in operation
+            )
+            self.notes["entries of limited members outside their sites"] += not is_allowed
+            self.check(
+                "L12",
+                "a limited member changes only the stock of its sites",
+                entry["reason"] != "site_not_allowed"
+                if is_allowed
+                else entry["reason"] or operation.get("observed_guaranteed") and operation["type"] == "stock.issue",
+                entry,
+            )
 
     def replay_history(self):
         members = {hub: ["admin"] * (hub == "hub-00") + ["confirmer", "writer"] for hub in self.hubs}
@@ -299,6 +363,7 @@ class Checker:
             collections.defaultdict(list),
         )
         self.membership_history = [(0, dict(members))]
+        ledger.rules_version = 5 if self.final["options"]["upgrade_from"] else 6
         for record in self.by_kind["rows"] + self.by_kind["tail"] + self.by_kind["members"]:
             if "lengths" in record and (record["kind"] != "rows" or record["lengths"][0] == record["lengths"][1]):
                 reads[record["lengths"][0]].append(record)
@@ -311,13 +376,16 @@ class Checker:
                 entry,
             )
             ledger.undo_log.clear()
+            self.check_rights(ledger, entry)
             if entry["kind"] == "membership" and entry["reason"] is None:
                 pending_changes += entry["operation"]["changes"]
             if pending_changes and length in checkpoint_ends:
                 for change in pending_changes:
                     members.pop(change.get("name"), None)
                     if change["type"] == "member.put":
-                        members[change["name"]] = change["roles"]
+                        members[change["name"]], ledger.keys[change["name"]] = change["roles"], change["public_key"]
+                    elif change["type"] == "rules.set":
+                        ledger.rules_version = change["version"]
                 pending_changes = []
                 self.membership_history.append((length, dict(members)))
             for record in reads.get(length, ()):
@@ -347,6 +415,13 @@ class Checker:
                 self.check_rows(
                     ledger, "BR6 H8", "the final lists equal the model's", "/v1/" + route, self.lists[route], {}
                 )
+            site_rights = {item["member"]: sorted(item["sites"]) for item in self.lists["site-rights"]}
+            self.check(
+                "L12",
+                "the final site limits equal the model's",
+                site_rights == {name: sorted(sites) for name, sites in ledger.tables["sites"].items()},
+                site_rights,
+            )
             conflicts = {
                 item["id"]: item["reason"] for item in self.lists["conflicts"] if get_client_note(item["operation"])
             }
@@ -428,9 +503,11 @@ class Checker:
                 "a guaranteed entry is applied",
                 entry["reason"] in (None, "duplicate"),
                 (receipt, entry, record),
-                lambda: {"writer_revoked": labels.REVOKED_ISSUE, "site_not_allowed": labels.LOST_SITE}.get(
-                    entry["reason"]
-                ),
+                lambda: {
+                    "waived": labels.WAIVER,
+                    "writer_revoked": labels.REVOKED_ISSUE,
+                    "site_not_allowed": labels.LOST_SITE,
+                }.get(entry["reason"]),
             )
 
     def explain_repetition(self, entries, first_attempt):
@@ -454,7 +531,7 @@ class Checker:
         for entry in self.history:
             if entry["kind"] == "operation" and get_client_note(entry["operation"]):
                 by_note[entry["operation"]["note"].rpartition("/")[0]].append(entry)
-            elif entry["kind"] == "operation":
+            elif entry["kind"] == "operation" and entry.get("request") != {"type": "placeholder"}:
                 kind = entry["operation"]["type"]
                 self.notes[f"automatic {kind}"] += 1
                 self.check(
@@ -536,7 +613,13 @@ class Checker:
             if entries:
                 # If the node lost data between two attempts, it is unknown which view the entry was written on.
                 if len(attempts) == 1 or not self.has_lost_data(
-                    node, start, (accepted or attempts[::-1])[0]["end"], "wal|history"
+                    node,
+                    start,
+                    next(
+                        (record for record in accepted if record["receipts"][0][0] == entries[0]["short_id"]),
+                        attempts[-1],
+                    )["end"],
+                    "wal|history",
                 ):
                     self.first_attempts.append((node, start, entries[0]))
                 self.check(
@@ -594,17 +677,23 @@ class Checker:
                         and labels.NO_CONVERGENCE
                     ),
                 )
-                if receipts[0][0] not in self.by_id:
+                is_destroyed = self.by_id.get(receipts[0][0], {"reason": "waived"})["reason"] == "waived"
+                if is_destroyed:
                     self.destroyed_keys.add(key)
                 if (
-                    receipts[0][0] not in self.by_id
+                    is_destroyed
                     and self.final["converged"]
-                    and not self.has_fault(node, start, float("inf"), ["wipe", "restore"])
+                    and not self.has_fault(node, start, float("inf"), ["wipe", "restore", "replace"])
                 ):
                     self.check(
                         "G3 O18",
                         "a node reports a write that damage destroyed",
-                        "acknowledge-loss" in str(self.final["nodes"][node]["status"]["problems"]),
+                        any(
+                            report["writer"] == node
+                            and report["end"] > record["end"]
+                            and "missing writes" in str(report["problems"])
+                            for report in self.by_kind["loss_report"]
+                        ),
                         record,
                     )
                 for receipt in receipts:
@@ -617,7 +706,7 @@ class Checker:
                             self.by_id[receipt[0]]["writer_outcome"] == "applied"
                             or "duplicate" in (self.by_id[receipt[0]]["reason"], receipt[3])
                             for receipt in receipts
-                            if receipt[0] in self.by_id
+                            if receipt[0] in self.by_id and not is_destroyed
                         ),
                         record,
                     )
@@ -677,6 +766,7 @@ class Checker:
                     "at most one of two bodies under a key is applied",
                     not all(any(entry["reason"] is None for entry in body) for body in (entries, other_entries)),
                     (entries[:2], other_entries, records),
+                    lambda: start < self.raise_time and labels.EARLIER_RULES,
                 )
         self.check("BR1", "every operation in the order was sent by a client", not by_note, list(by_note)[:5])
 
@@ -837,7 +927,12 @@ class Checker:
             )
             for path, list_hash in record["hashes"].items():
                 other = references.setdefault(
-                    (path, length if confirmed_length == length else record["digest"][2]), record
+                    (
+                        path,
+                        self.is_upgraded(record["node"], record["end"]),
+                        length if confirmed_length == length else record["digest"][2],
+                    ),
+                    record,
                 )
                 if other is not record:
                     self.check(
@@ -899,7 +994,7 @@ class Checker:
                             item["position"] >= bound[0]
                             and labels.OLD_VIEW
                             or self.has_fault(node, 0, float("inf"), ["damage"])
-                            and self.final["waivers"]
+                            and self.waivers
                             and labels.WAIVER
                         ),
                     )
@@ -1211,7 +1306,9 @@ class Checker:
                     record.get("timeout", 75) < 1 or self.has_fault(node, start - 0.3, end + 0.3),
                     record,
                 )
-            elif code == "catching_up" and "outcome is still being fetched" in message:
+            elif code == "catching_up" and re.search(
+                "outcome is still being fetched|a snapshot replaced entry", message
+            ):
                 self.check(
                     "G14 H3",
                     "an own receipt is available" + " after convergence" * (start > self.final["convergence_time"]),
@@ -1285,12 +1382,14 @@ class Checker:
                 self.check(
                     "H10",
                     "a group correction is refused only for a documented cause",
-                    code in ("not_writer", "writer_revoked", "retry_undecidable"),
+                    code in ("not_writer", "writer_revoked", "retry_undecidable", "site_not_allowed"),
                     record,
                 )
             elif is_write:
                 is_expected = (
                     record["status"] in (409, 422)
+                    or code == "entry_detached"
+                    and self.has_lost_own_writes(node, 0, end)
                     or record["role"] == "invalid"
                     and record["error"].get("line")
                     or code == "not_writer"
@@ -1354,7 +1453,17 @@ class Checker:
                 )
             elif fault["fault"] == "bundle":
                 self.notes[f"bundle {fault['result'][:2]}"] += 1
-                self.check("O8", "an intact bundle is accepted", fault["result"][1] not in (400, 500), fault)
+                self.check(
+                    "O8",
+                    "an intact bundle is accepted",
+                    fault["result"][1] not in (400, 500),
+                    fault,
+                    lambda: (
+                        "lacks the last" in str(fault["result"])
+                        and any(self.has_fault(node, 0, fault["end"], LOSS_FAULTS) for node in fault["nodes"])
+                        and labels.BUNDLE_GAP
+                    ),
+                )
                 self.check(
                     "O8 H18",
                     "an export from a healthy disk is not storage_failed",
@@ -1464,6 +1573,60 @@ class Checker:
                 for first, second in itertools.pairwise(samples)
             )
 
+    def check_waivers(self):
+        for record in self.by_kind["waiver"]:
+            status, code = record["response_status"], (record["response_error"] or {}).get("code")
+            self.notes[f"{'range ' * bool(record['kept_ranges'])}waiver {status} {code}"] += 1
+            self.check(
+                "G6",
+                "an advised waiver is refused only for a documented cause",
+                status in (0, 200, 202)
+                or code
+                in (
+                    "log_not_missing",
+                    "waiver_ineffective",
+                    "waiver_incomplete",
+                    "no_quorum",
+                    "catching_up",
+                    "stopping",
+                    "storage_failed",
+                ),
+                record,
+            )
+            for log in record["logs"]:
+                if writer := self.log_writers.get(log[:10]):
+                    self.check(
+                        "G2",
+                        "a waiver is advised only for a writer that has lost data",
+                        self.has_fault(writer, 0, record["end"], LOSS_FAULTS),
+                        record,
+                    )
+                for first, last in (record["kept_ranges"] or ()) if status == 200 and self.final["converged"] else ():
+                    reasons = [
+                        self.by_id.get(f"{log[:10]}:{index}", {"reason": "waived"})["reason"]
+                        for index in range(first, last + 1)
+                    ]
+                    self.check("G2", "the writes that a waiver keeps are confirmed", "waived" not in reasons, record)
+
+    def check_upgrade(self):
+        for record in self.by_kind["raise"]:
+            if record["old_hubs"] and all(
+                self.upgrade_times.get(hub, float("inf")) > record["end"] for hub in record["old_hubs"]
+            ):
+                self.check(
+                    "O7",
+                    "a raise is refused while a hub runs an earlier release",
+                    record["response_status"] not in (200, 202),
+                    record,
+                )
+        for name, node in self.final["nodes"].items() if self.final["converged"] else ():
+            self.check(
+                "O7",
+                "every node ends with the newest rules",
+                node["status"]["rules_version"] == node["status"]["newest_rules_version"],
+                name,
+            )
+
     def check_final_state(self):
         nodes, reference = self.final["nodes"], self.final["nodes"]["hub-00"]
         fields = (
@@ -1487,14 +1650,7 @@ class Checker:
                 for name, node in nodes.items()
             },
         )
-        for waiver in self.final["waivers"]:
-            self.check(
-                "BR1 G13",
-                "convergence needs no waiver",
-                False,
-                waiver,
-                lambda: any(self.has_lost_data(node, 0) for node in nodes) and labels.WAIVER,
-            )
+
         for name, node in nodes.items():
             self.check("G13", "the final reads succeed", "error" not in node, (name, node.get("error")))
             if not self.final["converged"]:
@@ -1502,11 +1658,7 @@ class Checker:
             self.check(
                 "G13 O1",
                 "no problem remains in the status",
-                not [
-                    text
-                    for text in node["status"]["problems"]
-                    if "acknowledge-loss" not in text or not self.has_fault(name, 0, float("inf"), ["damage"])
-                ],
+                not node["status"]["problems"],
                 (name, node["status"]["problems"]),
             )
             for start, page in node["pages"].items():
@@ -1580,7 +1732,10 @@ class Checker:
             self.check_errors,
             self.check_statuses,
             self.check_final_state,
+            self.check_waivers,
+            self.check_upgrade,
             lambda: StockChecker(self).run_checks(),
+            lambda: EscrowChecker(self).run_checks(),
         ):
             step()
         return self

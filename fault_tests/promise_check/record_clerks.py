@@ -7,9 +7,9 @@ import random
 import time
 from urllib.parse import quote
 
+from record_escrow import Stores
 from record_load import Connection, get_time, retry_after_losses, shorten_id, sleep_while_running, write_until_answered
 
-PROTECTED_ITEM, CONTROL_ITEM = "protected", "unprotected"
 ALL_TIMES = "from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z"
 
 
@@ -386,79 +386,11 @@ class Warehouse:
             await self.decide_conflicts(connection, site, 10000)
 
 
-async def run_escrow_admin(recorder, lots):
-    """Delivers lots of a protected and an unprotected item, changes the owners of the stores, and holds lots."""
-    connection = Connection(recorder.cluster.hubs[0])
-    await write_until_answered(
-        recorder,
-        connection,
-        [{"type": "item.set", "item": PROTECTED_ITEM, "protected": True}],
-        "?wait=confirmed",
-        recorder.generate_key(),
-    )
-    await asyncio.sleep(1)
-    while recorder.is_running():
-        site, lot, draw = f"store{random.randrange(3)}", recorder.generate_key(), random.random()
-        if draw < 0.6:
-            lots.append((site, lot))
-            operations = [
-                {"type": "stock.receive", "site": site, "item": item, "lot": lot, "quantity": 60}
-                for item in (PROTECTED_ITEM, CONTROL_ITEM)
-            ]
-        elif draw < 0.9 or not lots:
-            operations = [
-                {"type": "site.set", "site": site, "escrow_owner": random.choice(recorder.cluster.nodes).name}
-            ]
-        else:
-            operations = [{"type": "lot.hold", "hold": lot, "item": PROTECTED_ITEM, "lot": random.choice(lots[-4:])[1]}]
-        await write_until_answered(recorder, connection, operations, "", recorder.generate_key())
-        await sleep_while_running(recorder, random.uniform(1, 5))
-        if operations[0]["type"] == "lot.hold":
-            await write_until_answered(
-                recorder, connection, [{"type": "lot.release", "hold": lot}], "", recorder.generate_key()
-            )
-
-
-async def run_escrow_clerk(recorder, node, lots):
-    """Takes whatever the precheck allows, without seeing the shelf."""
-    connection = Connection(node)
-    while recorder.is_running():
-        await sleep_while_running(recorder, random.uniform(0, 0.5))
-        if lots:
-            (site, lot), quantity = random.choice(lots[-random.choice((2, 6, 20)) :]), random.randint(1, 4)
-            for item in (PROTECTED_ITEM, CONTROL_ITEM):
-                key = recorder.generate_key()
-                if (
-                    await write_until_answered(
-                        recorder,
-                        connection,
-                        [{"type": "stock.issue", "site": site, "item": item, "lot": lot, "quantity": quantity}],
-                        "",
-                        key,
-                    )
-                )[0] == 200:
-                    recorder.save_record(
-                        "withdrawal",
-                        {"end": get_time()},
-                        key=key,
-                        writer=node.name,
-                        item=item,
-                        lot=lot,
-                        quantity=quantity,
-                    )
-
-
 def list_clerk_tasks(recorder):
-    recorder.warehouse, lots, nodes = Warehouse(recorder), [], recorder.cluster.nodes
-    return [run_escrow_admin(recorder, lots)] + [
-        task
-        for node in nodes
-        for task in (
-            recorder.warehouse.run_clerk(node),
-            run_escrow_clerk(recorder, node, lots),
-            retry_after_losses(recorder, node),
-        )
-    ]
+    """A replaced device abandons its pending request, so it has no clerk who must record each movement."""
+    recorder.warehouse, recorder.stores, cluster = Warehouse(recorder), Stores(recorder), recorder.cluster
+    tasks = [recorder.warehouse.run_clerk(node) for node in cluster.nodes if node not in cluster.replaceable_devices]
+    return tasks + recorder.stores.list_tasks() + [retry_after_losses(recorder, node) for node in cluster.nodes]
 
 
 async def read_all_pages(recorder, connection, path, limit):

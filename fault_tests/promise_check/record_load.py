@@ -34,6 +34,7 @@ LIST_PATHS = (
     "kv",
     "conflicts",
     "members",
+    "site-rights",
     "stock-card?site=depot&item=vaccine",
     "stock-card?site=annex0&item=nets",
     "stock?view=confirmed",
@@ -76,6 +77,9 @@ class Recorder:
         confirmed_length = (record.get("lengths") or [0])[0] or 0
         self.shared["confirmed_length"].value = max(self.shared["confirmed_length"].value, confirmed_length)
         self.output.write(encode_compact({"kind": kind, **record, **fields}) + "\n")
+
+    def count_replacements(self, node):
+        return self.shared["key_counts"][self.cluster.nodes.index(node)]
 
     def generate_key(self):
         self.key_count += 1
@@ -373,9 +377,10 @@ def encode_lines(key, operations):
     ]
 
 
-async def write_until_answered(recorder, connection, operations, query, key=None):
+async def write_until_answered(recorder, connection, operations, query, key=None, is_repeatable=True):
     """Sends one request, and retries it. With a `key`, it always has an idempotency key, and retries until it has a definite answer."""
     is_persistent, key, role = key is not None, key or recorder.generate_key(), "first"
+    replacement_count = recorder.count_replacements(connection.node)
     lines, draw = encode_lines(key, operations), random.uniform(0.1 * is_persistent, 1)
     if draw < 0.1:
         return await send_write(recorder, connection, key, lines, query, "keyless")
@@ -398,14 +403,15 @@ async def write_until_answered(recorder, connection, operations, query, key=None
         )
         second_connection.close_socket()
         role = "retry"
-    while True:
+    while recorder.count_replacements(connection.node) == replacement_count:
         status, parsed = await send_write(recorder, connection, key, lines, query, role)
-        if status == 200 and (sum(map(len, lines)) < 10000 or random.random() < 0.2):
-            recorder.saved_writes[connection.node.name].append((key, lines, query))
+        if status == 200 and is_repeatable and (sum(map(len, lines)) < 10000 or random.random() < 0.2):
+            recorder.saved_writes[connection.node.name, replacement_count].append((key, lines, query))
         if 200 <= status < 500 or not recorder.is_running() or (not is_persistent and random.random() < 0.02):
             return status, parsed
         role = "retry"
         await asyncio.sleep(random.choice((0.02, 0.1, 0.5)))
+    return 0, None  # A retry on the replacement would be a request to another member.
 
 
 async def retry_after_losses(recorder, node):
@@ -422,7 +428,7 @@ async def retry_after_losses(recorder, node):
 
 
 async def repeat_saved_write(recorder, connection):
-    if saved_writes := recorder.saved_writes[connection.node.name]:
+    if saved_writes := recorder.saved_writes[connection.node.name, recorder.count_replacements(connection.node)]:
         key, lines, query = random.choice(saved_writes[-random.choice((3, 30, 300, 100000)) :])
         if random.random() < 0.9:
             await send_write(recorder, connection, key, lines, query, "repeat")
@@ -567,6 +573,7 @@ def choose_row_path():
 
 async def run_reader(recorder, node):
     connection, confirmed_length, length = Connection(node), 0, 0
+    writers = [other for other in recorder.cluster.nodes if other not in recorder.cluster.replaceable_devices]
     while recorder.is_running():
         await asyncio.sleep(random.uniform(0.01, 0.6))
         kind = random.choices(
@@ -633,16 +640,13 @@ async def run_reader(recorder, node):
                     path = "/v1/stock-card?site=depot&item=vaccine&limit=10000" + view
                 case "writer":
                     path = (
-                        f"/v1/history?writer={random.choice(recorder.cluster.nodes).name}&from={random.randrange(length + 1)}&limit=50"
+                        f"/v1/history?writer={random.choice(writers).name}&from={random.randrange(length + 1)}&limit=50"
                         + view
                     )
                 case "checkpoints":
                     path = f"/v1/checkpoints?from={random.randrange(3000)}&limit=3" + view
                 case "descending":
-                    path = (
-                        f"/v1/history?writer={random.choice(recorder.cluster.nodes).name}&descending=true&limit=50"
-                        + view
-                    )
+                    path = f"/v1/history?writer={random.choice(writers).name}&descending=true&limit=50" + view
                 case "history":
                     start = random.choice(
                         (confirmed_length - 3, length - 15, random.randrange(length + 1), confirmed_length - 100000)
@@ -698,6 +702,7 @@ def compact_status(status):
             "snapshot_download",
             "snapshot_length",
             "roles",
+            "rules_version",
             "merges",
             "own_unconfirmed_count",
             "staged_entry_count",
@@ -856,7 +861,7 @@ async def set_roles(recorder, node, roles, attempt_count=60):
 async def toggle_member(recorder, node, roles, reduced_roles):
     """Alternates `node` between `roles` and `reduced_roles`. With reduced_roles=None it is removed and readmitted."""
     while recorder.is_running():
-        await sleep_while_running(recorder, random.uniform(10, 40))
+        await sleep_while_running(recorder, random.uniform(10, 40) * recorder.options.fault_interval)
         if not recorder.is_running():
             return
         if reduced_roles:
@@ -879,13 +884,8 @@ async def run_admin(recorder, node):
 class FaultInjector:
     def __init__(self, recorder):
         self.recorder, self.cluster, self.options = recorder, recorder.cluster, recorder.options
-        self.busy_nodes, self.lossy_hubs, self.backups, self.isolated_nodes, self.full_nodes = (
-            set(),
-            set(),
-            set(),
-            set(),
-            set(),
-        )
+        self.busy_nodes, self.lossy_hubs, self.backups, self.full_nodes = set(), set(), set(), set()
+        self.isolated_nodes, self.isolation_groups, self.upgraded_nodes = set(), {}, set()
         self.is_advancing_clocks, self.running_command_count, self.paused_nodes = False, 0, set()
         self.absent_sites, self.sides, self.partition_lock = set(), {}, asyncio.Lock()
         self.sites, self.groups, self.start_time = collections.defaultdict(list), [self.cluster.nodes], get_time()
@@ -898,7 +898,11 @@ class FaultInjector:
         )
         self.recorder.output.flush()
 
-    async def run_command(self, *arguments):
+    def is_upgraded(self, node):
+        """Disk faults spare the nodes of an earlier release, whose bugs are known."""
+        return not self.options.upgrade_from or node in self.upgraded_nodes
+
+    async def run_command(self, *arguments, options=()):
         if arguments[0] == "start":
             while self.is_advancing_clocks:
                 await asyncio.sleep(0.02)
@@ -906,7 +910,7 @@ class FaultInjector:
                 if not self.cluster.get_process_id(node):
                     self.cluster.store_clock_advance(node, self.recorder.shared["advance_seconds"].value)
         self.running_command_count += 1
-        result = await asyncio.to_thread(self.cluster.run_command, *arguments, check=False)
+        result = await asyncio.to_thread(self.cluster.run_command, *arguments, *options, check=False)
         self.running_command_count -= 1
         if result.returncode:
             self.save_fault("command_failed", get_time(), [], command=arguments[0], message=result.stderr[-3000:])
@@ -916,10 +920,8 @@ class FaultInjector:
         async with self.partition_lock:
             groups, start = collections.defaultdict(list), get_time()
             for node in self.cluster.nodes:
-                groups[
-                    self.sides.get(node, 0),
-                    node.name if node in self.isolated_nodes else node.site if node.site in self.absent_sites else "",
-                ].append(node)
+                group = node.name if node in self.isolated_nodes else self.isolation_groups.get(node)
+                groups[self.sides.get(node, 0), group or node.site * (node.site in self.absent_sites)].append(node)
             await self.run_command(*(("partition", *list(groups.values())[1:]) if len(groups) > 1 else ("heal",)))
             self.groups = list(groups.values())
             self.save_fault(
@@ -1003,10 +1005,10 @@ class FaultInjector:
 
     async def run_truck(self, site):
         while self.recorder.is_running():
-            await sleep_while_running(self.recorder, random.uniform(5, 40))
+            await sleep_while_running(self.recorder, random.uniform(5, 40) * self.options.fault_interval)
             if not self.recorder.is_running():
                 return
-            start, duration = get_time(), random.uniform(20, 70)
+            start, duration = get_time(), random.uniform(20, 70) * self.options.fault_interval
             self.absent_sites.add(site)
             await self.apply_partition()
             operation_count = random.choice((self.options.backlog // 10, self.options.backlog))
@@ -1161,7 +1163,11 @@ class FaultInjector:
                     self.lossy_hubs.remove(hub)
             fault, start, detail = random.choice(faults), get_time(), None
             node = random.choice(list(self.backups) if fault == "restore" and len(self.backups) > 2 else candidates)
-            if node in self.busy_nodes or node in self.full_nodes or not self.recorder.is_running():
+            if (
+                node in self.busy_nodes | self.full_nodes
+                or not self.is_upgraded(node)
+                or not self.recorder.is_running()
+            ):
                 continue
             if fault == "restore" and node not in self.backups:
                 fault = "backup"
@@ -1210,7 +1216,11 @@ class FaultInjector:
         while self.recorder.is_running():
             await sleep_while_running(self.recorder, random.uniform(2, 12) * self.options.fault_interval)
             node, start = random.choice(random.choice((self.cluster.hubs, self.cluster.nodes))), get_time()
-            if node in self.busy_nodes or node in self.full_nodes or not self.recorder.is_running():
+            if (
+                node in self.busy_nodes | self.full_nodes
+                or not self.is_upgraded(node)
+                or not self.recorder.is_running()
+            ):
                 continue
             self.full_nodes.add(node)
             free_kib = random.choice((0, 0, 4, 16, 64, 256, 1024))
@@ -1455,9 +1465,14 @@ def run_client_process(cluster, options, shared, role):
     async def run_tasks():
         nodes = cluster.nodes
         if role == "faults":
-            tasks = FaultInjector(recorder).list_tasks() + [
-                run_bulk_writer(recorder, options.bulk_rate / 3) for _ in range(3) if options.bulk_rate
-            ]
+            from record_operator import Operator
+
+            injector = FaultInjector(recorder)
+            tasks = (
+                injector.list_tasks()
+                + Operator(injector).list_tasks()
+                + [run_bulk_writer(recorder, options.bulk_rate / 3) for _ in range(3) if options.bulk_rate]
+            )
             tasks += [
                 run_large_writer(recorder, options.large_kib_per_second * 512)
                 for _ in range(2)
@@ -1481,10 +1496,14 @@ def run_client_process(cluster, options, shared, role):
             tasks = [poll_status(recorder, node) for node in nodes]
             if "membership" in options.faults:
                 tasks += [run_admin(recorder, admin) for admin in cluster.admins] + [
-                    toggle_member(recorder, cluster.hubs[-1], ["confirmer", "writer"], ["writer"]),
                     toggle_member(recorder, cluster.devices[-1], ["writer"], ["reader"]),
                     toggle_member(recorder, cluster.devices[4], ["writer"], None),
                 ]
+                # One of two hubs that loses data exceeds the fault model.
+                if len(cluster.hubs) > 3 or not {"wipe", "restore", "damage", "live-damage"}.intersection(
+                    options.faults
+                ):
+                    tasks.append(toggle_member(recorder, cluster.hubs[-1], ["confirmer", "writer"], ["writer"]))
         else:
             nodes = nodes[int(role[-1]) :: 2]
             tasks = (
@@ -1501,6 +1520,7 @@ def run_client_process(cluster, options, shared, role):
         if role == "clerks":
             await asyncio.to_thread(shared["is_healed"].wait, 1500)
             await recorder.warehouse.finish_records()
+            await recorder.stores.probe_shares()
             shared["stopped"].release()
         await asyncio.to_thread(shared["converged"].wait, 1500)
 
@@ -1525,19 +1545,22 @@ def fetch_or_describe_error(node, path):
 
 
 def wait_for_convergence(recorder, result):
-    """Waits up to 120 s for equal digests. Waives a log only after the status has advised that for 20 s."""
-    cluster, start, advice_times = recorder.cluster, get_time(), {}
-    deadline, has_restored_roles = start + 120, "membership" not in recorder.options.faults
+    """Waits up to 120 s for equal digests, and follows the statuses' advice to waive logs."""
+    from record_operator import AdviceFollower, list_advised_waivers
+
+    cluster, start, follower = recorder.cluster, get_time(), AdviceFollower(recorder, 3)
+    deadline, has_restored_roles = start + 120, False
     while True:
         digests = [fetch_or_describe_error(node, "/v1/digest") for node in cluster.nodes]
         statuses = [fetch_or_describe_error(node, "/v1/status") for node in cluster.nodes]
         if not has_restored_roles and statuses[0].get("quorum"):
-            for node, roles in (
-                (cluster.devices[4], ["writer"]),
-                (cluster.devices[-1], ["writer"]),
-                (cluster.hubs[-1], ["confirmer", "writer"]),
-            ):
-                asyncio.run(set_roles(recorder, node, roles, 5))
+            members = {
+                item["name"]: item["roles"]
+                for item in fetch_or_describe_error(cluster.hubs[0], "/v1/members").get("items", ())
+            }
+            for node in (*cluster.replaceable_devices, cluster.devices[4], cluster.devices[-1], cluster.hubs[-1]):
+                if members.get(node.name) != (roles := ["confirmer"] * node.is_hub + ["writer"]):
+                    asyncio.run(set_roles(recorder, node, roles, 5))
             for hub in cluster.hubs[1:] * ("rotate" in recorder.options.faults):
                 asyncio.run(set_roles(recorder, hub, ["admin"] * (hub in cluster.admins) + ["confirmer", "writer"], 5))
             has_restored_roles = True
@@ -1548,23 +1571,23 @@ def wait_for_convergence(recorder, result):
             and digests[0]["length"] == digests[0]["confirmed_length"]
             and all(status.get("confirmer_state") == "current" for status in statuses[: len(cluster.hubs)])
             and not any(status.get("own_unconfirmed_count") for status in statuses)
+            and not list_advised_waivers(statuses)
+            and (
+                not recorder.options.upgrade_from or statuses[0]["rules_version"] == statuses[0]["newest_rules_version"]
+            )
             and not any(
-                "history" in text and "acknowledge-loss" not in text
+                "history" in text or "acknowledge-loss" in text
                 for status in statuses
                 for text in status.get("problems", [])
             )
         )
         if result["converged"] or get_time() > deadline:
             break
-        advised_logs = {
-            log for text in re.findall(r"kumo log waive ([0-9a-f ]+)", json.dumps(statuses)) for log in text.split()
-        }
-        advice_times = {log: advice_times.get(log, get_time()) for log in advised_logs}
-        for log, advice_time in advice_times.items():
-            if get_time() > advice_time + 20 and len(result["waivers"]) < 40:
-                response = cluster.hubs[0].send_request("POST", "/v1/waivers", {"logs": [log]})
-                result["waivers"].append([log, get_time(), *response])
-                advice_times[log] = get_time() - 10
+        if recorder.options.upgrade_from and statuses[0].get("rules_version") != statuses[0].get(
+            "newest_rules_version"
+        ):
+            cluster.hubs[0].send_request("POST", "/v1/rules/upgrade")
+        asyncio.run(follower.follow_advice(statuses))
         time.sleep(1)
     result["convergence_seconds"], result["convergence_time"] = (
         max(result.get("convergence_seconds", 0), get_time() - start),
@@ -1614,6 +1637,26 @@ def hash_node(node, length, output_directory):
     return result
 
 
+def prepare_members(recorder):
+    """Limits devices to sites, and shortens the generations of logs."""
+    from record_operator import shorten_generations
+    from record_sites import STORES, set_sites
+
+    cluster, options, devices = recorder.cluster, recorder.options, recorder.cluster.devices
+    cluster.replaceable_devices = [devices[0], devices[3]] * (
+        "replace" in options.faults and "rotate" not in options.faults
+    )
+    cluster.limited_devices = [devices[index] for index in (0, 1, 3, 4, -1)]
+    if options.generation_logs:
+        shorten_generations(cluster.hubs[0], options.generation_logs)
+    for index, node in enumerate(cluster.limited_devices):
+        asyncio.run(set_sites(recorder, node, STORES[index % 2]))
+    recorder.output.flush()
+    length = cluster.hubs[0].get_status()["length"]
+    for node in cluster.nodes:
+        node.get_json(f"/v1/digest?min_confirmed_length={length}")
+
+
 def record_run(options, root):
     """Writes record-*.jsonl, history.jsonl, lists.json and final.json to `root`."""
     with Cluster(
@@ -1625,6 +1668,7 @@ def record_run(options, root):
         options.links,
         "--period-entries",
         str(options.period_entries),
+        *(("--node-binary", options.upgrade_from, "--rules-version", "5") if options.upgrade_from else ()),
         *options.cluster_option,
         uses_tmpfs=not options.real_disk,
     ) as cluster:
@@ -1638,6 +1682,8 @@ def record_run(options, root):
             "loss_counts": multiprocessing.RawArray("q", len(cluster.nodes)),
             "advance_seconds": multiprocessing.RawValue("q", 0),
             "is_advancing": multiprocessing.RawValue("b", 0),
+            "key_counts": multiprocessing.RawArray("q", len(cluster.nodes)),
+            "store_indexes": multiprocessing.RawArray("q", [-1] * len(cluster.nodes)),
         }
         cluster.admins = [cluster.hubs[0], cluster.hubs[1], cluster.devices[2]]
         cluster.hubs[0].send_request(
@@ -1652,8 +1698,8 @@ def record_run(options, root):
                 for node in cluster.admins[1:]
             ],
         )
-        for node in cluster.nodes:
-            node.get_json("/v1/digest?min_confirmed_length=2")
+        recorder = Recorder(cluster, options, shared)
+        prepare_members(recorder)
         processes = [
             multiprocessing.Process(target=run_client_process, args=(cluster, options, shared, role), daemon=True)
             for role in ("faults", "events", "control", "lists", "load0", "load1", "clerks", "auditors")
@@ -1662,7 +1708,6 @@ def record_run(options, root):
             "options": vars(options),
             "start": get_time(),
             "wall_clock_offset": time.time() - time.monotonic(),
-            "waivers": [],
             "keys": {node.public_key: node.name for node in cluster.nodes},
         }
         for process in processes:
@@ -1672,7 +1717,6 @@ def record_run(options, root):
         for _ in processes:
             if not shared["stopped"].acquire(timeout=120):
                 raise RuntimeError("a client process did not stop within 120 s")
-        recorder = Recorder(cluster, options, shared)
         result["stop"] = get_time()
         cluster.run_command("heal")
         for node in cluster.nodes:

@@ -1,4 +1,4 @@
-"""A model of the ledger's rules version 5 and of the ordering rule, written from docs/ledger.md and docs/architecture.md.
+"""A model of the ledger's rules versions 5 and 6 and of the ordering rule, written from docs/ledger.md and docs/architecture.md.
 
 It covers movements without counts, reservations, tasks and values. record_stock_check.py checks the other operations against physical shelves.
 """
@@ -46,7 +46,7 @@ def is_modelled(operation):
     kind = operation["type"]
     if kind == "batch":
         return all(map(is_modelled, operation["operations"]))
-    return kind.startswith(("kv.", "task.")) or (
+    return kind.startswith(("kv.", "task.", "member.")) or (
         kind in MODELLED_TYPES
         and is_modelled_site(operation.get("site") or operation.get("from", ""))
         and not operation.get("reservation", "").startswith("share-")
@@ -62,6 +62,22 @@ def get_client_note(operation):
 class Ledger:
     def __init__(self, members):
         self.tables, self.undo_log, self.members, self.card = collections.defaultdict(dict), [], members, []
+        self.keys, self.rules_version = {}, 6
+
+    def is_site_allowed(self, writer, site):
+        return site in self.tables["sites"].get(writer, (site,))
+
+    def is_covered_issue(self, operation, entry):
+        """Whether a guaranteed issue draws only on its writer's reservation. It then needs no right to its site."""
+        row = self.tables["reservation"].get(operation.get("reservation"), {})
+        return (
+            self.rules_version >= 6
+            and operation["type"] == "stock.issue"
+            and operation.get("observed_guaranteed")
+            and entry["writer_outcome"] == "applied"
+            and row.get("holder") == entry["writer"]
+            and row["quantity"] >= operation["quantity"]
+        )
 
     def put_row(self, table_name, key, value):
         table = self.tables[table_name]
@@ -126,7 +142,13 @@ class Ledger:
 
     def execute_operation(self, operation, entry):
         goods, writer, values = (operation.get("item"), operation.get("lot", "")), entry["writer"], self.tables
+        if operation["type"] in MODELLED_TYPES and not self.is_covered_issue(operation, entry):
+            sites = [operation[field] for field in ("site", "from", "to") if field in operation]
+            require_condition(all(self.is_site_allowed(writer, site) for site in sites), "site_not_allowed")
         match operation["type"]:
+            case "member.set_sites":
+                require_condition("admin" in self.members[writer], "not_owner")
+                self.put_row("sites", operation["member"], operation.get("sites"))
             case "stock.receive":
                 self.change_stock(operation["site"], goods, operation["quantity"])
             case "kv.put":
@@ -228,9 +250,12 @@ class Ledger:
         )
         note = get_client_note(operation)
         is_repeated = note in self.tables["request"]
-        if "writer" not in self.members.get(entry["writer"], ()):
+        key = self.keys.get(entry["writer"])
+        if reported_reason == "waived":
+            reason = reported_reason
+        elif "writer" not in self.members.get(entry["writer"], ()) or (entry.get("writer_key") or key) != key:
             reason = "writer_revoked"
-        elif reported_reason in ("duplicate", "retry_undecidable", "waived"):
+        elif reported_reason in ("duplicate", "retry_undecidable"):
             reason = reported_reason if is_repeated or reported_reason != "duplicate" else "any reason but duplicate"
         elif not is_modelled(operation):
             reason = "any reason but " + reported_reason if reported_reason == "writer_revoked" else reported_reason

@@ -6,7 +6,7 @@ import sys
 
 from record_check import Checker, load_record
 
-# A fault that is planted on a node which has lost data gets a known bug's label in these checks. Every other must be NEW.
+# A fault that is planted on a node which has lost data gets a label in these checks. Every other must be NEW.
 LABELLED_CHECKS = (
     "a write appears at most once",
     "a retry returns the first entries",
@@ -14,6 +14,80 @@ LABELLED_CHECKS = (
     "an NDJSON body is ordered whole",
     "an acknowledged write is in the final order",
 )
+
+
+def corrupt_escrow(data, baseline):
+    """Corrupts the steps and rows of protected stock. Returns the checks that must fail."""
+    withdrawals = [
+        step
+        for step in baseline.by_kind["shelf"]
+        if step["action"] == "withdrawal" and step["item"] == "protected" and step["key"] in baseline.entries_by_key
+    ]
+    withdrawals[-1]["shortage"] = 1000
+    baseline.entries_by_key[withdrawals[-1]["key"]][0]["reason"] = "not_owner"
+    for index, row in enumerate(row for row in data["lists"]["stock"] if row["item"] == "protected"):
+        row["quantity"] += 1000 if index % 2 else -1000
+    baseline.by_kind["share"][0]["has_share"] = False
+    return [
+        "a protected issue that passes the precheck",
+        "no merge rejects an issue of protected",
+        "a protected row is at most",
+        "a protected row is at least",
+        "a device that is limited to a site gets",
+    ]
+
+
+def corrupt_administration(data, baseline):
+    """Corrupts site limits, keys, waivers and the upgrade. Returns the checks that must fail."""
+    history, time = data["history"], data["final"]["start"]
+    next(
+        entry
+        for entry in history
+        if entry["reason"] == "site_not_allowed" and entry["operation"]["type"] == "stock.receive"
+    )["reason"] = None
+    data["lists"]["site-rights"].append({"member": "hub-00", "sites": ["depot"]})
+    first, second = [
+        entry
+        for entry in history
+        if entry["kind"] == "operation"
+        and entry["operation"]["type"] == "kv.put"
+        and not entry["reason"]
+        and entry["writer"].startswith("device")
+    ][-2:]
+    first["writer_key"] = "00" * 32
+    key = next(
+        record["key"]
+        for record in reversed(baseline.by_kind["write"])
+        if record["role"] == "first"
+        and record["key"] in baseline.entries_by_key
+        and not baseline.entries_by_key[record["key"]][0]["reason"]
+    )
+    second["operation"]["note"] = f"mismatch-{key}/0"
+    waiver = {
+        "kind": "waiver",
+        "start": time,
+        "end": time,
+        "logs": [next(entry["log"] for entry in history if entry["log"][:10] in baseline.log_writers)],
+        "kept_ranges": None,
+        "response_error": None,
+    }
+    data["records"] += [
+        waiver | {"response_status": 500},
+        waiver | {"response_status": 200, "kept_ranges": [[10**7, 10**7]]},
+        {"kind": "raise", "start": time, "end": time, "old_hubs": ["hub-01"], "response_status": 200},
+    ]
+    data["final"]["nodes"]["device-0001"]["status"]["rules_version"] = 5
+    return [
+        "a limited member changes only",
+        "the final site limits equal",
+        "an entry of a replaced key",
+        "at most one of two bodies",
+        "an advised waiver is refused only",
+        "a waiver is advised only",
+        "the writes that a waiver keeps",
+        "a raise is refused",
+        "every node ends with the newest rules",
+    ]
 
 
 def run_self_test(directory):
@@ -176,10 +250,7 @@ def run_self_test(directory):
         "the confirmed lines of a card",
         "equal views give an equal card",
     ]
-    for record in records:  # The same clerks overdraw the unprotected item.
-        if record["kind"] == "withdrawal":
-            record["item"] = "protected" if record["item"] == "unprotected" else "unprotected"
-    expected += ["clerks take no more of a protected lot", "no merge rejects an issue of protected"]
+    expected += corrupt_escrow(data, baseline) + corrupt_administration(data, baseline)
     take_record(
         "a descending history omits", "descending", lambda record: is_confirmed(record) and len(record["result"]) > 2
     )["result"].pop(1)

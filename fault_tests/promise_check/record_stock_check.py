@@ -1,4 +1,4 @@
-"""Checks the audits of record_clerks.py against the physical shelves: stock rows, transit, losses, cards, reports, recalls and escrow."""
+"""Checks the audits of record_clerks.py against the physical shelves: stock rows, transit, losses, cards, reports and recalls."""
 
 import bisect
 import collections
@@ -361,75 +361,6 @@ class StockChecker:
                         ),
                     )
 
-    def check_escrow(self):
-        checker, totals = self.checker, collections.defaultdict(list)
-        demoted_members = {
-            name for record in self.by_kind["member"] for name, roles in record["changes"] if "writer" not in roles
-        }
-        shares, released_lots = (
-            {},
-            set(),
-        )  # The lots in which an owner has released the share of a member that lost its role.
-        for entry in checker.history:
-            operation = entry["operation"] if entry["kind"] == "operation" else {"type": None}
-            if operation["type"] == "stock.reserve":
-                shares[operation["reservation"]] = operation
-            elif operation["type"] == "stock.release" and shares.get(operation["reservation"], {}).get(
-                "holder"
-            ) in demoted_members - {entry["writer"]}:
-                released_lots.add(shares[operation["reservation"]]["lot"])
-        revoked_lots = {
-            entry["operation"].get("lot")
-            for entry in checker.history
-            if entry["kind"] == "operation" and entry["reason"] == "writer_revoked"
-        }
-        for record in self.by_kind["withdrawal"]:
-            totals[record["item"], record["lot"]].append(record)
-            for entry in (
-                checker.list_effective_entries(checker.entries_by_key.get(record["key"], ()))[:1]
-                if record["item"] == "protected"
-                else ()
-            ):
-                self.check(
-                    "G19 L14",
-                    "no merge rejects an issue of protected stock",
-                    entry["reason"] in (None, "lot_held"),
-                    (record, entry),
-                    lambda: (
-                        entry["reason"] == "writer_revoked"
-                        and labels.REVOKED_ISSUE
-                        or record["lot"] in revoked_lots
-                        and labels.REVOKED_GRANT
-                    ),
-                )
-        for (item, lot), records in totals.items():
-            total = sum(record["quantity"] for record in records)
-            self.notes[f"{item} lots"] += 1
-            self.notes[f"{item} lots that clerks overdrew"] += total > 60
-            if item == "protected":
-                entries = [entry for record in records for entry in checker.entries_by_key.get(record["key"], ())]
-                self.check(
-                    "G19 L14",
-                    "clerks take no more of a protected lot than arrived",
-                    total <= 60,
-                    (
-                        lot,
-                        total,
-                        [[entry["position"], entry["writer"], entry["reason"]] for entry in entries if entry["reason"]],
-                    ),
-                    lambda: (
-                        (
-                            lot in revoked_lots
-                            and any(entry["reason"] for entry in entries)
-                            or total
-                            - sum(record["quantity"] for record in records if record["writer"] in demoted_members)
-                            <= 60
-                            and lot in released_lots
-                        )
-                        and labels.REVOKED_ISSUE
-                    ),
-                )
-
     def run_checks(self):
         self.shipment_steps, references = [step for step in self.steps if "shipment" in step], {}
         self.final_cards = {
@@ -444,5 +375,5 @@ class StockChecker:
                 if index % 10 == 0 or record["start"] > self.checker.final["convergence_time"]:
                     self.check_transit(record)
             self.check_cards(record, references)
-        self.check_escrow()
+
         self.notes["physical steps"], self.notes["shelves"] = len(self.steps), len(self.shelves)

@@ -49,7 +49,11 @@ class Node:
         self.name, self.site, self.token = description["name"], description["site"], description["token"]
         self.directory, url = Path(description["data_dir"]), urlparse(description["api_url"])
         self.host, self.port, self.is_hub = url.hostname, url.port, self.name.startswith("hub")
-        self.public_key = json.loads((self.directory / "identity.json").read_text())["public_key"]
+
+    @property
+    def public_key(self):
+        """Another process may have replaced the identity."""
+        return json.loads((self.directory / "identity.json").read_text())["public_key"]
 
     def send_raw_request(self, method, path, body=None, headers=None, timeout=70):
         """Returns (status, body bytes, headers)."""
@@ -188,6 +192,20 @@ class Cluster:
     def remove_boot_marker(self, node):
         for path in (self.root / "run" / "kumo").glob(node.public_key + ".*"):
             path.unlink()
+
+    def replace_identity(self, node):
+        """Gives the stopped `node` a new key and an empty disk."""
+        path, new_directory = node.directory / "identity.json", node.directory / "replacement"
+        old_identity = json.loads(path.read_text())
+        shutil.rmtree(node.directory / "data")
+        subprocess.run(
+            [self.binary, "init", "--data-dir", new_directory, "--database", old_identity["database_id"]],
+            env=self.environment,
+            capture_output=True,
+            check=True,
+        )
+        (new_directory / "identity.json").replace(path)
+        shutil.rmtree(new_directory)
 
     def resize_disk(self, node, free_kib):
         """Leaves `free_kib` on the tmpfs of `node`, or restores its size if that is None."""

@@ -16,13 +16,35 @@ import traceback
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-ORDINARY_FAULTS = "kill,terminate,pause,reboot,partition,one-way,truck,clock,membership,bundle,interrupt"
+ORDINARY_FAULTS = "kill,terminate,pause,reboot,partition,one-way,truck,clock,membership,bundle,interrupt,move,replace"
 FAULT_SETS = {
     "none": "",
     "ordinary": ORDINARY_FAULTS,
-    "all": ORDINARY_FAULTS + ",wipe,restore,damage,full",
+    "all": ORDINARY_FAULTS + ",wipe,restore,damage,full,destroy",
     "rotation": ORDINARY_FAULTS + ",rotate",
     "outage": ORDINARY_FAULTS.replace("partition", "outage"),
+}
+
+
+SHORT_DEFAULTS = {
+    "hubs": 3,
+    "camps": 3,
+    "devices": 6,
+    "seconds": 30,
+    "seed": 1,
+    "bulk_rate": 0,
+    "write_rate": 0.7,
+    "backlog": 400,
+    "clerk_rate": 1.5,
+    "item_count": 8,
+    "period_entries": 1000,
+    "generation_logs": 6,
+    "fault_interval": 0.5,
+    "partition_seconds": 6,
+    "quiescence_timeout": 0,
+    "real_disk": True,
+    "no_timing_checks": True,
+    "faults": "kill,terminate,pause,partition,truck,clock,membership,bundle,move,replace,wipe,restore,destroy",
 }
 
 
@@ -52,6 +74,8 @@ def main():
         ("clerk-rate", 2.0, "actions per second of each clerk"),
         ("item-count", 60, "items on the shelves of each camp"),
         ("advance-interval", 12.0, "seconds after which all clocks advance by three hours; 0 disables that"),
+        ("generation-logs", 0, "new logs per generation; 0 keeps the default, with which no log is retired"),
+        ("upgrade-from", "", "a program of release 0.3.0, from which the nodes are upgraded during the run"),
         ("links", "lan", "lan or field"),
         ("faults", "all", "a fault set, or fault names with commas"),
     ):
@@ -71,13 +95,21 @@ def main():
     parser.add_argument(
         "--record-only", action="store_true", help="skips the check; run record_check.py on the output directory later"
     )
+    parser.add_argument(
+        "--no-timing-checks", action="store_true", help="skips the checks that an overloaded machine can fail"
+    )
     parser.add_argument("--control", action="store_true")
+    parser.add_argument(
+        "--short", action="store_true", help="defaults for a short run of a debug build, without `nft` and `mount`"
+    )
+    if "--short" in sys.argv:
+        parser.set_defaults(**SHORT_DEFAULTS)
     options = parser.parse_args()
     if not os.environ.get("KUMO_RECORD_NAMESPACE"):
-        user_options = ["--map-root-user"] if os.geteuid() else []
+        flags = ["--net"] + ["--mount"] * (not options.real_disk) + ["--map-root-user"] * bool(os.geteuid())
         os.execvpe(
             "unshare",
-            ["unshare", "--net", "--mount", *user_options, sys.executable, *sys.argv],
+            ["unshare", *flags, sys.executable, *sys.argv],
             os.environ | {"KUMO_RECORD_NAMESPACE": "1"},
         )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)

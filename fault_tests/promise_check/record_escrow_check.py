@@ -1,0 +1,152 @@
+"""Checks the steps of record_escrow.py: protected stock against its physical shelves."""
+
+import collections
+
+import record_labels as labels
+
+
+class EscrowChecker:
+    def __init__(self, checker):
+        self.checker, self.check, self.notes = checker, checker.check, checker.notes
+        self.steps = collections.defaultdict(list)
+        for step in sorted(checker.by_kind["shelf"], key=lambda step: step["number"]):
+            entries = checker.list_effective_entries(checker.entries_by_key.get(step["key"], ()))
+            self.steps[step["site"], step["item"], step["lot"]].append(step | {"entries": entries})
+        self.revoked_grants = {
+            entry["operation"].get("lot")
+            for entry in checker.history
+            if entry["reason"] == "writer_revoked" and (entry.get("operation") or {}).get("type") == "stock.reserve"
+        }
+
+    def describe_steps(self, steps):
+        return [
+            f"{step['end']:.1f} {step['action']} {step['writer']} {step.get('quantity', '')} -> {step['shelf_quantity']} {[[entry['position'], entry['reason']] for entry in step['entries']]}"
+            for step in steps
+            if step["action"] != "refusal"
+        ][::-1]
+
+    def explain_rejection(self, step):
+        reason = step["entries"][0]["reason"]
+        if reason == "writer_revoked":
+            return labels.REVOKED_ISSUE
+        if reason == "site_not_allowed":
+            return labels.LOST_SITE
+        if reason in ("waived", "retry_undecidable"):
+            return labels.WAIVER if reason == "waived" else labels.FORGOTTEN_KEY
+        return step["lot"] in self.revoked_grants and labels.REVOKED_GRANT
+
+    def sum_unauthorized_withdrawals(self, steps):
+        """Returns what devices without the writer role, or with a removed owner's grant, took after a count.
+
+        That count gave their units to the others.
+        """
+        first_count = next(
+            (step["number"] for step in steps if step["action"] == "count" and step["entries"]), float("inf")
+        )
+        return sum(
+            step["quantity"]
+            for step in steps
+            if step["action"] == "withdrawal"
+            and step["number"] > first_count
+            and (
+                self.checker.has_lost_role(step["writer"], step["end"])
+                or step["lot"] in self.revoked_grants
+                and any(entry["reason"] for entry in step["entries"])
+            )
+        )
+
+    def check_withdrawals(self, steps):
+        shortage = 0
+        for index, step in enumerate(steps):
+            if step["action"] != "withdrawal":
+                continue
+            shortage += step["shortage"]
+            self.check(
+                "G19",
+                "a protected issue that passes the precheck finds its goods on the shelf",
+                not step["shortage"],
+                step["shortage"] and (step["site"], step["lot"], self.describe_steps(steps[: index + 1])),
+                lambda: (
+                    shortage <= self.sum_unauthorized_withdrawals(steps[: index + 1])
+                    and labels.REVOKED_ISSUE
+                    or self.explain_by_rules(steps)
+                ),
+            )
+            if step["entries"]:
+                self.check(
+                    "G19",
+                    "no merge rejects an issue of protected stock",
+                    step["entries"][0]["reason"] in (None, "lot_held"),
+                    step,
+                    lambda: self.explain_rejection(step) or self.explain_by_rules(steps),
+                )
+
+    def explain_by_rules(self, steps):
+        return steps[0]["end"] < self.checker.raise_time and labels.EARLIER_RULES
+
+    def check_final_row(self, shelf, steps, row, is_conflict):
+        balance, shelf_quantity = row.get("quantity", 0) - row.get("shortfall", 0), steps[-1]["shelf_quantity"]
+        is_marked, evidence = (
+            row.get("needs_recount") or is_conflict,
+            (shelf, shelf_quantity, row, self.describe_steps(steps)),
+        )
+        self.notes[f"final protected rows that are {'marked' if is_marked else 'unmarked'}"] += 1
+        if is_marked or any(step.get("shortage") for step in steps):
+            return
+        lost_steps = [step for step in steps if step["action"] == "withdrawal" and not step["entries"]]
+        self.check(
+            "G19 G20",
+            "a protected row is at most its shelf, or is marked",
+            balance <= shelf_quantity,
+            evidence,
+            lambda: (
+                balance - shelf_quantity
+                <= self.sum_unauthorized_withdrawals(
+                    [step for step in steps if step["action"] == "count" or step in lost_steps]
+                )
+                and labels.REVOKED_ISSUE
+                or self.explain_by_rules(steps)
+            ),
+        )
+        # The client of a refusal that has entries got no answer, or one with `possibly_saved`.
+        is_complete = all(
+            len(step["entries"]) == (step["action"] != "refusal") or step["action"] == "count" for step in steps
+        )
+        self.check(
+            "G20",
+            "a protected row is at least its shelf, or is marked",
+            balance >= shelf_quantity or not is_complete,
+            evidence,
+            lambda: (
+                any(step["key"] in self.checker.destroyed_keys for step in steps)
+                and labels.DESTROYED_WRITE
+                or self.explain_by_rules(steps)
+            ),
+        )
+
+    def run_checks(self):
+        checker = self.checker
+        rows = {(row["site"], row["item"], row["lot"]): row for row in checker.lists["stock"]}
+        conflict_lots = {
+            goods.get("lot")
+            for item in checker.lists["conflicts"]
+            for goods in item["goods"]
+            if goods.get("item") == "protected"
+        }
+        for shelf, steps in self.steps.items():
+            _, item, lot = shelf
+            self.notes[f"{item} lots"] += 1
+            self.notes[f"{item} lots that clerks emptied"] += any(step["shelf_quantity"] < 4 for step in steps)
+            self.notes[f"{item} lots that clerks overdrew"] += any(step.get("shortage") for step in steps)
+            if item == "protected":
+                self.notes.update(f"protected {step['action']} steps" for step in steps)
+                self.check_withdrawals(steps)
+                if checker.final["converged"]:
+                    self.check_final_row(shelf, steps, rows.get(shelf, {}), lot in conflict_lots)
+        for record in checker.by_kind["share"] if checker.final["converged"] else ():
+            self.check(
+                "G19",
+                "a device that is limited to a site gets a share of a new lot",
+                record["has_share"],
+                record,
+            )
