@@ -1413,7 +1413,8 @@ class Checker:
                         "not_caught_up",
                         "not_found",
                         "plan_exceeded",
-                    ),
+                    )
+                    or "belongs to a member with another public_key" in message,
                     record,
                 )
             else:

@@ -133,14 +133,14 @@ class Stores:
             ):
                 pass
 
-    async def count_lot(self, connection, site):
-        """Counts a recent lot, preferably a flagged one. No request for that shelf is pending meanwhile."""
+    async def count_lot(self, connection, site, lots, unflagged_probability):
+        """Counts one of `lots`, preferably a flagged one. No request for that shelf is pending meanwhile."""
         path = f"/v1/stock?site={site}&item={PROTECTED_ITEM}&instances=true"
         page = (await connection.send_request("GET", path, timeout=3))[1] or {"items": []}
         rows = [
             row
             for row in page["items"]
-            if row["lot"] in self.lots[site][-8:] and (row.get("needs_recount") or random.random() < 0.03)
+            if row["lot"] in lots and (row.get("needs_recount") or random.random() < unflagged_probability)
         ]
         if not rows or (lot := random.choice(rows)["lot"]) in self.counted_lots:
             return
@@ -172,7 +172,7 @@ class Stores:
                 continue
             lot, quantity = random.choice(self.lots[site][-random.choice((1, 3, 8)) :]), random.randint(1, 4)
             if draw < 0.12:
-                await self.count_lot(connection, site)
+                await self.count_lot(connection, site, self.lots[site][-8:], 0.03)
             elif lot in self.counted_lots:
                 continue
             elif draw < 0.13 and self.get_store(node) in (None, site):
@@ -236,7 +236,10 @@ class Stores:
             await sleep_while_running(self.recorder, random.uniform(0.5, 3))
 
     async def probe_shares(self):
-        """After the faults, each device that is limited to a store must be able to take a unit of a new lot."""
+        """After the faults, each device that is limited to a store must be able to take a unit of a new lot.
+
+        An owner that has just recovered from a loss flags that lot, so it may need a count first.
+        """
         connection, lots = Connection(self.cluster.hubs[0]), {site: self.recorder.generate_key() for site in STORES}
         for site, lot in lots.items():
             await self.write_operation(
@@ -246,11 +249,13 @@ class Stores:
 
         async def probe_share(node, site):
             node_connection, deadline = Connection(node), get_time() + SHARE_TIMEOUT_SECONDS
-            while (
-                not (has_share := await self.issue_goods(node_connection, site, PROTECTED_ITEM, lots[site], 1))
-                and get_time() < deadline
-            ):
+            has_share = False
+            while not has_share and get_time() < deadline:
                 await asyncio.sleep(0.5)
+                await self.count_lot(node_connection, site, [lots[site]], 0)
+                has_share = lots[site] not in self.counted_lots and await self.issue_goods(
+                    node_connection, site, PROTECTED_ITEM, lots[site], 1
+                )
             self.recorder.save_record(
                 "share", {"end": get_time()}, writer=node.name, site=site, lot=lots[site], has_share=has_share
             )

@@ -72,11 +72,18 @@ class EscrowChecker:
                     or self.explain_by_rules(steps)
                 ),
             )
-            if step["entries"]:
+            for entry in step["entries"][:1]:
+                # An owner's issue is a claim, which fails after a concurrent count that has already deducted it.
+                is_counted = entry["reason"] == "insufficient_stock" and any(
+                    other["action"] == "count"
+                    and other["entries"]
+                    and other["entries"][0]["position"] < entry["position"]
+                    for other in steps[index:]
+                )
                 self.check(
                     "G19",
                     "no merge rejects an issue of protected stock",
-                    step["entries"][0]["reason"] in (None, "lot_held"),
+                    entry["reason"] in (None, "lot_held") or is_counted,
                     step,
                     lambda: self.explain_rejection(step) or self.explain_by_rules(steps),
                 )

@@ -1384,7 +1384,9 @@ class FaultInjector:
                                 max(group, key=lambda node: statuses[node]["confirmed_length"]), "/v1/members"
                             )
                             roles = {item["name"]: item["roles"] for item in page.get("items", ())}
-                            group, group_count = [node for node in group if node.name in roles], group_count + 1
+                            keys = {item["name"]: item["public_key"] for item in page.get("items", ())}
+                            group = [node for node in group if keys.get(node.name) == statuses[node]["public_key"]]
+                            group_count += 1
                             hubs = [name for name in roles if "confirmer" in roles[name]]
                             has_majority = 2 * sum(
                                 node.name in hubs and statuses[node]["confirmer_state"] == "current" for node in group

@@ -319,7 +319,7 @@ class Ledger:
 
 
 def list_dependencies(entry):
-    return [(log, length - 1) for log, length in entry["heads"]] + (
+    return [(log, length - 1) for log, length in entry["heads"] if length] + (
         [(entry["log"], entry["index"] - 1)] if entry["index"] else []
     )
 

@@ -25,7 +25,12 @@ def corrupt_escrow(data, baseline):
     ]
     withdrawals[-1]["shortage"] = 1000
     baseline.entries_by_key[withdrawals[-1]["key"]][0]["reason"] = "not_owner"
-    for index, row in enumerate(row for row in data["lists"]["stock"] if row["item"] == "protected"):
+    rows = [
+        row
+        for row in data["lists"]["stock"]
+        if row["item"] == "protected" and not row.get("needs_recount") and row["lot"] != withdrawals[-1]["lot"]
+    ]
+    for index, row in enumerate(rows):
         row["quantity"] += 1000 if index % 2 else -1000
     baseline.by_kind["share"][0]["has_share"] = False
     return [

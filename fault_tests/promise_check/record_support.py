@@ -195,17 +195,19 @@ class Cluster:
 
     def replace_identity(self, node):
         """Gives the stopped `node` a new key and an empty disk."""
-        path, new_directory = node.directory / "identity.json", node.directory / "replacement"
-        old_identity = json.loads(path.read_text())
+        database_id = json.loads((node.directory / "identity.json").read_text())["database_id"]
+        settings = {name: (node.directory / name).read_bytes() for name in ("kumo.toml", "api-token")}
         shutil.rmtree(node.directory / "data")
+        for name in ("identity.json", *settings):
+            (node.directory / name).unlink()
         subprocess.run(
-            [self.binary, "init", "--data-dir", new_directory, "--database", old_identity["database_id"]],
+            [self.binary, "init", "--data-dir", node.directory, "--database", database_id],
             env=self.environment,
             capture_output=True,
             check=True,
         )
-        (new_directory / "identity.json").replace(path)
-        shutil.rmtree(new_directory)
+        for name, content in settings.items():
+            (node.directory / name).write_bytes(content)
 
     def resize_disk(self, node, free_kib):
         """Leaves `free_kib` on the tmpfs of `node`, or restores its size if that is None."""
