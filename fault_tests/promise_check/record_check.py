@@ -280,6 +280,7 @@ class Checker:
             )
         mark = len(ledger.undo_log), len(ledger.card)
         for entry, (position, _, reason) in zip(entries, record["result"]):
+            ledger.members = members
             # P4: a removed device gets no checkpoints, so a hub tells it that its own entries are rejected.
             if (
                 reason == "writer_revoked"
@@ -695,6 +696,15 @@ class Checker:
                             for report in self.by_kind["loss_report"]
                         ),
                         record,
+                        lambda: (
+                            sum(
+                                fault["loss_time"] > record["end"] and " wal/" in str(fault["detail"])
+                                for fault in self.node_faults[node]
+                                if fault["fault"] == "damage"
+                            )
+                            > 1
+                            and labels.ERASED_LOSS_REPORT
+                        ),
                     )
                 for receipt in receipts:
                     self.check_receipt(receipt, record)
@@ -954,17 +964,6 @@ class Checker:
             case "event":
                 return [item[1] for item in record["event"].get("items", ())]
         return []
-
-    def is_catching_up(self, node, time):
-        """Whether the first status of `node` that was requested after `time` says so."""
-        return next(
-            (
-                record["result"]["state"] != "ready"
-                for record in self.by_node[node]
-                if record["kind"] == "status" and record["result"] and record["start"] > time
-            ),
-            False,
-        )
 
     def check_real_time_order(self):
         """Compares each request with the responses of its node that ended before it started."""
@@ -1228,13 +1227,10 @@ class Checker:
             and node in self.hubs
         ):
             return (self.has_fault(node, 0, start, LOSS_FAULTS) or node in self.temporary_hubs) and labels.HISTORY_FETCH
-        if (
-            record["kind"] != "write"
-            and node in self.hubs
-            and self.has_lost_data(node, start - 60, start)
-            and self.is_catching_up(node, start - 0.5)
-        ):
-            return labels.CATCH_UP  # G22: such a hub accepts writes before it answers reads.
+        if "may be in an old log" in record["error"]["message"]:
+            return labels.OLD_LOG
+        if self.has_lost_data(node, start - 60, start, "wal|history"):
+            return labels.CATCH_UP  # It may accept writes meanwhile, and waits again when it first reaches a hub.
         last_start = max(
             (
                 fault["start"]

@@ -8,6 +8,9 @@ FORGOTTEN_AMENDMENT = "known issue: a reversal merges two periods after an amend
 EARLIER_RULES = "known issue: earlier rules stay in force until the raise"
 DAMAGED_CHECKPOINT = "known issue: a node that must replay a damaged checkpoint refuses requests"
 
+ERASED_LOSS_REPORT = "open case: audit/wal_damage_erases_loss_report"
+
+OLD_LOG = "guarantees.md, P1: only a hub knows the entries of a forgotten log"
 DESTROYED_WRITE = "guarantees.md, P1: a wipe, a restore or damage to both copies destroys a write"
 WAIVER = "guarantees.md, P1: writes that depend on a lost entry need a waiver"
 SKIPPED_RECEIPT = "guarantees.md, P2: a device has fast-forwarded past its own write"

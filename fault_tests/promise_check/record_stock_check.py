@@ -89,6 +89,13 @@ class StockChecker:
             for entry in step["entries"]
         )
 
+    def explain_card(self, site, item):
+        """A late record that relied on a destroyed count posts nothing, and no line explains that."""
+        steps = self.shelves[site, item].steps if (site, item) in self.shelves else ()
+        if any(step["action"] == "stock.count" and step["is_destroyed"] for step in steps):
+            return labels.DESTROYED_WRITE
+        return self.has_outdated_decision(steps) and labels.OUTDATED_DECISION
+
     def describe_steps(self, steps):
         return [
             [
@@ -234,11 +241,7 @@ class StockChecker:
             {row["item"]: row for row in result["stock"]},
             (record["node"], record["end"], record["lengths"], site),
         )
-        explain_item = lambda item: (
-            (site, item) in self.shelves
-            and self.has_outdated_decision(self.shelves[site, item].steps)
-            and labels.OUTDATED_DECISION
-        )
+        explain_item = lambda item: self.explain_card(site, item)
         if result["report"] is not None:
             report = {row["item"]: row for row in result["report"]}
             for item in rows.keys() | report.keys():
