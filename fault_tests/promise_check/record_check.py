@@ -278,16 +278,18 @@ class Checker:
                 order_tail(entries, ledger.members) == entries,
                 summary,
             )
-        mark = len(ledger.undo_log), len(ledger.card)
+        mark, is_removed = (len(ledger.undo_log), len(ledger.card)), self.is_removed(record["node"], record["end"])
         for entry, (position, _, reason) in zip(entries, record["result"]):
             ledger.members = members
-            # P4: a removed device gets no checkpoints, so a hub tells it that its own entries are rejected.
+            # P4: a removed device gets no checkpoints, so a hub tells it which of its own entries are rejected.
             if (
-                reason == "writer_revoked"
+                is_removed
                 and entry["writer"] == record["node"]
-                and self.is_removed(record["node"], record["end"])
+                and reason
+                and reason in ("writer_revoked", entry["reason"])
             ):
-                self.notes["own entries that a removed device shows as writer_revoked"] += 1
+                reason = "writer_revoked"
+                self.notes["own entries that a removed device shows as rejected"] += 1
                 ledger.members = {name: roles for name, roles in members.items() if name != record["node"]}
             self.check_outcome(
                 "BR4 G9 L1",
