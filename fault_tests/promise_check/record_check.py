@@ -327,7 +327,18 @@ class Checker:
         return any(not has_role and record["start"] > readmission_time for record, has_role in changes)
 
     def check_outcome(self, promise, description, expected, reason, entry, summary=None):
-        self.check(promise, description, expected == reason, (expected, reason, summary, entry))
+        self.check(
+            promise,
+            description,
+            expected == reason,
+            (expected, reason, summary, entry),
+            lambda: (
+                summary
+                and self.is_removed(summary["node"], summary["end"])
+                and reason == entry["reason"]
+                and labels.REMOVED_VIEW
+            ),
+        )
 
     def check_rights(self, ledger, entry):
         """Checks keys and site limits, also for the movements that the model does not execute."""
