@@ -257,7 +257,7 @@ fn check_rows(replay: &Replay<'_>) {
     query::list_items(replay, None, ALL).unwrap();
     query::list_lots(replay, None, None, ALL).unwrap();
     query::list_holds(replay, None, ALL).unwrap();
-    query::list_site_rights(replay, ALL).unwrap();
+    query::list_site_rights(replay, &Default::default(), ALL).unwrap();
     let mut reservations = query::list_reservations(replay, ALL).unwrap().items;
     for row in query::list_stock(replay, None, None, ALL).unwrap().items {
         let key = (&row.site, &row.item, &row.lot);

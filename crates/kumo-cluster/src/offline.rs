@@ -85,6 +85,7 @@ impl OfflineWriter {
         let writer_view = WriterView {
             has_precheck: false,
             clock_offset_ms: 0,
+            membership: &Default::default(),
             can_write: &|_| true,
             may_lack_own_writes: false,
             writer_role_start: 0,

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use kumo_chain::Role;
-use kumo_ledger::rows::Table;
+use kumo_ledger::rows::{SiteLimit, SiteLimits, Table};
 use kumo_node::{InvitationError, MAX_SITE_BYTES, Node, RequestError};
 use kumo_view::{Refusal, Rows, ViewKind, Writer};
 use serde::{Deserialize, Serialize};
@@ -116,8 +116,9 @@ fn build_limit(node: &Node, name: &str, sites: Option<Vec<String>>) -> ApiResult
     let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
     let has_inherited_limit = chain.membership().count_keys_named(name) > 0
         && !kumo_ledger::has_earlier_rules(&reader)
-        && reader
-            .get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?
+        && SiteLimits((reader.get(&Table::MemberSites.encode_key(&[name.as_bytes()]))?).as_deref())
+            .find_limit(SiteLimit::ANY_KEY)
+            .sites
             .is_some();
     match sites {
         // The invitation itself is refused.

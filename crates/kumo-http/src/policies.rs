@@ -115,7 +115,7 @@ pub async fn list_holds(
     responses((status = 200, description = "One page", body = inline(List<SiteRightsItem>))))]
 pub async fn list_site_rights(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, _, request| {
-        query::list_site_rights(rows, request)
+        query::list_site_rights(rows, rows.chain().membership(), request)
     })
     .await
 }

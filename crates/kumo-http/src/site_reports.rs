@@ -143,7 +143,9 @@ pub async fn get_site_report(
             if route.csv {
                 return Lengths::from(&reader).respond_with_csv(REPORT_COLUMNS, &items);
             }
-            let rights = collect_items(|request| query::list_site_rights(&reader, request))?;
+            let rights = collect_items(|request| {
+                query::list_site_rights(&reader, reader.chain().membership(), request)
+            })?;
             let excluded_names = BTreeSet::from_iter(
                 rights
                     .into_iter()

@@ -243,10 +243,44 @@ impl Application for Ledger {
         }
     }
 
-    fn requires_precheck(&self, bytes: &[u8], rows: &dyn Rows) -> Result<bool, ViewError> {
+    fn plan_requests(
+        &self,
+        rows: &dyn Rows,
+        membership: &kumo_chain::Membership,
+        writer: &Writer,
+        site: Option<&str>,
+        refused_operation: &[u8],
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        match writer.rules_version {
+            ..RULES_VERSION_6 => Ok(Vec::new()),
+            _ => crate::escrow::plan_request(rows, membership, writer, site, refused_operation)
+                .map(Vec::from_iter),
+        }
+    }
+
+    fn requires_precheck(
+        &self,
+        bytes: &[u8],
+        outcome: Outcome,
+        writer: &Writer,
+        rows: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        match outcome.is_applied() {
+            _ if has_earlier_rules(rows) => Ok(false),
+            true => crate::prepare::takes_protected_stock(bytes, rows),
+            false => crate::prepare::names_foreign_protected_stock(bytes, writer, rows),
+        }
+    }
+
+    fn prepare_enrolment(
+        &self,
+        operations: Vec<Vec<u8>>,
+        member: &kumo_chain::Member,
+        rows: &dyn Rows,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
         match has_earlier_rules(rows) {
-            true => Ok(false),
-            false => crate::prepare::takes_protected_stock(bytes, rows),
+            true => Ok(operations),
+            false => crate::enrolment::prepare_enrolment(operations, member, rows),
         }
     }
 

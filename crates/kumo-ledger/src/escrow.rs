@@ -5,6 +5,8 @@
 //! So does one that has lost data. Either may have spent goods in writes that nobody has, so their rows need a recount.
 
 mod division;
+mod protection;
+mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -14,14 +16,16 @@ use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Rows, ViewError, Writer};
 
 use self::division::{Division, OwnerPart};
+pub(crate) use self::protection::{ACKNOWLEDGEMENT_NOTE, compute_site_mask, find_unaware_device};
+pub(crate) use self::requests::{REQUEST_NOTE, plan_request};
 use crate::operation::SiteList;
 use crate::rows::{
-    EscrowRow, ItemRow, LotRow, Reservation, SHARE_PREFIX, SiteRow, StockKey, StockRow, Table,
-    decode_key, decode_record, format_share_name,
+    EscrowRow, ItemRow, LotRow, ProtectionRow, Reservation, SHARE_PREFIX, SiteLimits, SiteRow,
+    StockKey, StockRow, Table, compute_key_id, decode_key, decode_record, format_share_name,
 };
 use crate::{SECONDS_PER_DAY, tag};
 
-/// A site to which no member is limited has no shares if more writers than this could use it.
+/// If more unlimited devices than this could use a site, only those that request its shares get any.
 const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
 /// The `note` of a planned release. Its rejection is no conflict, and it may state the quantity to return.
 pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
@@ -39,22 +43,19 @@ pub(crate) fn plan_shares(
     role_start: u64,
     now_ms: i64,
 ) -> Result<Vec<Vec<u8>>, ViewError> {
-    let policies = Policies::load(rows)?;
+    let policies = Policies::load(rows, membership)?;
     let day = u64::try_from(now_ms / 1000).unwrap_or(0) / SECONDS_PER_DAY;
     let planner = Planner {
-        rows,
-        membership,
-        policies: &policies,
-        writer: &writer.name,
         role_start,
         day,
-        has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
+        ..Planner::new(rows, membership, &policies, writer)
     };
     let mut operations = planner.plan_transfers(writer.is_admin)?;
     if !operations.is_empty() {
         return Ok(operations);
     }
-    operations = planner.plan_releases(writer.is_admin)?;
+    operations = planner.plan_acknowledgements()?;
+    operations.extend(planner.plan_releases(writer.is_admin)?);
     let mut sites = if policies.default_owner == writer.name {
         list_stock_sites(rows)?
     } else {
@@ -106,17 +107,28 @@ struct Policies {
     grants: BTreeMap<Vec<u8>, u64>,
     /// The [`SiteRow::escrow_owner`] of each site that has one.
     designated_owners: BTreeMap<Vec<u8>, String>,
-    /// The [`SiteList`] of each member that has one.
+    /// The [`SiteList`] of each current member that has one.
     member_sites: BTreeMap<String, Vec<u8>>,
+    /// The [`SiteList`] of each current member that has requested shares.
+    requested_sites: BTreeMap<String, Vec<u8>>,
+    /// The row of each item whose protection has started or ended under version 6.
+    protections: BTreeMap<Vec<u8>, ProtectionRow>,
 }
 
 impl Policies {
-    fn load(rows: &dyn Rows) -> Result<Self, ViewError> {
+    fn load(rows: &dyn Rows, membership: &Membership) -> Result<Self, ViewError> {
         let mut policies = Self::default();
         if EscrowRow::find_value(rows, EscrowRow::DEFAULT_SITE)?.is_none() {
             return Ok(policies);
         }
-        for table in [Table::Escrow, Table::Item, Table::Site, Table::MemberSites] {
+        for table in [
+            Table::Escrow,
+            Table::Item,
+            Table::Site,
+            Table::Protection,
+            Table::ShareRequest,
+            Table::MemberSites,
+        ] {
             scan_prefix(rows, &[table as u8], |key, value| {
                 let [name] = decode_key(key)?;
                 match table {
@@ -143,7 +155,27 @@ impl Policies {
                             owner.map(|owner| (name.into(), String::from_utf8_lossy(owner).into())),
                         );
                     }
-                    _ => drop(policies.member_sites.insert(name, value.to_vec())),
+                    Table::Protection => {
+                        policies
+                            .protections
+                            .insert(name.into(), decode_record(value)?);
+                    }
+                    Table::ShareRequest => {
+                        let (key_id, sites): (u64, &[u8]) = decode_record(value)?;
+                        if (membership.find_member(&name))
+                            .is_some_and(|member| compute_key_id(&member.key) == key_id)
+                        {
+                            policies.requested_sites.insert(name, sites.to_vec());
+                        }
+                    }
+                    _ => {
+                        let sites = membership.find_member(&name).and_then(|member| {
+                            SiteLimits(Some(value))
+                                .find_limit(compute_key_id(&member.key))
+                                .sites
+                        });
+                        (policies.member_sites).extend(sites.map(|sites| (name, sites.0.to_vec())));
+                    }
                 }
                 Ok(())
             })?;
@@ -173,18 +205,49 @@ struct Planner<'a> {
     has_rules_6: bool,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    fn new(
+        rows: &'a dyn Rows,
+        membership: &'a Membership,
+        policies: &'a Policies,
+        writer: &'a Writer,
+    ) -> Self {
+        Self {
+            rows,
+            membership,
+            policies,
+            writer: &writer.name,
+            role_start: 0,
+            day: 0,
+            has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
+        }
+    }
+
     /// The owner's node passes each site to its designated owner, or else renews a row that precedes its writer role.
+    /// From version 6 on, only a member that may use a site gets or keeps it.
     /// If `is_admin`, this node passes the site of an owner that cannot write, and takes it if no successor can write.
     fn plan_transfers(&self, is_admin: bool) -> Result<Vec<Vec<u8>>, ViewError> {
         let Some(default_grant) = self.policies.grants.get(EscrowRow::DEFAULT_SITE) else {
             return Ok(Vec::new());
         };
         let (mut transfers, mut recount_sites) = (Vec::new(), BTreeSet::new());
-        let successors = (self.policies.designated_owners.iter())
-            .map(|(site, successor)| (&site[..], &successor[..]))
-            .chain([(EscrowRow::DEFAULT_SITE, self.writer)]);
-        for (site, successor) in successors {
+        let policies = self.policies;
+        let mut sites = BTreeSet::from_iter(
+            (policies
+                .designated_owners
+                .keys()
+                .chain(policies.owners.keys()))
+            .cloned(),
+        );
+        if policies.default_owner == self.writer && policies.member_sites.contains_key(self.writer)
+        {
+            sites.extend(list_stock_sites(self.rows)?);
+        }
+        for site in (sites.iter().map(Vec::as_slice)).chain([EscrowRow::DEFAULT_SITE]) {
+            let successor = match site {
+                EscrowRow::DEFAULT_SITE => Some(self.writer),
+                _ => policies.designated_owners.get(site).map(String::as_str),
+            };
             let (owner, grant) = (
                 self.policies.get_owner(site),
                 self.policies.grants.get(site),
@@ -192,11 +255,17 @@ impl Planner<'_> {
             let granted_at = *grant.unwrap_or(default_grant);
             let is_takeover = is_admin && !self.membership.can_write(owner);
             let is_obsolete = owner == self.writer && granted_at < self.role_start;
-            let next_owner = if owner != successor
+            let next_owner = if let Some(successor) = successor
+                && owner != successor
                 && (owner == self.writer || is_takeover)
-                && self.membership.can_write(successor)
+                && self.can_own(successor, site)
             {
                 successor
+            } else if owner == self.writer
+                && !self.can_own(owner, site)
+                && let Some(substitute) = self.find_substitute_owner(site)
+            {
+                substitute
             } else if grant.is_some() && (is_obsolete || is_takeover && self.was_member(owner)) {
                 self.writer
             } else {
@@ -219,7 +288,14 @@ impl Planner<'_> {
         // No node may have a transfer without the flags of its rows.
         let mut operations = Vec::new();
         for site in &recount_sites {
-            self.visit_unreserved_rows(site, |stock, _| {
+            // An item that was protected may be protected again.
+            let items = BTreeSet::from_iter(
+                policies
+                    .protected_items
+                    .iter()
+                    .chain(policies.protections.keys()),
+            );
+            self.visit_unreserved_rows(site, items, |stock, _| {
                 operations.push(encode_recount_request(stock));
                 Ok(())
             })?;
@@ -228,17 +304,41 @@ impl Planner<'_> {
         Ok(operations)
     }
 
+    /// An admin on release 0.3.0 would pass a site back to a designated owner that may not use it.
+    fn can_own(&self, member: &str, site: &[u8]) -> bool {
+        match self.has_rules_6 && site != EscrowRow::DEFAULT_SITE {
+            true => self.can_draw(member, site),
+            false => self.membership.can_write(member),
+        }
+    }
+
+    /// Returns the default owner, an admin, a limited member or any writer: the first of these that may use `site`.
+    fn find_substitute_owner(&self, site: &[u8]) -> Option<&str> {
+        let members =
+            (self.membership.members()).filter(|member| self.can_draw(&member.name, site));
+        let member = members.min_by_key(|member| {
+            (
+                member.name != self.policies.default_owner,
+                !member.roles.contains(Role::Admin),
+                !self.policies.member_sites.contains_key(&member.name),
+                !member.roles.contains(Role::Confirmer),
+            )
+        });
+        member.map(|member| member.name.as_str())
+    }
+
     fn was_member(&self, name: &str) -> bool {
         self.membership.count_keys_named(name) > 0
     }
 
-    /// Calls `visit` with each protected row of `site` that has unreserved stock, until it fails.
+    /// Calls `visit` with each row of `items` at `site` that has unreserved stock, until it fails.
     fn visit_unreserved_rows(
         &self,
         site: &[u8],
+        items: impl IntoIterator<Item = &'a Vec<u8>>,
         mut visit: impl FnMut(StockKey<'_>, &StockRow) -> Result<(), ViewError>,
     ) -> Result<(), ViewError> {
-        self.policies.protected_items.iter().try_for_each(|item| {
+        items.into_iter().try_for_each(|item| {
             let prefix = Table::Stock.encode_key(&[site, item, b""]);
             scan_prefix(self.rows, &prefix, |key, value| {
                 let ([_, _, lot], row) = (decode_key(key)?, StockRow::decode(value)?);
@@ -319,8 +419,11 @@ impl Planner<'_> {
     /// Refills each share at `site` that has less than half of an equal part of its row.
     fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
         let (holders, mut operations) = (self.list_holders(site), Vec::new());
-        self.visit_unreserved_rows(site, |stock, row| {
-            if !row.needs_recount() && self.is_usable(stock)? {
+        self.visit_unreserved_rows(site, &self.policies.protected_items, |stock, row| {
+            if !row.needs_recount()
+                && self.is_usable(stock)?
+                && (self.find_unaware_device(site, stock.item, &holders)?).is_none()
+            {
                 let refills = self.divide_row(stock, row, &holders)?.list_refills();
                 for (holder, quantity) in holders.iter().zip(refills) {
                     operations
@@ -354,9 +457,21 @@ impl Planner<'_> {
         ))
     }
 
-    /// Returns the members that get shares at `site`: the first of these groups that has a writer, without the escrow
-    /// owner. They are the devices that are limited to the site, such hubs, the unlimited devices, and the other hubs.
+    /// Returns the members that get shares at `site`.
     fn list_holders(&self, site: &[u8]) -> Vec<&str> {
+        let (mut holders, needs_request) = self.list_candidates(site);
+        if needs_request {
+            let requests = &self.policies.requested_sites;
+            holders.retain(|holder| {
+                (requests.get(*holder)).is_some_and(|sites| SiteList(sites).contains(site))
+            });
+        }
+        holders
+    }
+
+    /// Returns the first of these groups that has a writer, without the escrow owner: the devices that are limited to
+    /// `site`, such hubs, the unlimited devices, and the other hubs. Also returns whether they must request their shares.
+    fn list_candidates(&self, site: &[u8]) -> (Vec<&str>, bool) {
         let (owner, mut groups) = (self.policies.get_owner(site), <[Vec<&str>; 4]>::default());
         for member in (self.membership.members()).filter(|member| self.can_draw(&member.name, site))
         {
@@ -369,10 +484,8 @@ impl Planner<'_> {
         let index = groups.iter().position(|group| !group.is_empty());
         let mut holders = index.map_or(Vec::new(), |index| std::mem::take(&mut groups[index]));
         holders.retain(|holder| *holder != owner);
-        match index == Some(2) && holders.len() > MAX_UNLIMITED_HOLDER_COUNT {
-            true => Vec::new(),
-            false => holders,
-        }
+        let needs_request = index == Some(2) && holders.len() > MAX_UNLIMITED_HOLDER_COUNT;
+        (holders, needs_request)
     }
 
     /// Whether the owner of `site` works there. An admin may own it merely by default, or after a takeover.

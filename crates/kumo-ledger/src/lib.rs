@@ -15,6 +15,7 @@
 
 mod application;
 pub mod audit;
+mod enrolment;
 mod escrow;
 mod json;
 mod migration;

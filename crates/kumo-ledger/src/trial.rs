@@ -26,6 +26,7 @@ pub fn precheck_policy(
         confirmed: reader,
         has_unconfirmed_clock: false,
         clock_offset_ms: 0,
+        membership: reader.chain().membership(),
         can_write: &|name| reader.chain().membership().can_write(name),
         may_lack_own_writes: false,
         writer_role_start: 0,

@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::operations::StoredOperations;
 use crate::{DataDirectory, Identity, Node, NodeError, RequestError, Settings, SetupError};
 
 /// The longest lifetime of an invitation.
@@ -294,14 +293,8 @@ impl Node {
         let authenticator =
             terms.compute_authenticator(self.keypair(), &self.database(), &operations);
         if !operations.is_empty() {
-            self.store_invitation_operations(
-                &authenticator,
-                &StoredOperations {
-                    operations,
-                    is_saved: false,
-                },
-            )
-            .map_err(InvitationError::Storage)?;
+            self.store_invitation_operations(&authenticator, &operations)
+                .map_err(InvitationError::Storage)?;
         }
         Ok(Invitation {
             database: self.database(),
@@ -338,18 +331,17 @@ impl Node {
             authenticator,
         } = codec::decode("credential", request).map_err(|_| UNKNOWN_TOKEN)?;
         // The authenticator covers the operations, so their loss invalidates the token.
-        let stored = self
+        let operations = self
             .load_invitation_operations(&authenticator)
             .unwrap_or_default();
-        let expected =
-            terms.compute_authenticator(self.keypair(), &self.database(), &stored.operations);
+        let expected = terms.compute_authenticator(self.keypair(), &self.database(), &operations);
         if !bool::from(expected.ct_eq(&authenticator)) {
             return Err(UNKNOWN_TOKEN.to_owned());
         }
         let name = &terms.name;
         let describe_failure = |error: NodeError| format!("{error}; repeat the command later");
 
-        if !stored.operations.is_empty() {
+        if !operations.is_empty() {
             (self.wait_for_known_checkpoints().await).map_err(describe_failure)?;
         }
         let reader = self.read_view(ViewKind::Latest).map_err(describe_failure)?;
@@ -371,14 +363,17 @@ impl Node {
         if self.read_wall_clock_ms() >= terms.expires_at_ms {
             return Err(format!("the token for {name:?} has expired"));
         }
+        let member = terms.build_member(key);
+        let operations = (reader.application())
+            .prepare_enrolment(operations, &member, &reader)
+            .map_err(|error| describe_failure(error.into()))?;
         drop(reader);
         // They come first, so that no failure leaves a member without its limits.
-        self.save_invitation_operations(&authenticator, stored)
-            .await?;
+        self.save_invitation_operations(operations).await?;
 
         // This view may be stale, so the replica compares the count again once it has caught up.
         let request = Request::EnrolMember {
-            member: terms.build_member(key),
+            member,
             earlier_key_count: terms.earlier_key_count,
         };
         let id = match self.save_entries(request).await {

@@ -181,6 +181,19 @@ pub trait Application: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// Like [`plan_automatic_writes`](Self::plan_automatic_writes), for what only the node of `writer` knows: its `site`
+    /// setting, and the last operation that its precheck has refused since the previous call, or no bytes.
+    fn plan_requests(
+        &self,
+        _rows: &dyn Rows,
+        _membership: &Membership,
+        _writer: &Writer,
+        _site: Option<&str>,
+        _refused_operation: &[u8],
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(Vec::new())
+    }
+
     /// The first bytes of the keys for which [`is_expired`](Self::is_expired) may be true.
     fn list_expiring_prefixes(&self, _rules_version: u32) -> &'static [u8] {
         &[]
@@ -213,10 +226,27 @@ pub trait Application: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Whether the [`Refusal`](crate::Refusal) of the prepared `operation`, which applies, also binds a write without a
-    /// precheck. `rows` are those before the write. Only its writer asks, so this is no part of the rules.
-    fn requires_precheck(&self, _operation: &[u8], _rows: &dyn Rows) -> Result<bool, ViewError> {
+    /// Whether the [`Refusal`](crate::Refusal) of the prepared `operation` also binds a write without a precheck. `outcome`
+    /// is the one that `writer` sees, and `rows` are those before the write. Only its writer asks, so this is no part of the rules.
+    fn requires_precheck(
+        &self,
+        _operation: &[u8],
+        _outcome: Outcome,
+        _writer: &Writer,
+        _rows: &dyn Rows,
+    ) -> Result<bool, ViewError> {
         Ok(false)
+    }
+
+    /// Returns what an inviter saves before it enrols `member`, given the invitation's `operations` and its latest `rows`.
+    /// The enrolment may fail, and the result may be merged days later, when another key has that name.
+    fn prepare_enrolment(
+        &self,
+        operations: Vec<Vec<u8>>,
+        _member: &kumo_chain::Member,
+        _rows: &dyn Rows,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(operations)
     }
 
     /// Returns the names of the members to which `operation` gives or limits rights. The merge of a lost chain stops if

@@ -17,6 +17,8 @@ pub struct WriterView<'a> {
     pub has_unconfirmed_clock: bool,
     /// What a hub's wall clock showed more than the one that stamps the entry, if they disagreed at their last contact.
     pub clock_offset_ms: i64,
+    /// The members.
+    pub membership: &'a kumo_chain::Membership,
     /// Whether the member with the given name has the writer role.
     pub can_write: &'a dyn Fn(&str) -> bool,
     /// Whether the view may lack earlier writes of this node, which has detected a wipe, a restore or damage.

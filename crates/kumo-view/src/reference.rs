@@ -274,6 +274,7 @@ impl<'a> Replay<'a> {
         let view = WriterView {
             has_precheck: true,
             clock_offset_ms: 0,
+            membership: &Default::default(),
             can_write: &|_| true,
             may_lack_own_writes: false,
             writer_role_start: 0,

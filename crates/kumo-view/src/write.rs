@@ -264,8 +264,8 @@ impl<'a> WriteGuard<'a> {
     }
 
     /// See [`Application::requires_precheck`](crate::Application::requires_precheck).
-    pub fn requires_precheck(&self, operation: &[u8]) -> Result<bool, ViewError> {
-        (self.application()).requires_precheck(operation, &self.readers[0])
+    pub fn requires_precheck(&self, operation: &[u8], outcome: Outcome) -> Result<bool, ViewError> {
+        (self.application()).requires_precheck(operation, outcome, &self.writer, &self.readers[0])
     }
 
     /// Fails with [`ViewError::RowsTooLarge`] if a merge may make `operation` use too many stored values. It was
@@ -367,6 +367,7 @@ impl<'a> WriteGuard<'a> {
         let view = WriterView {
             has_precheck: self.has_precheck,
             clock_offset_ms: self.clock_offset_ms,
+            membership: latest.chain().membership(),
             can_write: &|name| latest.chain().membership().can_write(name),
             has_unconfirmed_clock: self.has_unconfirmed_clock,
             may_lack_own_writes: self.may_lack_own_writes,

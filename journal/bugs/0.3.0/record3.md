@@ -9,4 +9,4 @@ A model tester found it on 9143f610. It is what remains of [rights12](rights12.m
   the enrolment. Only the enrolment depends on the name's key count, so the limit applies whenever it is merged. The uplink must fail
   within about one round trip of that write.
 - **Script.** `fault_tests/record/failed_join_changes_member_sites.py`.
-- **Status.** Open.
+- **Fix and test.** Those of [rechecks1](rechecks1.md).

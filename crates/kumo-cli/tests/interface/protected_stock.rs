@@ -213,3 +213,23 @@ fn offline_import_of_a_barcode_keeps_a_protection_that_it_has_not_seen() {
         (&json!("B-17"), &json!(true))
     );
 }
+
+#[test]
+fn write_without_the_precheck_flags_no_protected_row_of_another_site() {
+    let (hub, [ana]) = start_depot(["ana"], 10);
+    let receipt = hub.write(build_receive("port", "insulin", 5));
+    ana.wait_for_same_view(&hub);
+    for operation in [
+        build_receive("port", "insulin", 1),
+        json!({"type": "stock.count", "site": "port", "item": "insulin", "counted": 0}),
+        json!({"type": "entry.reverse", "id": receipt["id"]}),
+    ] {
+        ana.post("/v1/operations?precheck=false", &operation)
+            .assert_error(409, "site_not_allowed", "`port`");
+    }
+    let response = ana.post(
+        "/v1/operations?precheck=false",
+        &build_receive("port", "rice", 1),
+    );
+    assert_eq!(response.status, 200);
+}

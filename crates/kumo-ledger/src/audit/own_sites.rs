@@ -2,10 +2,9 @@
 
 use kumo_view::{LocalIndexOwner, LocalIndexStep, Rows, SearchContext, ViewError};
 
-use crate::operation::SiteList;
 use crate::postings::SiteIndex;
 use crate::query::{convert_text, scan_prefix};
-use crate::rows::Table;
+use crate::rows::{SiteLimits, Table, compute_key_id};
 
 /// A member that is limited to more sites keeps the first ones.
 const MAX_SITE_COUNT: usize = 4;
@@ -41,8 +40,10 @@ fn list_own_sites(
     let Some(member) = member.filter(|_| !crate::has_earlier_rules(reader)) else {
         return Ok(Vec::new());
     };
-    if let Some(value) = reader.get(&Table::MemberSites.encode_key(&[member.name.as_bytes()]))? {
-        return Ok(SiteList(&value)
+    let value = reader.get(&Table::MemberSites.encode_key(&[member.name.as_bytes()]))?;
+    if let Some(sites) = (SiteLimits(value.as_deref()).find_limit(compute_key_id(&owner.key))).sites
+    {
+        return Ok(sites
             .iter()
             .take(MAX_SITE_COUNT)
             .map(convert_text)

@@ -1,13 +1,13 @@
 //! Refuses to take protected stock from a member that may still spend it offline.
 
-use kumo_view::{Rows, ViewError};
+use kumo_view::{Rows, ViewError, Writer};
 
 use super::Preparer;
 use crate::operation::{Action, Observed, decode_operations};
 use crate::reason::NOT_OWNER;
 use crate::rows::{
-    EscrowRow, ItemRow, RecountCauses, Reservation, StockKey, Table, decode_record,
-    format_share_name,
+    EscrowRow, ItemRow, RecountCauses, Reservation, SiteLimits, StockKey, Table, compute_key_id,
+    decode_record, format_share_name,
 };
 use crate::rules::{describe_stock, quote_name};
 
@@ -31,6 +31,46 @@ pub(crate) fn takes_protected_stock(bytes: &[u8], rows: &dyn Rows) -> Result<boo
             _ => {}
         }
     }
+    has_protected_item(item_keys, rows)
+}
+
+/// Whether the entry `bytes` names a protected row of a site that `writer` may not use. Its rejection would flag that
+/// row, and so stop it.
+pub(crate) fn names_foreign_protected_stock(
+    bytes: &[u8],
+    writer: &Writer,
+    rows: &dyn Rows,
+) -> Result<bool, ViewError> {
+    let value = rows.get(&Table::MemberSites.encode_key(&[writer.name.as_bytes()]))?;
+    let limit = SiteLimits(value.as_deref()).find_limit(compute_key_id(&writer.key));
+    if limit.sites.is_none() {
+        return Ok(false);
+    }
+    let (mut operations, mut keys) = (decode_operations(bytes).unwrap_or_default(), Vec::new());
+    while let Some(operation) = operations.pop() {
+        match operation.action {
+            Action::Move(movement) => keys.extend(movement.postings().map(|posting| posting.key)),
+            Action::Count(count) => keys.push(count.stock),
+            Action::Decide(decision) => operations.extend(
+                decision
+                    .target
+                    .into_iter()
+                    .flat_map(|target| target.operations),
+            ),
+            _ => {}
+        }
+    }
+    keys.retain(|key| !limit.allows_site(key.site));
+    has_protected_item(
+        keys.iter().map(|key| Table::Item.encode_key(&[key.item])),
+        rows,
+    )
+}
+
+fn has_protected_item(
+    item_keys: impl IntoIterator<Item = Vec<u8>>,
+    rows: &dyn Rows,
+) -> Result<bool, ViewError> {
     for key in item_keys {
         if let Some(value) = rows.get(&key)?
             && decode_record::<ItemRow<'_>>(&value)?.is_protected
@@ -93,6 +133,7 @@ impl Preparer<'_> {
                 )
             });
         }
+        let is_pending = reservation.is_none() && !self.check_acknowledgements(stock, is_owner)?;
         let mut causes = self.executor.find_stock(stock).recount_causes();
         if !takes_unreserved_stock {
             // What a removed or restored member may have spent is unreserved now, so the other holders continue.
@@ -104,7 +145,33 @@ impl Preparer<'_> {
                 format!("{} is protected, and its quantity is in doubt; count it with `stock.count`, or set `override_escrow`", describe_stock(stock))
             });
         }
-        Ok(problem.is_none() && !needs_recount)
+        Ok(problem.is_none() && !needs_recount && !is_pending)
+    }
+
+    /// Refuses a claim on `stock` while a device of its site may issue it as unprotected. Returns whether the claim passes.
+    fn check_acknowledgements(
+        &mut self,
+        stock: StockKey<'_>,
+        is_owner: bool,
+    ) -> Result<bool, ViewError> {
+        if self.executor.find_pending_protection(stock).is_none()
+            || (!is_owner && self.executor.read_reserved_quantity(None, stock) > 0)
+        {
+            return Ok(true);
+        }
+        let (writer, names) = (self.executor.context.writer, [stock.site, stock.item]);
+        let Some(device) = crate::escrow::find_unaware_device(
+            self.view.latest,
+            self.view.membership,
+            writer,
+            names,
+        )?
+        else {
+            return Ok(true);
+        };
+        self.executor.reject(NOT_OWNER, || format!(
+            "{} has become protected, and `{device}` may issue it until it has received that; let that device reach a hub, or set `override_escrow`", describe_stock(stock)));
+        Ok(false)
     }
 
     /// Refuses the release of the reservation `name` while another member may spend it as protected stock, and records
@@ -136,8 +203,8 @@ impl Preparer<'_> {
         if is_own && is_share {
             observed.counter = planned_quantity.or(Some(reservation.quantity));
         }
-        // Its holder may have spent it in writes that this node lacks.
-        if is_protected
+        // Its holder may have spent it in writes that this node lacks. An item that has shares may be protected again.
+        if (is_protected || is_share)
             && (!is_own || self.view.may_lack_own_writes || self.is_obsolete(name, &reservation))
         {
             observed.recount_causes |= RecountCauses::REQUESTED;

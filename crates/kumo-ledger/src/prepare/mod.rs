@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
-pub(crate) use self::escrow::takes_protected_stock;
+pub(crate) use self::escrow::{names_foreign_protected_stock, takes_protected_stock};
 use crate::operation::{Action, Instance, MovementKind, Observed, Operation, visit_entry};
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
@@ -98,6 +98,7 @@ impl Preparer<'_> {
         if let Some((_, value)) = &transit {
             shipment::complete_handoff_end(&mut operation, value);
         }
+        let is_statement = self.executor.is_statement(&operation);
         let observed = &mut operation.observed;
         match &mut operation.action {
             Action::Move(movement) => {
@@ -133,8 +134,13 @@ impl Preparer<'_> {
                 self.observe_decision(decision, &target_bytes, timestamp, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
             }
+            Action::SetPolicy(policy) if is_statement => self.observe_statement(policy, observed),
             Action::SetPolicy(policy) => self.observe_policy(policy, observed)?,
-            Action::Reserve { stock, .. } => drop(self.check_spender(*stock, None)?),
+            Action::Reserve { stock, .. } => {
+                let is_accepted = self.check_spender(*stock, None)?;
+                observed.counter =
+                    (self.executor.find_pending_protection(*stock)).filter(|_| is_accepted);
+            }
             Action::ChangeTask(name, _) => self.observe_task(name, observed),
             Action::ReleaseReservation(name) => {
                 self.observe_release(name, planned_quantity, observed);

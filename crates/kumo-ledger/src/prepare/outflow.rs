@@ -51,7 +51,10 @@ impl Preparer<'_> {
             let lot = self.executor.find_lot(first_key);
             // A client's date must not make a lot expire early.
             let day = day.min(self.get_hub_time() / SECONDS_PER_DAY);
-            if lot.hold_count > 0 || lot.expires_on.is_some_and(|expires_on| expires_on < day) {
+            let is_expired = lot.expires_on.is_some_and(|expires_on| expires_on < day)
+                && (!self.executor.is_backdated(first_key)
+                    || self.executor.find_stock(first_key).reserved == 0);
+            if lot.hold_count > 0 || is_expired {
                 // Nobody may spend the lot, so its disposal needs no share. The entry is completed instead.
                 (movement.options.overrides_escrow, observed.is_guaranteed) = (true, true);
                 return Ok(());

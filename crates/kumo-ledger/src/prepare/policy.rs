@@ -4,9 +4,16 @@ use kumo_view::ViewError;
 
 use super::Preparer;
 use crate::operation::{Instance, Observed, Policy};
-use crate::rows::{HoldRow, LotRow, Table};
+use crate::rows::{HoldRow, ItemRow, LotRow, SiteLimits, Table, compute_key_id};
 
 impl Preparer<'_> {
+    /// Records the protection that an acknowledgement means.
+    pub(super) fn observe_statement(&mut self, policy: &Policy<'_>, observed: &mut Observed) {
+        if let Policy::SetItem { item, .. } = *policy {
+            observed.counter = self.executor.find_protection(item).map(|row| row.stamp);
+        }
+    }
+
     pub(super) fn observe_policy(
         &mut self,
         policy: &Policy<'_>,
@@ -14,9 +21,27 @@ impl Preparer<'_> {
     ) -> Result<(), ViewError> {
         let has_rules_6 = self.executor.has_rules_6();
         match *policy {
-            Policy::SetMemberSites { sites, .. } => {
+            Policy::SetMemberSites { member, sites } => {
+                // Version 5 ignores these fields, but the entry may be ordered after the raise.
+                let key_id = observed.client_instance.take();
+                let slot = self.executor.resolve_row(Table::MemberSites, &[member]);
+                let limits = SiteLimits(self.executor.transaction.get(slot));
+                observed.counter =
+                    key_id.map(|key_id| limits.find_limit(key_id).compute_instance());
+                let member = (self.view.membership).find_member(&String::from_utf8_lossy(member));
+                observed.instance = (key_id.or(member.map(|member| compute_key_id(&member.key))))
+                    .map(Instance::Stamp);
                 for site in sites.unwrap_or_default().iter() {
                     self.check_name(Table::Site, site)?;
+                }
+            }
+            Policy::SetItem { item, row, .. } if has_rules_6 && row.is_protected => {
+                let old_row = self
+                    .executor
+                    .find_record::<ItemRow<'_>>(Table::Item, &[item]);
+                if !old_row.is_some_and(|row| row.is_protected) {
+                    observed.counter =
+                        Some(crate::escrow::compute_site_mask(self.view.latest, item)?);
                 }
             }
             Policy::SetLot { item, lot, .. }

@@ -12,10 +12,9 @@ use super::{
     NameFilter, Page, PageBuilder, PageRequest, QueryError, convert_page, convert_text,
     decode_cursor, frozen, has_earlier_rules, is_default, list_rows, scan_prefix,
 };
-use crate::operation::SiteList;
 use crate::rows::{
-    EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockRow, Table, decode_key,
-    decode_record,
+    EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteLimits, SiteRow, StockRow, Table,
+    compute_key_id, decode_key, decode_record,
 };
 
 /// The last `item.set` of an item.
@@ -226,16 +225,21 @@ pub fn list_holds(
     })
 }
 
-/// Lists by name the members that are limited to some sites.
+/// Lists by name the members that are limited to some sites. A name that `membership` lacks has its last limit.
 pub fn list_site_rights(
     rows: &dyn Rows,
+    membership: &kumo_chain::Membership,
     request: PageRequest<'_>,
 ) -> Result<Page<SiteRightsItem>, QueryError> {
     list_policies(rows, &[Table::MemberSites as u8], request, |key, value| {
-        let [member] = decode_key(key)?;
-        Ok(Some(SiteRightsItem {
+        let ([member], limits) = (decode_key(key)?, SiteLimits(Some(value)));
+        let limit = match membership.find_member(&member) {
+            Some(member) => limits.find_limit(compute_key_id(&member.key)),
+            None => limits.iter().last().unwrap_or_default(),
+        };
+        Ok(limit.sites.map(|sites| SiteRightsItem {
             member,
-            sites: SiteList(value).iter().map(convert_text).collect(),
+            sites: sites.iter().map(convert_text).collect(),
         }))
     })
 }

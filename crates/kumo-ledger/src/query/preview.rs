@@ -34,6 +34,7 @@ pub(super) fn simulate_correction<'a>(
         confirmed: reader,
         has_unconfirmed_clock: false,
         clock_offset_ms: 0,
+        membership: chain.membership(),
         can_write: &|_| true,
         may_lack_own_writes: false,
         writer_role_start: 0,

@@ -9,6 +9,7 @@ mod loss;
 mod policy;
 mod receipt_digests;
 mod reservation;
+mod site_limits;
 mod stock;
 mod task;
 mod transit;
@@ -21,9 +22,10 @@ use serde::{Deserialize, Serialize};
 pub use self::decision::{AcceptanceSources, AmendedLine, DecisionRow};
 pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording};
 pub use self::loss::LossParts;
-pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow};
+pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow};
 pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
+pub use self::site_limits::{SiteLimit, SiteLimits, compute_key_id};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};
 pub use self::task::Task;
 pub(crate) use self::task::is_unique_name;
@@ -35,8 +37,12 @@ pub use self::transit::{EarlyAcceptance, EndedWaybill, ReceiptRow, TransitLine, 
 pub enum Table {
     /// By [the id of a conflict](AcceptanceSources::encode_key): its [`AcceptanceSources`].
     AcceptanceSources = b'A',
+    /// By item and lot: the byte 1, if a member that is no admin has given the lot a date that had passed.
+    BackdatedLot = b'B',
     /// By site: an [`EscrowRow`].
     Escrow = b'E',
+    /// By item and site: the [stamp](ProtectionRow::stamp) of the protection under which the site has had a grant.
+    FirstGrant = b'G',
     /// By name: a [`HoldRow`].
     Hold = b'H',
     /// By item: an [`ItemRow`].
@@ -47,16 +53,22 @@ pub enum Table {
     LossParts = b'K',
     /// By item and lot: a [`LotRow`].
     Lot = b'L',
-    /// By member: the [`SiteList`](crate::operation::SiteList) to which it is limited.
+    /// By member: its [`SiteLimits`].
     MemberSites = b'M',
     /// By member: the last period that applied an outdated entry of it, as a [record](decode_record) of type `i64`.
     OutdatedWriter = b'O',
     /// With no name: the [`PolicyCounts`].
     PolicyCounts = b'P',
+    /// By member: a [record](decode_record) of its [key id](compute_key_id), and the sites whose shares it requests.
+    ShareRequest = b'Q',
     /// By a shipment's code, or [a hash](ReceiptRow::encode_key) of its name and destination: a [`ReceiptRow`].
     Receipts = b'R',
     /// By site: a [`SiteRow`].
     Site = b'S',
+    /// By item: a [`ProtectionRow`].
+    Protection = b'U',
+    /// By item and member: the [stamp](ProtectionRow::stamp) of the last protection that the member has received.
+    Acknowledgement = b'V',
     /// By [a hash](EndedWaybill::encode_key) of a handoff's name and route: an [`EndedWaybill`].
     EndedWaybill = b'W',
     /// By [entry id](DecisionRow::encode_key): a [`DecisionRow`].

@@ -36,6 +36,29 @@ pub struct ItemRow<'a> {
     pub barcode: Option<&'a [u8]>,
 }
 
+/// The last start or end of an item's protection, from rules version 6 on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ProtectionRow {
+    /// Identifies the entry that wrote the row.
+    pub stamp: u64,
+    /// The checkpoint count of that entry.
+    pub checkpoint_count: u64,
+    /// Has the bit of each site at which that entry's writer saw stock of the item. It is 0 after an end.
+    pub site_mask: u64,
+}
+
+impl ProtectionRow {
+    /// Sites may share a bit. The mask fits in a recorded counter.
+    pub(crate) fn compute_site_bit(site: &[u8]) -> u64 {
+        1 << (xxhash_rust::xxh3::xxh3_64(site) % u64::from(crate::MAX_QUANTITY.ilog2()))
+    }
+
+    /// Whether `site` may have had stock before the protection.
+    pub(crate) fn has_site(&self, site: &[u8]) -> bool {
+        self.site_mask & Self::compute_site_bit(site) != 0
+    }
+}
+
 /// The last `site.set` of a site.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[allow(missing_docs)]

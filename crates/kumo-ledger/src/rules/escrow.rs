@@ -5,7 +5,7 @@ use kumo_view::Slot;
 
 use super::{Executor, describe_stock, quote_name};
 use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER};
-use crate::rows::{EscrowRow, ItemRow, RecountCauses, SiteRow, StockKey, StockRow, Table};
+use crate::rows::{EscrowRow, ItemRow, SiteRow, StockKey, StockRow, Table};
 
 impl Executor<'_> {
     /// Whether only another member may claim the unreserved stock of `key`.
@@ -93,8 +93,8 @@ impl Executor<'_> {
         }
     }
 
-    /// A flag stops a protected row, so a removed key sets none at a site that it could not use. It does if it has
-    /// rights in the row, or their release still awaits a count. `slot` has the state before `row`.
+    /// A flag stops a protected row, so a removed key sets none at a site that it could never use. A limit that followed
+    /// its enrolment does not show that. `slot` has the state before `row`.
     #[cold]
     pub(super) fn discard_foreign_causes(
         &mut self,
@@ -102,15 +102,13 @@ impl Executor<'_> {
         key: StockKey<'_>,
         row: &mut StockRow,
     ) {
-        let old_row = self.read_stock(slot);
         if self.has_rules_6()
-            && row.reserved == old_row.reserved
             && self.is_escrow_owner(key).is_some()
-            && !self.is_site_allowed(key.site)
-            && !old_row.causes.contains(RecountCauses::REQUESTED)
-            && self.read_reserved_quantity(None, key) == 0
+            && let limit = self.find_site_limit()
+            && limit.is_initial
+            && !limit.allows_site(key.site)
         {
-            row.copy_causes(&old_row);
+            row.copy_causes(&self.read_stock(slot));
         }
     }
 
@@ -120,17 +118,18 @@ impl Executor<'_> {
         let writer = self.writer();
         let is_successor = (self.find_record::<SiteRow<'_>>(Table::Site, &[key.site]))
             .is_some_and(|site| site.escrow_owner == Some(writer));
-        let slot = self.resolve_row(Table::MemberSites, &[writer]);
-        let is_limited = self.transaction.get(slot).is_some();
+        let is_limited = self.find_site_limit().sites.is_some();
         let owner = quote_name(self.find_escrow(key.site).map_or(b"", |row| row.owner));
         let needs_recount =
             self.mode == super::Mode::Precheck && self.find_stock(key).needs_recount();
+        let is_backdated = self.mode == super::Mode::Precheck && self.is_backdated(key);
         self.reject(NOT_OWNER, || {
             let advice = match is_successor {
+                _ if is_backdated => "the other holders may not know the lot's date; let an admin confirm it with `lot.set`".into(),
                 _ if needs_recount => "no share is refilled while its quantity is in doubt; count it with `stock.count`".into(),
                 true => format!("wait until the previous escrow owner {owner} has reconnected or is removed"),
                 false if is_limited => format!("ask the site's escrow owner {owner}"),
-                false => format!("ask the site's escrow owner {owner}, or an admin for `member.set_sites`, which ensures a share"),
+                false => format!("retry after synchronizing, ask the site's escrow owner {owner}, or an admin for `member.set_sites`, which ensures a share"),
             };
             format!(
                 "{} is protected, and this member's share lacks {quantity}; {advice}, or set `override_escrow`",

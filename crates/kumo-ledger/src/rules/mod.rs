@@ -13,6 +13,7 @@ mod keys;
 mod loss;
 mod movement;
 mod policy;
+mod protection;
 mod rejected_dispatch;
 mod reservation;
 mod task;
@@ -198,6 +199,11 @@ impl<'a> Executor<'a> {
                     holder,
                     ..
                 } => !self.is_share(reservation, *holder, *stock),
+                Action::SetPolicy(_) if self.is_statement(operation) => false,
+                // An invitation's limit is rejected only if its join has failed.
+                Action::SetPolicy(crate::operation::Policy::SetMemberSites { .. }) => {
+                    !self.has_rules_6() || operation.observed.counter.is_none()
+                }
                 Action::ReleaseReservation(_) => {
                     operation.note != Some(crate::escrow::RELEASE_NOTE)
                 }
@@ -277,10 +283,16 @@ impl<'a> Executor<'a> {
                 stock,
                 quantity,
                 holder,
-            } => self.reserve_stock(reservation, *stock, *quantity, *holder),
+            } => {
+                self.reserve_stock(reservation, *stock, *quantity, *holder);
+                self.record_first_grant(*stock, observed)
+            }
             Action::ReleaseReservation(name) => self.release_reservation(name, observed),
             Action::Mutate(mutation) => self.mutate_value(mutation),
             Action::Transact(conditions, mutations) => self.transact_values(conditions, mutations),
+            Action::SetPolicy(policy) if self.is_statement(operation) => {
+                self.record_statement(policy, observed)
+            }
             Action::SetPolicy(policy) => self.set_policy(policy, observed),
             Action::TransferEscrow {
                 site,

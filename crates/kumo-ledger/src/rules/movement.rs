@@ -227,7 +227,11 @@ impl Executor<'_> {
         if operation.type_tag != tag::STOCK_ADJUST {
             self.check_hold(key);
         }
-        if is_in_other_escrow && quantity > 0 && !movement.options.overrides_escrow {
+        if is_in_other_escrow
+            && quantity > 0
+            && !movement.options.overrides_escrow
+            && !self.may_precede_protection(key)
+        {
             match self.mode == Mode::Precheck && row.quantity() == 0 {
                 true => self.check_unreserved(key, quantity, row),
                 false => self.reject_escrow(key, quantity),

@@ -5,7 +5,10 @@ use kumo_log::codec;
 use super::{Executor, describe_stock, quote_name};
 use crate::operation::{Instance, Movement, MovementKind, Observed, Policy, SiteList};
 use crate::reason::{ALREADY_EXISTS, LOT_HELD, NOT_FOUND, NOT_OWNER, SITE_NOT_ALLOWED};
-use crate::rows::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteRow, StockKey, Table};
+use crate::rows::{
+    EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, SiteLimit, SiteLimits, SiteRow, StockKey,
+    Table, compute_key_id,
+};
 
 /// Updates the `count` of rows with a property, for one whose value has changed from `was_set` to `is_set`.
 fn update_count(count: &mut u64, was_set: bool, is_set: bool) {
@@ -39,7 +42,12 @@ impl Executor<'_> {
                     old_row.starts_catalogue,
                     row.starts_catalogue,
                 );
+                let was_protected = old_row.is_protected;
                 self.transaction.put(slot, &codec::encode(&row));
+                if row.is_protected != was_protected && self.has_rules_6() {
+                    let site_mask = observed.counter.unwrap_or(u64::MAX);
+                    self.record_protection(item, site_mask * u64::from(row.is_protected));
+                }
                 if row.is_protected {
                     self.initialize_escrow(EscrowRow::DEFAULT_SITE, self.writer());
                 }
@@ -70,6 +78,9 @@ impl Executor<'_> {
                 self.update_lot([item, lot], |row| {
                     old_date = row.expires_on.replace(expires_on)
                 });
+                if self.has_rules_6() {
+                    self.record_backdating([item, lot], expires_on, old_date.is_none());
+                }
                 if !self.context.writer.is_admin && old_date.is_some_and(|date| date != expires_on)
                 {
                     self.reject(ALREADY_EXISTS, || {
@@ -100,21 +111,67 @@ impl Executor<'_> {
                 false,
             ),
             Policy::SetMemberSites { member, sites } => {
-                let slot = self.resolve_row(Table::MemberSites, &[member]);
-                update_count(
-                    &mut counts.limited_member_count,
-                    self.transaction.get(slot).is_some(),
-                    sites.is_some(),
-                );
-                match sites {
-                    Some(sites) => self.transaction.put(slot, sites.0),
-                    None => self.transaction.delete(slot),
-                }
+                self.set_member_sites(member, sites, observed, &mut counts)
             }
         }
         let slot = self.transaction.resolve_key(PolicyCounts::KEY);
         self.write_record(slot, counts);
         self.policy_counts = Some(counts);
+    }
+
+    /// From version 6 on, the limit applies only to the key that its writer saw, if that saw any.
+    fn set_member_sites(
+        &mut self,
+        member: &[u8],
+        sites: Option<SiteList<'_>>,
+        observed: &Observed,
+        counts: &mut PolicyCounts,
+    ) {
+        let key_id = match observed.instance {
+            Some(Instance::Stamp(key_id)) if self.has_rules_6() => key_id,
+            _ => SiteLimit::ANY_KEY,
+        };
+        let is_initial = key_id != SiteLimit::ANY_KEY && observed.counter.is_some();
+        let slot = self.resolve_row(Table::MemberSites, &[member]);
+        let limits = SiteLimits(self.transaction.get(slot));
+        let is_superseded =
+            is_initial && observed.counter != Some(limits.find_limit(key_id).compute_instance());
+        let value = limits.encode_with(SiteLimit {
+            key_id,
+            is_initial,
+            sites,
+        });
+        update_count(
+            &mut counts.limited_member_count,
+            limits.0.is_some(),
+            value.is_some(),
+        );
+        match value {
+            Some(value) => self.transaction.put(slot, &value),
+            None => self.transaction.delete(slot),
+        }
+        if is_superseded {
+            self.reject(ALREADY_EXISTS, || {
+                format!("member {} has got other sites", quote_name(member))
+            });
+        }
+    }
+
+    /// The holders of a lot's shares had no time to receive a first date that had already passed.
+    fn record_backdating(&mut self, names: [&[u8]; 2], expires_on: u64, is_first_date: bool) {
+        let slot = self.resolve_row(Table::BackdatedLot, &names);
+        let seconds = u64::try_from(self.context.timestamp_ms / 1000).unwrap_or(0);
+        if self.context.writer.is_admin {
+            self.transaction.delete(slot);
+        } else if is_first_date && expires_on < seconds / crate::SECONDS_PER_DAY {
+            self.transaction.put(slot, &[1]);
+        }
+    }
+
+    /// Whether only a member that is no admin has stated the date of the lot of `key`, after that date.
+    pub(crate) fn is_backdated(&mut self, key: StockKey<'_>) -> bool {
+        let slot = self.resolve_row(Table::BackdatedLot, &[key.item, key.lot]);
+        self.transaction.get(slot).is_some()
     }
 
     fn hold_lot(&mut self, name: &[u8], hold: HoldRow<'_>) {
@@ -210,12 +267,14 @@ impl Executor<'_> {
     }
 
     pub(super) fn is_site_allowed(&mut self, site: &[u8]) -> bool {
-        self.load_policy_counts().limited_member_count == 0 || {
-            let slot = self.resolve_row(Table::MemberSites, &[self.writer()]);
-            self.transaction
-                .get(slot)
-                .is_none_or(|sites| SiteList(sites).contains(site))
-        }
+        self.load_policy_counts().limited_member_count == 0
+            || self.find_site_limit().allows_site(site)
+    }
+
+    /// Returns the limit of the writer's key.
+    pub(super) fn find_site_limit(&mut self) -> SiteLimit<'_> {
+        let slot = self.resolve_row(Table::MemberSites, &[self.writer()]);
+        SiteLimits(self.transaction.get(slot)).find_limit(compute_key_id(&self.context.writer.key))
     }
 
     #[inline(always)]

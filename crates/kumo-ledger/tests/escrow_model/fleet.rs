@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::LazyLock;
 
-use kumo_chain::{Change, Member, Membership, Role};
+use kumo_chain::{Change, Member, Membership, Role, Roles};
 use kumo_ledger::{Ledger, format_operation, parse_operation};
 use kumo_log::{EntryId, Keypair, LogId};
 use kumo_view::reference::Replay;
@@ -12,7 +13,14 @@ use serde_json::Value;
 
 /// The first nodes are admins and hubs.
 pub const HUB_COUNT: usize = 2;
-pub const NODE_COUNT: usize = 6;
+pub const NODE_COUNT: usize = 7;
+/// It is no member until it replaces [`REPLACED_DEVICE`], whose name it gets.
+pub const SPARE_DEVICE: usize = 6;
+pub const REPLACED_DEVICE: usize = 4;
+/// It works at `south`, which has no limited member.
+pub const UNLIMITED_DEVICE: usize = 5;
+/// With this many further unlimited members, which never run, [`UNLIMITED_DEVICE`] must request its shares.
+const IDLE_MEMBER_COUNT: usize = 65;
 /// The hub that confirms entries.
 pub const LEADER: usize = 0;
 const START_MS: i64 = 1_800_000_000_000;
@@ -60,12 +68,45 @@ pub struct Fleet {
     /// The state after each number of checkpoints.
     pub checkpoints: Vec<Rc<State>>,
     pub trace: Vec<String>,
-    members: Vec<Member>,
     views: [Option<(Disk, Rc<State>)>; NODE_COUNT],
 }
 
 pub fn format_name(node: usize) -> String {
-    format!("node-{node}")
+    format!(
+        "node-{}",
+        if node == SPARE_DEVICE {
+            REPLACED_DEVICE
+        } else {
+            node
+        }
+    )
+}
+
+/// The nodes, and then the idle members.
+static MEMBERS: LazyLock<Vec<Member>> = LazyLock::new(|| {
+    Vec::from_iter((0..NODE_COUNT + IDLE_MEMBER_COUNT).map(|node| Member {
+        name: format_name(node),
+        key: Keypair::from_seed([node as u8 + 1; 32]).public_key(),
+        roles: match node < HUB_COUNT {
+            true => [Role::Writer, Role::Admin, Role::Confirmer].into(),
+            false => [Role::Writer].into(),
+        },
+    }))
+});
+
+/// The first membership without the idle members, and with them.
+static MEMBERSHIPS: LazyLock<[Membership; 2]> = LazyLock::new(|| {
+    [NODE_COUNT, MEMBERS.len()].map(|node_count| {
+        let nodes = (0..node_count).filter(|&node| node != SPARE_DEVICE);
+        let changes = Vec::from_iter(nodes.map(|node| Change::Put(MEMBERS[node].clone())));
+        Membership::default().apply(&changes, 0).unwrap()
+    })
+});
+
+impl State {
+    pub fn get_roles(&self, node: usize) -> Roles {
+        self.membership.get_roles(&MEMBERS[node].key)
+    }
 }
 
 pub fn build_id(index: usize) -> EntryId {
@@ -76,20 +117,11 @@ pub fn build_id(index: usize) -> EntryId {
 }
 
 impl Fleet {
-    pub fn new(rules_version: u32) -> Self {
-        let members = Vec::from_iter((0..NODE_COUNT).map(|node| Member {
-            name: format_name(node),
-            key: Keypair::from_seed([node as u8 + 1; 32]).public_key(),
-            roles: match node < HUB_COUNT {
-                true => [Role::Writer, Role::Admin, Role::Confirmer].into(),
-                false => [Role::Writer].into(),
-            },
-        }));
-        let changes = Vec::from_iter(members.iter().cloned().map(Change::Put));
+    pub fn new(rules_version: u32, has_idle_members: bool) -> Self {
         let genesis = State {
             rows: Replay::new(&Ledger).with_rules_version(rules_version),
             entries: EntrySet::new(),
-            membership: Membership::default().apply(&changes, 0).unwrap(),
+            membership: MEMBERSHIPS[usize::from(has_idle_members)].clone(),
             outcomes: Vec::new(),
             rules_version,
             period_starts: vec![0],
@@ -100,7 +132,6 @@ impl Fleet {
             clock_errors_ms: [0; _],
             checkpoints: vec![Rc::new(genesis)],
             trace: Vec::new(),
-            members,
             views: Default::default(),
         }
     }
@@ -112,23 +143,23 @@ impl Fleet {
 
     /// Returns the nodes that have the writer role.
     pub fn list_writers(&self) -> Vec<usize> {
-        let membership = &self.checkpoints.last().unwrap().membership;
-        Vec::from_iter((0..NODE_COUNT).filter(|&node| membership.can_write(&format_name(node))))
+        let state = self.checkpoints.last().unwrap();
+        Vec::from_iter((0..NODE_COUNT).filter(|&node| state.get_roles(node).contains(Role::Writer)))
     }
 
     fn build_writer(&self, node: usize, state: &State) -> Writer {
-        let Member { name, key, .. } = &self.members[node];
+        let Member { name, key, .. } = &MEMBERS[node];
         Writer {
             is_admin: node < HUB_COUNT,
             is_confirmer: node < HUB_COUNT,
-            is_revoked: !state.membership.can_write(name),
+            is_revoked: !state.get_roles(node).contains(Role::Writer),
             periods: Periods::from_starts(state.period_starts.iter().copied()),
             ..Writer::new(*key, name, state.rules_version)
         }
     }
 
     fn get_role_start(&self, node: usize, state: &State) -> u64 {
-        let key = &self.members[node].key;
+        let key = &MEMBERS[node].key;
         (state
             .membership
             .find_role_start(key, Role::Writer, u64::MAX)
@@ -212,7 +243,7 @@ impl Fleet {
                 .find(|(index, _)| build_id(*index) == id);
             Ok(found.map(|&(index, outcome)| OrderedOperation {
                 bytes: self.entries[index].bytes.clone(),
-                writer: self.members[self.entries[index].writer].key,
+                writer: MEMBERS[self.entries[index].writer].key,
                 checkpoint_count: self.entries[index].checkpoint_count as u64,
                 timestamp_ms: compute_time_ms(index),
                 outcome,
@@ -221,6 +252,7 @@ impl Fleet {
         let writer_view = WriterView {
             has_precheck: true,
             clock_offset_ms: 0,
+            membership: &view.membership,
             can_write: &|name| view.membership.can_write(name),
             may_lack_own_writes: disk.is_suspended,
             writer_role_start: self.get_role_start(node, view),
@@ -278,7 +310,9 @@ impl Fleet {
         let now_ms = self.get_time_ms() + self.clock_errors_ms[node];
         let plan =
             Ledger.plan_automatic_writes(&view.rows, &view.membership, &writer, role_start, now_ms);
-        for operation in plan.unwrap() {
+        let site = (node == UNLIMITED_DEVICE).then_some("south");
+        let requests = Ledger.plan_requests(&view.rows, &view.membership, &writer, site, &[]);
+        for operation in [plan.unwrap(), requests.unwrap()].concat() {
             self.write_bytes(node, &operation);
         }
     }
@@ -344,7 +378,7 @@ impl Fleet {
     pub fn set_writer_role(&mut self, node: usize, is_writer: bool) {
         self.trace
             .push(format!("node {node} is a writer: {is_writer}"));
-        let mut member = self.members[node].clone();
+        let mut member = MEMBERS[node].clone();
         if !is_writer {
             member.roles = [Role::Reader].into();
         }
@@ -354,6 +388,34 @@ impl Fleet {
                 .apply(&[Change::Put(member)], count)
                 .unwrap();
         });
+    }
+
+    /// Saves the `limit` of an invitation on `admin`, for a join of `node` that has not ended yet.
+    pub fn start_join(&mut self, admin: usize, node: usize, limit: &Value) {
+        let operations = vec![parse_operation(limit.to_string().as_bytes()).unwrap()];
+        let view = self.read_view(admin);
+        for operation in (Ledger.prepare_enrolment(operations, &MEMBERS[node], &view.rows)).unwrap()
+        {
+            self.write_bytes(admin, &operation);
+        }
+    }
+
+    /// Removes [`REPLACED_DEVICE`], and enrols [`SPARE_DEVICE`] with `limit`.
+    pub fn replace_device(&mut self, limit: &Value) {
+        self.trace
+            .push("the spare device replaces its namesake".into());
+        let changes = [
+            Change::Remove(format_name(REPLACED_DEVICE)),
+            Change::Put(MEMBERS[SPARE_DEVICE].clone()),
+        ];
+        for change in changes {
+            if matches!(change, Change::Put(_)) {
+                self.start_join(LEADER, SPARE_DEVICE, limit);
+            }
+            self.append_checkpoint(|_, state, count| {
+                state.membership = state.membership.apply(&[change], count).unwrap();
+            });
+        }
     }
 
     pub fn restore_disk(&mut self, node: usize, backup: Disk) {

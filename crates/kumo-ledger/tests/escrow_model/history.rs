@@ -7,14 +7,15 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::fleet::{Disk, EntrySet, Fleet, HUB_COUNT, LEADER, NODE_COUNT, build_id, format_name};
+use crate::fleet::{
+    Disk, EntrySet, Fleet, HUB_COUNT, LEADER, NODE_COUNT, REPLACED_DEVICE, SPARE_DEVICE,
+    UNLIMITED_DEVICE, build_id, format_name,
+};
 use crate::shelves::{ITEM, ROWS, Shelves, build_operation, list_named_reservations};
 
 const STEP_COUNT: usize = 90;
 const DAY_MS: i64 = 86_400_000;
-const NORTH_DEVICES: [usize; 3] = [2, 3, 4];
-/// It works at `south`, which has no limited member.
-const UNLIMITED_DEVICE: usize = 5;
+const NORTH_DEVICES: [usize; 4] = [2, 3, REPLACED_DEVICE, SPARE_DEVICE];
 /// With at least this quantity on its shelf, each device of a site must have a part.
 const MIN_DIVIDED_QUANTITY: u64 = 12;
 
@@ -43,20 +44,23 @@ enum Action {
     Restore,
     ToggleClock,
     StartPeriod,
+    Replace,
+    FailJoin,
+    Raise,
 }
 
 #[rustfmt::skip]
-const COMMON_ACTIONS: [(Action, u32); 12] = [
+const COMMON_ACTIONS: [(Action, u32); 13] = [
     (Action::Send, 22), (Action::Connect, 12), (Action::Synchronize, 4), (Action::Confirm, 3), (Action::Plan, 20),
     (Action::Receive, 6), (Action::Issue, 15), (Action::Count, 8), (Action::Reserve, 2), (Action::Release, 2),
-    (Action::Decide, 4), (Action::BackUp, 2),
+    (Action::Decide, 4), (Action::BackUp, 2), (Action::Raise, 4),
 ];
 /// Each history has about a third of these.
 #[rustfmt::skip]
-const OPTIONAL_ACTIONS: [(Action, u32); 11] = [
+const OPTIONAL_ACTIONS: [(Action, u32); 13] = [
     (Action::Mistype, 3), (Action::Steal, 2), (Action::Override, 2), (Action::Dispatch, 4), (Action::ToggleHold, 4),
     (Action::SetOwner, 3), (Action::ToggleSite, 3), (Action::ToggleRole, 2), (Action::Restore, 3),
-    (Action::ToggleClock, 2), (Action::StartPeriod, 1),
+    (Action::ToggleClock, 2), (Action::StartPeriod, 1), (Action::Replace, 2), (Action::FailJoin, 1),
 ];
 
 /// A receipt that records `error` more than `quantity`.
@@ -71,6 +75,7 @@ struct MistypedReceipt {
 pub struct History {
     pub fleet: Fleet,
     shelves: Shelves,
+    has_idle_members: bool,
     random: ChaCha8Rng,
     backups: [Disk; NODE_COUNT],
     mistyped_receipts: Vec<MistypedReceipt>,
@@ -80,28 +85,49 @@ pub struct History {
     demotion_counts: [usize; NODE_COUNT],
     /// The entries that a restored node lacked, and that no hub had.
     forgotten_entries: EntrySet,
+    /// The version to which the history has yet to raise its rules.
+    next_rules_version: Option<u32>,
+    /// The entry that has protected existing stock, until every writer has it as confirmed.
+    pending_protection: Option<usize>,
+}
+
+/// Whether `node` gets shares of `row` without having to request them.
+fn is_site_device(has_idle_members: bool, node: usize, row: usize) -> bool {
+    match ROWS[row].0 {
+        "north" => NORTH_DEVICES.contains(&node),
+        _ => node == UNLIMITED_DEVICE && !has_idle_members,
+    }
 }
 
 impl History {
-    /// Starts under the rules of release 0.3.0, and raises them to `rules_version` once the first shares exist.
+    /// Starts under the rules of release 0.3.0. A fifth of the histories raise them to `rules_version` during the work,
+    /// and the others before it. Another fifth protect the item only after that raise.
     pub fn new(seed: u64, rules_version: u32) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let has_rules_6 = rules_version > FIRST_PERIOD_RULES_VERSION;
+        let variant = random.random_range(0..5);
+        let (has_late_raise, has_late_protection) = (variant == 0, variant == 1 && has_rules_6);
+        let has_idle_members = has_rules_6 && random.random_bool(0.1);
         let mut history = Self {
-            fleet: Fleet::new(FIRST_PERIOD_RULES_VERSION),
+            has_idle_members,
+            fleet: Fleet::new(FIRST_PERIOD_RULES_VERSION, has_idle_members),
             shelves: Shelves::default(),
-            random: ChaCha8Rng::seed_from_u64(seed),
+            random,
             backups: Default::default(),
             mistyped_receipts: Vec::new(),
             deliveries: Vec::new(),
             demotion_counts: [0; _],
             forgotten_entries: EntrySet::new(),
+            next_rules_version: Some(rules_version),
+            pending_protection: None,
         };
         let admin = history.random.random_range(0..HUB_COUNT);
         let expires_on =
             kumo_schema::format_date((history.fleet.get_time_ms() / DAY_MS + 100) as u64);
-        history.write_policy(
-            admin,
-            json!({"type": "item.set", "item": ITEM, "protected": true}),
-        );
+        let protection = json!({"type": "item.set", "item": ITEM, "protected": true});
+        if !has_late_protection {
+            history.write_policy(admin, protection.clone());
+        }
         history.write_policy(
             admin,
             json!({"type": "lot.set", "item": ITEM, "lot": "A", "expires_on": expires_on}),
@@ -117,10 +143,45 @@ impl History {
             }
         }
         history.fleet.run_until_idle().unwrap();
-        history.fleet.raise_rules(rules_version);
-        history.fleet.run_until_idle().unwrap();
+        if !has_late_raise {
+            history.raise_rules();
+            history.fleet.run_until_idle().unwrap();
+        }
+        if has_late_protection {
+            history.pending_protection = history.fleet.write_operation(admin, &protection);
+        }
         history.backups = history.fleet.disks.clone();
         history
+    }
+
+    fn raise_rules(&mut self) {
+        if let Some(rules_version) = self.next_rules_version.take() {
+            self.fleet.raise_rules(rules_version);
+        }
+    }
+
+    fn lacks_protection(&self, node: usize) -> bool {
+        (self.pending_protection)
+            .is_some_and(|index| !self.fleet.disks[node].entries.contains(&index))
+    }
+
+    /// Whether `action` would cause one of the documented exceptions of rules 5, or of a protection's start.
+    fn is_excluded(&self, action: Action, node: usize, row: usize) -> bool {
+        use Action::*;
+        match action {
+            ToggleSite | ToggleRole | Restore | Replace | FailJoin
+                if self.pending_protection.is_some() =>
+            {
+                true
+            }
+            ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Mistype
+            | Steal | Override => self.next_rules_version.is_some(),
+            Issue => {
+                self.lacks_protection(node) && !is_site_device(self.has_idle_members, node, row)
+            }
+            Reserve => self.pending_protection.is_some(),
+            _ => false,
+        }
     }
 
     /// Returns the first property that the history violates.
@@ -141,6 +202,7 @@ impl History {
             self.run_action(action);
             self.check_spenders()?;
         }
+        self.raise_rules();
         self.fleet.run_until_idle()?;
         self.check_spenders()?;
         self.end_restrictions()?;
@@ -157,7 +219,36 @@ impl History {
 
     /// A holder cannot know that the writer of an unconfirmed grant has been demoted, or has forgotten it.
     fn check_spenders(&mut self) -> Result<(), String> {
-        let (members, fleet) = (self.list_members(), &self.fleet);
+        let (fleet, mut members) = (&self.fleet, self.list_members());
+        let is_confirmed = |index: &mut usize| {
+            (members.iter()).all(|&node| {
+                fleet.checkpoints[fleet.disks[node].checkpoint_count]
+                    .entries
+                    .contains(index)
+            })
+        };
+        if self.pending_protection.take_if(is_confirmed).is_some() {
+            self.backups = fleet.disks.clone();
+        }
+        let unaware_members =
+            Vec::from_iter(members.extract_if(.., |&mut node| self.lacks_protection(node)));
+        for (row, names) in ROWS.into_iter().enumerate() {
+            let mut can_take = |node| {
+                !(self
+                    .shelves
+                    .list_accepted_outflows(&mut self.fleet, node, row))
+                .is_empty()
+            };
+            if let Some(device) = (unaware_members.iter())
+                .find(|&&node| is_site_device(self.has_idle_members, node, row) && can_take(node))
+                && let Some(member) = members.iter().find(|&&node| can_take(node))
+            {
+                return Err(format!(
+                    "double spend: node {member} can take {names:?}, which node {device} takes as unprotected"
+                ));
+            }
+        }
+        let fleet = &self.fleet;
         let is_doubtful = |&(index, entry): &(usize, &crate::fleet::Entry)| {
             let demotion_count = self.demotion_counts[entry.writer];
             members.iter().map(|&node| &fleet.disks[node]).any(|disk| {
@@ -226,9 +317,8 @@ impl History {
         for &(row, quantity) in lines {
             self.shelves.record_outflow(index, row, quantity);
             if !is_member || operation["override_escrow"] == true {
-                let record = Some(index).filter(|_| is_member);
                 self.shelves
-                    .record_missing_goods(row, quantity, index, record);
+                    .record_missing_goods(row, quantity, index, Some(index));
             }
         }
         true
@@ -249,6 +339,9 @@ impl History {
     fn issue_goods(&mut self, node: usize, first_row: usize, max_quantity: u64) {
         let (mut operations, mut lines) = (Vec::new(), Vec::new());
         for row in (first_row..ROWS.len()).take(self.random.random_range(1..=2)) {
+            if self.is_excluded(Action::Issue, node, row) {
+                continue;
+            }
             let outflows = self
                 .shelves
                 .list_accepted_outflows(&mut self.fleet, node, row);
@@ -338,9 +431,19 @@ impl History {
 
     fn toggle_role(&mut self, node: usize) {
         let writers = self.fleet.list_writers();
+        if self
+            .fleet
+            .checkpoints
+            .last()
+            .unwrap()
+            .get_roles(node)
+            .is_empty()
+        {
+            return;
+        }
         if !writers.contains(&node) {
             self.fleet.set_writer_role(node, true);
-        } else if writers.len() > NODE_COUNT - 2 {
+        } else if writers.len() > NODE_COUNT - 3 {
             self.fleet.set_writer_role(node, false);
             self.demotion_counts[node] = self.fleet.checkpoints.len() - 1;
         }
@@ -356,7 +459,24 @@ impl History {
             *[0, 0, 0, 1, 2].choose(&mut self.random).unwrap(),
             self.random.random_range(1..=12),
         );
+        let site = ["north", "east"][quantity as usize % 2];
+        let limit = json!({"type": "member.set_sites", "member": format_name(SPARE_DEVICE), "sites": [site]});
+        let is_replaced = !self
+            .fleet
+            .checkpoints
+            .last()
+            .unwrap()
+            .get_roles(SPARE_DEVICE)
+            .is_empty();
         match action {
+            _ if self.is_excluded(action, node, row) => {}
+            Action::Replace | Action::FailJoin if is_replaced => {}
+            Action::Replace => {
+                self.fleet.replace_device(&limit);
+                self.demotion_counts[REPLACED_DEVICE] = self.fleet.checkpoints.len() - 2;
+            }
+            Action::FailJoin => self.fleet.start_join(admin, SPARE_DEVICE, &limit),
+            Action::Raise => self.raise_rules(),
             Action::Send => {
                 let tail_length = *[usize::MAX, usize::MAX, 1, 2, 4]
                     .choose(&mut self.random)
@@ -416,11 +536,7 @@ impl History {
                 }
             }
             Action::SetOwner => self.set_owner(admin, row),
-            Action::ToggleSite => self.set_site(
-                admin,
-                NORTH_DEVICES[peer % 2],
-                ["north", "east"][quantity as usize % 2],
-            ),
+            Action::ToggleSite => self.set_site(admin, [2, REPLACED_DEVICE][peer % 2], site),
             Action::ToggleRole => self.toggle_role(follower),
             Action::Restore => self.restore_node(follower),
             Action::ToggleClock => self.fleet.clock_errors_ms[follower] ^= 200 * DAY_MS,

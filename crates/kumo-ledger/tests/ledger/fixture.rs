@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use kumo_chain::{Change, Member, Membership, Role};
 use kumo_ledger::rows::{RecountCauses, StockRow, Table, TransitRow, decode_record};
 use kumo_ledger::{
     Ledger, RULES_VERSION, format_operation, parse_operation, parse_recorded_operation,
@@ -27,6 +28,7 @@ pub struct Signed {
     pub refusal: Option<Refusal>,
     pub may_be_duplicate: bool,
     writer: String,
+    key: PublicKey,
     timestamp_ms: i64,
     checkpoint_count: u64,
     is_applied_by_writer: bool,
@@ -44,9 +46,12 @@ pub struct View {
     pub timestamp_ms: i64,
     pub clock_offset_ms: i64,
     pub has_precheck: bool,
+    pub writer_role_start: u64,
     /// The request that the next entries carry under rules versions 3 and 4.
     pub request: Option<RequestPart>,
     pub revoked_writer: Option<&'static str>,
+    /// A name that it lacks has the default key.
+    pub membership: Membership,
     confirmed: Replay<'static>,
     history: BTreeMap<EntryId, OrderedOperation>,
     rules_version: u32,
@@ -69,8 +74,10 @@ impl View {
             timestamp_ms: START_TIME_MS,
             clock_offset_ms: 0,
             has_precheck: true,
+            writer_role_start: 0,
             request: None,
             revoked_writer: None,
+            membership: Membership::default(),
             history: BTreeMap::new(),
             rules_version,
             rules_start: (rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION).into(),
@@ -85,13 +92,18 @@ impl View {
     }
 
     /// The writers `admin` and `admin-2` are admins, and `hub` is a confirmer.
-    fn build_writer(&self, name: &str) -> Writer {
+    pub fn build_writer(&self, name: &str) -> Writer {
         Writer {
             is_admin: name.starts_with("admin"),
             is_confirmer: name == "hub",
             is_revoked: self.revoked_writer == Some(name),
             periods: Periods::from_starts(self.rules_start..=self.checkpoint_count),
-            ..Writer::new(PublicKey::default(), name, self.rules_version)
+            ..Writer::new(
+                (self.membership.find_member(name))
+                    .map_or_else(PublicKey::default, |member| member.key),
+                name,
+                self.rules_version,
+            )
         }
     }
 
@@ -114,9 +126,10 @@ impl View {
         let view = WriterView {
             has_precheck: self.has_precheck,
             clock_offset_ms: self.clock_offset_ms,
+            membership: &self.membership,
             can_write: &|name| self.revoked_writer != Some(name),
             may_lack_own_writes: false,
-            writer_role_start: 0,
+            writer_role_start: self.writer_role_start,
             has_unconfirmed_clock: false,
             latest: &self.replay,
             confirmed: &self.confirmed,
@@ -132,6 +145,7 @@ impl View {
             bytes: preparation.operation.unwrap_or(bytes),
             refusal: preparation.refusal,
             may_be_duplicate: false,
+            key: writer.key,
             writer: writer.name,
             timestamp_ms: self.timestamp_ms,
             checkpoint_count: self.checkpoint_count,
@@ -192,7 +206,10 @@ impl View {
 
     /// Applies the next entry of the order. Returns [`APPLIED`] or the reason.
     pub fn merge(&mut self, signed: &Signed) -> &'static str {
-        let writer = self.build_writer(&signed.writer);
+        let mut writer = self.build_writer(&signed.writer);
+        writer.is_revoked |=
+            (self.membership.get_member(&signed.key)).is_some_and(|member| member.roles.is_empty());
+        writer.key = signed.key;
         let Signed {
             timestamp_ms,
             checkpoint_count,
@@ -251,6 +268,72 @@ impl View {
         );
         assert_eq!(self.transfer_escrow("admin", ["admin", owner]), APPLIED);
         self.confirm_entries();
+    }
+
+    /// Enrols the hub `admin`, and the device `name` with the key of `seed`. That replaces a member of its name.
+    pub fn enrol_device(&mut self, name: &str, seed: u8) {
+        let admin = Member {
+            roles: [Role::Writer, Role::Admin, Role::Confirmer].into(),
+            ..build_member("admin", 0)
+        };
+        let mut changes = Vec::from_iter(
+            (self.membership.find_member(name)).map(|_| Change::Remove(name.into())),
+        );
+        changes.extend([admin, build_member(name, seed)].map(Change::Put));
+        self.membership = self
+            .membership
+            .apply(&changes, self.checkpoint_count)
+            .unwrap();
+    }
+
+    /// Saves what `admin` does before it enrols the key of `seed` as `name`, with an invitation for `site`.
+    pub fn start_join(&mut self, name: &str, seed: u8, site: Option<&str>) -> Vec<Signed> {
+        let operations = site.map(|site| {
+            let json = json!({"type": "member.set_sites", "member": name, "sites": [site]});
+            parse_operation(json.to_string().as_bytes()).unwrap()
+        });
+        let operations = Ledger.prepare_enrolment(
+            Vec::from_iter(operations),
+            &build_member(name, seed),
+            &self.replay,
+        );
+        Vec::from_iter(operations.unwrap().into_iter().map(|bytes| {
+            let mut signed = self.sign_bytes("admin", bytes);
+            signed.is_applied_by_writer = true;
+            assert_eq!(self.merge(&signed), APPLIED);
+            signed
+        }))
+    }
+
+    pub fn join_device(&mut self, name: &str, seed: u8, site: Option<&str>) {
+        self.start_join(name, seed, site);
+        self.enrol_device(name, seed);
+    }
+
+    /// Runs the planner of each member in `names` until all are idle.
+    pub fn run_planners(&mut self, names: &[&str]) {
+        for _ in 0..8 {
+            let entry_count = self.history.len();
+            for name in names {
+                let writer = self.build_writer(name);
+                let plan = Ledger.plan_automatic_writes(
+                    &self.replay,
+                    &self.membership,
+                    &writer,
+                    self.writer_role_start,
+                    self.timestamp_ms,
+                );
+                for bytes in plan.unwrap() {
+                    let signed = self.sign_bytes(name, bytes);
+                    assert_eq!((self.merge(&signed), signed.refusal), (APPLIED, None));
+                }
+                self.confirm_entries();
+            }
+            if self.history.len() == entry_count {
+                return;
+            }
+        }
+        panic!("the planners keep writing");
     }
 
     pub fn confirm_entries(&mut self) {
@@ -336,6 +419,14 @@ impl View {
             .map(|key| char::from(key[0]))
             .filter(char::is_ascii)
             .collect()
+    }
+}
+
+fn build_member(name: &str, seed: u8) -> Member {
+    Member {
+        name: name.into(),
+        key: kumo_log::Keypair::from_seed([seed; 32]).public_key(),
+        roles: [Role::Writer].into(),
     }
 }
 

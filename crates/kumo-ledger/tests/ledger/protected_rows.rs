@@ -72,10 +72,13 @@ fn override_of_a_removed_member_stops_the_row_of_its_site() {
 fn removed_key_stops_no_protected_row_of_another_site() {
     let mut view = build_view(6);
     let request = build_stock("receive", json!({"quantity": 1, "requests_recount": true}));
+    // Only a forger signs these, on rows without the limit that the key has had since its enrolment.
+    let mut forged_view = view.clone();
+    forged_view.enrol_device("ana", 1);
     let entries = [build_override(), build_count(0), request]
-        .map(|operation| view.write_offline("ana", operation));
+        .map(|operation| forged_view.write_offline("ana", operation));
+    view.join_device("ana", 1, Some("south"));
     let draw = view.write_offline("bo", build_issue(1));
-    limit_to_south(&mut view, "ana");
     limit_to_south(&mut view, "bo");
     view.revoked_writer = Some("ana");
     for entry in entries {
@@ -190,4 +193,28 @@ fn release_of_a_removed_holder_stops_the_others_only_if_the_row_has_a_deficit() 
             counted < 10
         );
     }
+}
+
+#[test]
+fn share_that_a_restore_made_obsolete_flags_its_row_while_the_protection_is_off() {
+    let mut view = build_view(6);
+    let build_protection =
+        |is_protected| json!({"type": "item.set", "item": "rice", "protected": is_protected});
+    view.write("admin", build_protection(false));
+    view.writer_role_start = 1;
+    let stock = StockKey {
+        site: b"north",
+        item: b"rice",
+        lot: b"",
+    };
+    view.write(
+        "bo",
+        json!({"type": "stock.release", "reservation": format_share_name(b"bo", stock)}),
+    );
+    view.writer_role_start = 0;
+    view.write("admin", build_protection(true));
+    assert!(
+        view.assert_refused("admin", build_issue(10), "not_owner")
+            .contains("count it")
+    );
 }

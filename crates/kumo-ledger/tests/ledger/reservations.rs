@@ -87,6 +87,12 @@ fn protected_stock_has_one_spender_for_each_unit() {
         json!({"type": "item.set", "item": "rice", "protected": true}),
     );
     view.set_escrow_owner("ana");
+    // Until the first grant, a merge applies the claim of a device that lacked the protection.
+    view.write("ana", build_reservation("first", 1));
+    view.write(
+        "bo",
+        json!({"type": "stock.release", "reservation": "first"}),
+    );
     assert_eq!(view.merge(&claim), "not_owner");
     view.assert_refused("ana", build_issue(1), "not_owner");
     view.write("ana", build_count(10));

@@ -5,9 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use kumo_log::{Hash, codec};
-use kumo_replica::Idempotency;
 use kumo_view::{ViewKind, ViewReader};
-use serde::{Deserialize, Serialize};
 
 use super::CONFIRMATION_TIMEOUT;
 use crate::{Node, NodeError, RequestError, WriteOptions};
@@ -17,13 +15,6 @@ const DIRECTORY_NAME: &str = "invitations-1";
 /// How long a join waits for a quorum, as during an election.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct StoredOperations {
-    pub operations: Vec<Vec<u8>>,
-    /// A repeated join must not undo an admin's later changes.
-    pub is_saved: bool,
-}
 
 /// The authenticator is the token's secret, so only its hash is stored.
 fn hash_authenticator(authenticator: &[u8; 16]) -> Hash {
@@ -38,13 +29,13 @@ impl Node {
     pub(super) fn store_invitation_operations(
         &self,
         authenticator: &[u8; 16],
-        stored: &StoredOperations,
+        operations: &[Vec<u8>],
     ) -> io::Result<()> {
         let directory = self.get_invitation_directory();
         fs::create_dir_all(&directory)?;
         let path = directory.join(hash_authenticator(authenticator).to_string());
         let temporary_path = path.with_extension("tmp");
-        fs::write(&temporary_path, codec::encode(stored))?;
+        fs::write(&temporary_path, codec::encode(&operations))?;
         fs::File::options()
             .write(true)
             .open(&temporary_path)?
@@ -56,7 +47,7 @@ impl Node {
     pub(super) fn load_invitation_operations(
         &self,
         authenticator: &[u8; 16],
-    ) -> Option<StoredOperations> {
+    ) -> Option<Vec<Vec<u8>>> {
         let path =
             (self.get_invitation_directory()).join(hash_authenticator(authenticator).to_string());
         codec::decode("invitation", &fs::read(path).ok()?).ok()
@@ -87,40 +78,28 @@ impl Node {
     /// Returns once the operations are confirmed, so that the new member's first view has them.
     pub(super) async fn save_invitation_operations(
         &self,
-        authenticator: &[u8; 16],
-        mut stored: StoredOperations,
+        operations: Vec<Vec<u8>>,
     ) -> Result<(), String> {
-        if stored.is_saved || stored.operations.is_empty() {
+        if operations.is_empty() {
             return Ok(());
         }
         let describe_failure = |cause: &dyn std::fmt::Display| {
             format!("the member's limits are not in force: {cause}; repeat the command later")
         };
-        let key = hash_authenticator(authenticator);
         let options = WriteOptions {
             precheck: false,
-            idempotency: Some(Idempotency { key, body: key }),
+            idempotency: None,
         };
-        let saved = (self
-            .write_operations(stored.operations.clone(), options)
-            .await)
+        let saved = (self.write_operations(operations, options).await)
             .map_err(|error| describe_failure(&error))?;
         let receipt = (self
             .wait_for_confirmation(saved.last(), CONFIRMATION_TIMEOUT)
             .await)
             .map_err(|error| describe_failure(&error))?;
-        match receipt
-            .outcome
-            .reason()
-            .filter(|reason| *reason != kumo_view::Reason::DUPLICATE)
-        {
-            Some(reason) => return Err(describe_failure(&reason.name())),
-            None if !receipt.is_confirmed => {
-                return Err(describe_failure(&"they are not confirmed yet"));
-            }
-            None => stored.is_saved = true,
+        match receipt.outcome.reason() {
+            Some(reason) => Err(describe_failure(&reason.name())),
+            None if !receipt.is_confirmed => Err(describe_failure(&"they are not confirmed yet")),
+            None => Ok(()),
         }
-        (self.store_invitation_operations(authenticator, &stored))
-            .map_err(|error| describe_failure(&error))
     }
 }

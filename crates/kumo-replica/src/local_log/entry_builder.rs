@@ -39,9 +39,10 @@ pub(super) fn build_entries(
             let candidates = list_member_logs(guard.view().tail(), guard.writer().key);
             return Err(RequestError::RetryUndecidable { candidates });
         }
-        let is_applied_despite_refusal =
-            evaluation.outcome.is_applied() && evaluation.refusal.is_some();
-        if write.precheck || (is_applied_despite_refusal && guard.requires_precheck(bytes)?) {
+        if write.precheck
+            || (evaluation.refusal.is_some()
+                && guard.requires_precheck(bytes, evaluation.outcome)?)
+        {
             check_evaluation(guard, &evaluation, bytes, index)?;
         }
         (guard.check_row_limit(bytes, evaluation.outcome)).map_err(convert_error)?;

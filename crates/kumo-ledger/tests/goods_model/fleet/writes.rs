@@ -182,6 +182,7 @@ impl Fleet {
         let writer_view = WriterView {
             has_precheck: true,
             clock_offset_ms: 0,
+            membership: &Default::default(),
             can_write: &|_| true,
             may_lack_own_writes: false,
             writer_role_start: 0,

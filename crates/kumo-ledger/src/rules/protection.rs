@@ -1,0 +1,88 @@
+//! From version 6 on: the start of an item's protection, and the automatic statements with which devices get shares.
+
+use kumo_log::codec;
+
+use super::{Executor, Mode};
+use crate::escrow::{ACKNOWLEDGEMENT_NOTE, REQUEST_NOTE};
+use crate::operation::{Action, Observed, Operation, Policy};
+use crate::rows::{ProtectionRow, StockKey, Table, compute_key_id};
+
+impl Executor<'_> {
+    /// Whether `operation` is a node's acknowledgement of a protection or its request for shares, and sets no policy.
+    pub(crate) fn is_statement(&self, operation: &Operation<'_>) -> bool {
+        self.has_rules_6()
+            && match operation.action {
+                Action::SetPolicy(Policy::SetItem { .. }) => {
+                    operation.note == Some(ACKNOWLEDGEMENT_NOTE)
+                }
+                Action::SetPolicy(Policy::SetMemberSites { .. }) => {
+                    operation.note == Some(REQUEST_NOTE)
+                }
+                _ => false,
+            }
+    }
+
+    /// Stores a [statement](Self::is_statement), which concerns only its writer.
+    pub(super) fn record_statement(&mut self, policy: &Policy<'_>, observed: &Observed) {
+        match *policy {
+            Policy::SetItem { item, .. } => {
+                self.record_stamp(Table::Acknowledgement, [item, self.writer()], observed)
+            }
+            Policy::SetMemberSites { sites, .. } => {
+                let slot = self.resolve_row(Table::ShareRequest, &[self.writer()]);
+                let key_id = compute_key_id(&self.context.writer.key);
+                self.transaction
+                    .put(slot, &codec::encode(&(key_id, sites.unwrap_or_default().0)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Follows a reservation of `stock`. Its owner has seen every acknowledgement, so the site waits for no later device.
+    pub(super) fn record_first_grant(&mut self, stock: StockKey<'_>, observed: &Observed) {
+        if self.has_rules_6() && self.is_escrow_owner(stock) == Some(true) {
+            self.record_stamp(Table::FirstGrant, [stock.item, stock.site], observed);
+        }
+    }
+
+    /// Stores the stamp of the protection that the operation's writer saw, if the item `names[0]` has had one.
+    fn record_stamp(&mut self, table: Table, names: [&[u8]; 2], observed: &Observed) {
+        if let Some(stamp) = observed.counter
+            && self.find_protection(names[0]).is_some()
+        {
+            let slot = self.resolve_row(table, &names);
+            self.transaction.put(slot, &codec::encode(&stamp));
+        }
+    }
+
+    /// Records that the protection of `item` starts, with stock at the sites of `site_mask`, or ends with a mask of 0.
+    pub(super) fn record_protection(&mut self, item: &[u8], site_mask: u64) {
+        let row = ProtectionRow {
+            stamp: self.compute_stamp(),
+            checkpoint_count: self.context.checkpoint_count,
+            site_mask,
+        };
+        let slot = self.resolve_row(Table::Protection, &[item]);
+        self.transaction.put(slot, &codec::encode(&row));
+    }
+
+    pub(crate) fn find_protection(&mut self, item: &[u8]) -> Option<ProtectionRow> {
+        self.find_record(Table::Protection, &[item])
+    }
+
+    /// Returns the stamp of the protection of `key`, if its site had stock before it and has had no grant since.
+    pub(crate) fn find_pending_protection(&mut self, key: StockKey<'_>) -> Option<u64> {
+        let stamp = (self
+            .find_protection(key.item)
+            .filter(|row| row.has_site(key.site)))?
+        .stamp;
+        (self.find_record(Table::FirstGrant, &[key.item, key.site]) != Some(stamp)).then_some(stamp)
+    }
+
+    /// Whether a merge lets a claim take unreserved stock of `key`, because its writer may not have had the protection.
+    pub(super) fn may_precede_protection(&mut self, key: StockKey<'_>) -> bool {
+        self.mode == Mode::Apply
+            && !self.transaction.is_rejected_by_writer()
+            && self.find_pending_protection(key).is_some()
+    }
+}

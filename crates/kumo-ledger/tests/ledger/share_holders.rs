@@ -1,0 +1,154 @@
+//! Which devices get shares, and when.
+
+use kumo_ledger::{Ledger, parse_operation};
+use kumo_view::Application;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+fn build_protection(is_protected: bool) -> Value {
+    json!({"type": "item.set", "item": "rice", "protected": is_protected})
+}
+
+/// Returns a view with 100 unprotected units at `north`, and its devices `ana` and `bo`.
+fn build_camp() -> View {
+    let mut view = View::new().with_stock(100);
+    view.join_device("ana", 1, Some("north"));
+    view.join_device("bo", 2, Some("north"));
+    view
+}
+
+#[test]
+fn nobody_gets_stock_that_an_offline_device_may_issue_as_unprotected() {
+    let mut view = build_camp();
+    let offline_issue = view.write_offline("bo", build_issue(80));
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana"]);
+    for writer in ["admin", "ana"] {
+        assert!(
+            view.assert_refused(writer, build_issue(1), "not_owner")
+                .contains("`bo`")
+        );
+    }
+    view.write_offline(
+        "ana",
+        build_stock("issue", json!({"quantity": 1, "override_escrow": true})),
+    );
+
+    assert_eq!(view.merge(&offline_issue), APPLIED);
+    view.run_planners(&["admin", "ana", "bo"]);
+    for writer in ["ana", "bo"] {
+        view.assert_refused(writer, build_issue(11), "not_owner");
+        view.write_offline(writer, build_issue(10));
+    }
+}
+
+#[test]
+fn acknowledgement_of_an_earlier_protection_does_not_count() {
+    let mut view = build_camp();
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana", "bo"]);
+    view.write("admin", build_protection(false));
+    view.run_planners(&["admin", "ana", "bo"]);
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana"]);
+    view.assert_refused("ana", build_issue(1), "not_owner");
+}
+
+#[test]
+fn protection_waits_for_no_device_that_cannot_know_the_stock() {
+    let mut view = build_camp();
+    view.join_device("cy", 3, Some("south"));
+    view.join_device("di", 4, Some("south"));
+    view.write("admin", build_protection(true));
+    view.start_periods(1);
+    view.join_device("ed", 5, Some("north"));
+    view.write(
+        "admin",
+        build_stock("receive", json!({"site": "south", "quantity": 10})),
+    );
+    view.run_planners(&["admin", "ana", "bo", "cy"]);
+    view.write("ana", build_issue(33));
+    view.write(
+        "cy",
+        build_stock("issue", json!({"site": "south", "quantity": 5})),
+    );
+}
+
+#[test]
+fn restored_owner_flags_stock_whose_protection_is_off() {
+    let mut view = View::new().with_stock(10);
+    view.enrol_device("ana", 1);
+    view.write("admin", build_protection(true));
+    view.write("admin", build_protection(false));
+    view.start_periods(1);
+    view.writer_role_start = 1;
+    view.run_planners(&["admin"]);
+    assert!(view.get_row(["north", "rice", ""]).needs_recount());
+}
+
+#[test]
+fn unlimited_device_of_a_large_fleet_gets_the_shares_that_it_requests() {
+    let mut view = View::new();
+    view.write("admin", build_protection(true));
+    for site in ["north", "south"] {
+        view.write(
+            "admin",
+            build_stock("receive", json!({"site": site, "quantity": 90})),
+        );
+    }
+    for seed in 1..=70 {
+        view.enrol_device(&format!("tablet-{seed}"), seed);
+    }
+    let request_shares = |view: &mut View, name: &str, site: Option<&str>, refused_entry: &[u8]| {
+        for expected_count in [1, 0] {
+            let writer = view.build_writer(name);
+            let plan = Ledger
+                .plan_requests(&view.replay, &view.membership, &writer, site, refused_entry)
+                .unwrap();
+            assert_eq!(plan.len(), expected_count);
+            for bytes in plan {
+                assert_eq!(view.merge(&view.sign_bytes(name, bytes)), APPLIED);
+            }
+        }
+        view.run_planners(&["admin", "tablet-1", "tablet-2"]);
+    };
+    request_shares(&mut view, "tablet-1", Some("north"), &[]);
+    view.write_offline("tablet-1", build_issue(30));
+    view.assert_refused("tablet-2", build_issue(1), "not_owner");
+
+    let refused_entry = parse_operation(build_issue(1).to_string().as_bytes()).unwrap();
+    request_shares(&mut view, "tablet-2", Some("wifi"), &refused_entry);
+    view.write_offline("tablet-2", build_issue(15));
+
+    request_shares(&mut view, "tablet-1", Some("south"), &[]);
+    view.assert_refused("tablet-1", build_issue(1), "not_owner");
+    view.write(
+        "tablet-1",
+        build_stock("issue", json!({"site": "south", "quantity": 30})),
+    );
+    view.write("tablet-1", build_stock("receive", json!({"quantity": 1})));
+}
+
+#[test]
+fn writer_that_backdates_a_lot_disposes_of_no_other_share() {
+    let mut view = build_camp();
+    let build_lot = |verb, fields| build_stock(verb, merge_objects(json!({"lot": "A"}), fields));
+    let expiry = json!({"type": "lot.set", "item": "rice", "lot": "A", "expires_on": "2020-01-31"});
+    let disposal = build_lot("adjust", json!({"delta": -20}));
+    view.write("admin", build_protection(true));
+    view.write("ana", build_lot("receive", json!({"quantity": 20})));
+    let mut unshared_view = view.clone();
+    unshared_view.write("ana", expiry.clone());
+    unshared_view.write("ana", disposal.clone());
+
+    view.run_planners(&["admin", "ana", "bo"]);
+    view.write("ana", expiry.clone());
+    assert!(
+        view.assert_refused("ana", disposal.clone(), "not_owner")
+            .contains("`lot.set`")
+    );
+    view.write_offline("ana", build_lot("adjust", json!({"delta": -10})));
+    view.write("admin", expiry);
+    view.write("ana", disposal);
+}
