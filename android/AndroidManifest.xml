@@ -14,18 +14,19 @@
       android:icon="@drawable/icon"
       android:theme="@android:style/Theme.Material.Light"
       android:allowBackup="false"
+      android:dataExtractionRules="@xml/extraction"
       android:hasFragileUserData="true"
       android:extractNativeLibs="true"
       android:networkSecurityConfig="@xml/network">
     <activity android:name=".ConsoleActivity" android:exported="true" android:windowSoftInputMode="adjustResize"
-        android:configChanges="keyboard|keyboardHidden|navigation|orientation|screenLayout|screenSize|smallestScreenSize|uiMode">
+        android:configChanges="density|fontScale|keyboard|keyboardHidden|layoutDirection|locale|navigation|orientation|screenLayout|screenSize|smallestScreenSize|uiMode">
       <intent-filter>
         <action android:name="android.intent.action.MAIN"/>
         <category android:name="android.intent.category.LAUNCHER"/>
       </intent-filter>
     </activity>
     <activity android:name=".JoinActivity" android:exported="true" android:label="Join a kumo database"
-        android:configChanges="keyboard|keyboardHidden|navigation|orientation|screenLayout|screenSize|smallestScreenSize|uiMode">
+        android:configChanges="density|fontScale|keyboard|keyboardHidden|layoutDirection|locale|navigation|orientation|screenLayout|screenSize|smallestScreenSize|uiMode">
       <intent-filter>
         <action android:name="android.intent.action.VIEW"/>
         <category android:name="android.intent.category.DEFAULT"/>
@@ -40,7 +41,9 @@
     </activity>
     <activity android:name=".StatusActivity" android:exported="false" android:label="Status and log"/>
     <activity android:name=".BundleActivity" android:exported="false" android:label="Bundles"
-        android:configChanges="keyboard|keyboardHidden|navigation|orientation|screenLayout|screenSize|smallestScreenSize|uiMode"/>
+        android:configChanges="density|fontScale|keyboard|keyboardHidden|layoutDirection|locale|navigation|orientation|screenLayout|screenSize|smallestScreenSize|uiMode"/>
+    <provider android:name=".PhotoProvider" android:authorities="org.kumo.app.photos" android:exported="false"
+        android:grantUriPermissions="true"/>
     <service android:name=".NodeService" android:exported="false" android:foregroundServiceType="connectedDevice"/>
     <receiver android:name=".BootReceiver" android:exported="false">
       <intent-filter>

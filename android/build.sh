@@ -57,9 +57,9 @@ build_executable() {
         -p kumo-cli --no-default-features --features android
 }
 
-require_packages clang-19 lld-19 llvm-19 aapt zipalign apksigner android-framework-res openjdk-17-jdk-headless
+require_packages clang-19 lld-19 llvm-19 aapt zipalign apksigner openjdk-17-jdk-headless
 find_toolchain
-unpack_packages musl-dev:arm64 dalvik-exchange libandroid-23-java
+unpack_packages android-framework-res musl-dev:arm64 dalvik-exchange libandroid-23-java
 build_unwinder
 build_executable
 
@@ -68,7 +68,7 @@ compile_app "$staging_directory/classes"
 version=$(sed -n 's/^version = "\(.*\)"$/\1/p' Cargo.toml)
 IFS=.- read -r major minor patch _ <<<"$version"
 aapt2 compile --dir android/res -o "$staging_directory/resources.zip"
-aapt2 link -I /usr/share/android-framework-res/framework-res.apk --manifest android/AndroidManifest.xml \
+aapt2 link -I "$package_root/usr/share/android-framework-res/framework-res.apk" --manifest android/AndroidManifest.xml \
     --min-sdk-version 29 --target-sdk-version 34 \
     --version-name "$version" --version-code $((major * 1000000 + minor * 1000 + patch)) \
     -o "$staging_directory/unaligned.apk" "$staging_directory/resources.zip"

@@ -14,4 +14,4 @@ checkstyle -c android/checkstyle.xml android/src android/test
 readonly classes="$output_directory/test-classes"
 compile_app "$classes"
 javac -Xlint:all,-path -Werror -encoding UTF-8 -cp "$classes:/usr/share/java/junit4.jar" -d "$classes" android/test/org/kumo/app/*.java
-java -cp "$classes:/usr/share/java/junit4.jar" org.junit.runner.JUnitCore org.kumo.app.{NodeLauncherTest,UtilitiesTest}
+java -cp "$classes:/usr/share/java/junit4.jar" org.junit.runner.JUnitCore org.kumo.app.{ManifestTest,NodeLauncherTest,UtilitiesTest}

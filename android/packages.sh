@@ -7,6 +7,7 @@ readonly android_jar="$package_root/usr/share/java/com.android.android-23.jar"
 
 # Packages that Debian 12 on x86-64 cannot install: the release, architecture, version and SHA-256 of each.
 declare -rA pinned_packages=(
+    [android-framework-res]="trixie amd64 1:14~beta1-3 2813eeaa722b1fc67d66701ddb6111d4b74f84df20974c220da04b0ef5f4c1c8"
     [musl-dev:arm64]="bookworm arm64 1.2.3-1 55c2ca4bc3041c8ed8ac7dc3ef6080d9551a21650568b2fd7610b59eaf98a4f4"
     [dalvik-exchange]="bullseye amd64 10.0.0+r36-1 8fc128db7c27253d963eb9b33de79b197162a4749d2ba69019b2fd0664cbd7fe"
     [libandroid-23-java]="bullseye amd64 6.0.1+r72-6 8af1b6df556971dda0a6da3536ea526a838e0c363afcdd454213d8bce94793e3"

@@ -6,6 +6,7 @@ Routes are looked up by their operation id in the node's OpenAPI document.
 
 import argparse
 import json
+import sys
 import time
 import uuid
 from collections.abc import Iterator
@@ -19,6 +20,14 @@ from urllib.request import ProxyHandler, Request, build_opener
 JsonObject = dict[str, Any]
 # The node sends a comment every 15 seconds on an idle event stream.
 TIMEOUT_SECONDS = 60
+
+
+def wait_before_retry(error: Exception) -> None:
+    """Raises `error`, unless it is a failed connection, an overload or a node that is catching up."""
+    if isinstance(error, HTTPError) and error.code != 429 and error.code < 500:
+        raise error
+    print(f"retrying after: {error}", file=sys.stderr)
+    time.sleep(1)
 
 
 class Client:
@@ -50,6 +59,22 @@ class Client:
         response: HTTPResponse = self.opener.open(request, timeout=TIMEOUT_SECONDS)
         return response
 
+    def fetch_json(
+        self,
+        operation_id: str,
+        body: JsonObject | None = None,
+        headers: dict[str, str] | None = None,
+        **parameters: str,
+    ) -> JsonObject:
+        """Repeats the request after a transient error. A write therefore needs an `Idempotency-Key`."""
+        while True:
+            try:
+                with self.send_request(operation_id, body, headers, **parameters) as response:
+                    result: JsonObject = json.load(response)
+                    return result
+            except (OSError, HTTPException) as error:
+                wait_before_retry(error)
+
     def stream_events(self) -> Iterator[JsonObject]:
         """Yields each event's data, and resumes after the last one when the connection drops."""
         last_event_id = event_id = ""
@@ -65,9 +90,9 @@ class Client:
                             yield json.loads(value)
                             last_event_id = event_id
             except (OSError, HTTPException) as error:
-                if isinstance(error, HTTPError) and error.code < 500:
-                    raise
-            time.sleep(1)
+                wait_before_retry(error)
+            else:
+                time.sleep(1)
 
 
 def main() -> None:
@@ -82,14 +107,14 @@ def main() -> None:
 
     operation = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40}
     headers = {"Content-Type": "application/json", "Idempotency-Key": str(uuid.uuid4())}
-    receipt = json.load(client.send_request("post_operations", operation, headers))
+    receipt = client.fetch_json("post_operations", operation, headers)
     print(f"saved {receipt['id']}: {receipt['status']}")
     while receipt["status"] != "confirmed":
         if next(events)["type"] in ("confirmed", "reorder"):
-            receipt = json.load(client.send_request("get_receipt", id=receipt["id"]))
+            receipt = client.fetch_json("get_receipt", id=receipt["id"])
     print(f"{receipt['status']} and {receipt['outcome']} at position {receipt['position']}")
 
-    page = json.load(client.send_request("list_stock", site="north", view="confirmed"))
+    page = client.fetch_json("list_stock", site="north", view="confirmed")
     for row in page["items"]:
         print(f"{row['site']} has {row['quantity']} {row['item']}")
 

@@ -100,9 +100,9 @@ pub enum CertificateError {
     /// A signature is invalid, or its signer index is.
     #[error("a confirmer's signature is invalid")]
     Signature,
-    /// The certificate is that of a takeover which this node's operator has not accepted.
+    /// The certificate is that of a takeover which this node's operator has not accepted. It has this index and code.
     #[error("checkpoint {0} is a takeover that this node has not accepted")]
-    Takeover(u64),
+    Takeover(u64, Hash),
 }
 
 impl ConfirmerSet {
@@ -158,7 +158,7 @@ impl Certificate {
                 let is_accepted = takeovers.contains(&self.vote.hash);
                 is_accepted
                     .then_some(())
-                    .ok_or(CertificateError::Takeover(self.vote.index))
+                    .ok_or(CertificateError::Takeover(self.vote.index, self.vote.hash))
             }
             result => result,
         }

@@ -34,13 +34,12 @@ fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) 
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
-    if let Some(seconds) = status.seconds_since_hub_contact {
-        registry.register(
-            "hub_contact_age_seconds",
-            "Time since a hub was last reached",
-            ConstGauge::new(seconds),
-        );
-    }
+    // An absent series would trigger no alert.
+    registry.register(
+        "hub_contact_age_seconds",
+        "Time since a hub was last reached, or infinity if none ever was",
+        ConstGauge::new(status.seconds_since_hub_contact.unwrap_or(f64::INFINITY)),
+    );
     registry.register(
         "cpu_seconds",
         "CPU time of the process",

@@ -199,12 +199,18 @@ impl DataDirectory {
         Ok(settings)
     }
 
-    /// Adds `overrides` to the settings in `kumo.toml`.
+    /// Adds `overrides` to the settings in `kumo.toml`, and keeps its comments.
     pub(crate) fn update_settings(&self, overrides: Settings) -> Result<(), SetupError> {
         let mut settings = overrides.merge(self.parse_settings()?);
         let mut seen_peers = BTreeSet::new();
         (settings.peers).retain(|peer| seen_peers.insert(peer.clone()));
-        self.write_settings(&settings)
+        if !self.path.join(SETTINGS_FILE).exists() {
+            return self.write_settings(&settings);
+        }
+        let (path, text) = self.read_file(SETTINGS_FILE)?;
+        let text = (settings.update_toml(&text))
+            .map_err(|cause| SetupError::invalid_file(&path, cause))?;
+        write_private_file(&path, &text)
     }
 
     /// Returns the settings as written, with a `peers_file` that may be relative to the directory.

@@ -3,12 +3,13 @@
 //! A removed device gets no checkpoints, so it asks the hubs directly, through the enrolment protocol. The answers that
 //! decide are about the storage of the stopped and locked node, so no write can follow them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
 use kumo_log::{Hash, Head, PublicKey, Run, codec};
 use kumo_replica::{count_late_copies, find_confirmed_hash};
-use kumo_transport::{read_stored_address, request_enrolment};
+use kumo_transport::{Address, LinkKind, parse_address, read_stored_address, request_enrolment};
 use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -16,14 +17,24 @@ use tokio::task::JoinSet;
 use crate::directory::sync_directory;
 use crate::{DataDirectory, Node, SetupError};
 
-/// The start of a [`CopyQuery`]: a zero, with which no credential starts, and the format's version.
-pub(crate) const QUERY_PREFIX: &[u8] = &[0, 1];
+/// The start of every query: a zero, with which no credential starts. A format byte follows.
+pub(crate) const QUERY_PREFIX: &[u8] = &[0];
+/// The format byte of a [`CopyQuery`].
+const COPY_FORMAT: u8 = 1;
+/// The format byte of a list of hubs' keys. The response has [`ADDRESS_RESPONSE_PREFIX`] and an optional address per key.
+const ADDRESS_FORMAT: u8 = 2;
+const ADDRESS_RESPONSE_PREFIX: &[u8] = b"addresses";
+/// The most keys in one address query, which keeps its response within the size of an enrolment message.
+const MAX_ADDRESS_COUNT: usize = 7;
+/// The most linked peers that one round asks for addresses.
+const MAX_ADDRESS_SOURCES: usize = 3;
 /// The response of a hub that knows of the sender's removal, and stores everything in its query.
 const COPIED_RESPONSE: &[u8] = b"copied";
 /// The most ends in one query, which keeps it within the size of an enrolment message.
 const MAX_END_COUNT: usize = 16;
 /// The name of `data/` from the decision on. The emptied directory stays.
 const ERASED_DIRECTORY: &str = "erased";
+const ADDRESS_FILE: &str = "addresses";
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -50,6 +61,9 @@ pub struct Inventory {
     /// At least one encoded [`CopyQuery`].
     queries: Vec<Vec<u8>>,
 }
+
+/// The addresses that peers have reported for the hubs, by key. A handshake verifies the key at each.
+type HubAddresses = BTreeMap<PublicKey, Vec<Address>>;
 
 /// The result of [`DataDirectory::erase_if_copied`].
 #[derive(Debug)]
@@ -81,7 +95,7 @@ impl Inventory {
                 last_hash: chain.last_hash(),
                 ends: ends.to_vec(),
             };
-            [QUERY_PREFIX, &codec::encode(&query)].concat()
+            [QUERY_PREFIX, &[COPY_FORMAT], &codec::encode(&query)].concat()
         };
         Self {
             confirmers: chain.confirmers().keys.to_vec(),
@@ -93,21 +107,16 @@ impl Inventory {
     }
 
     /// Whether a majority of the confirmers answers every query of the node in `directory` with [`COPIED_RESPONSE`].
-    async fn is_copied(&self, directory: &DataDirectory) -> Result<bool, SetupError> {
-        let (identity, settings) = (directory.read_identity()?, directory.read_settings()?);
-        let address_path = directory.data_path().join("addresses");
+    async fn is_copied(
+        &self,
+        directory: &DataDirectory,
+        reported_addresses: &HubAddresses,
+    ) -> Result<bool, SetupError> {
+        let identity = directory.read_identity()?;
         let mut answers = JoinSet::new();
         for &hub in &self.confirmers {
-            let mut addresses =
-                Vec::from_iter(settings.parse_peers()?.into_iter().map(|peer| peer.address));
-            if settings.configured_peers_only != Some(true) {
-                addresses.extend(read_stored_address(
-                    &address_path,
-                    identity.database,
-                    &identity.keypair,
-                    &hub,
-                ));
-            }
+            let mut addresses = directory.list_member_addresses(&hub)?;
+            addresses.extend(reported_addresses.get(&hub).into_iter().flatten().cloned());
             let (identity, queries) = (identity.clone(), self.queries.clone());
             answers.spawn(async move {
                 for query in &queries {
@@ -139,47 +148,117 @@ impl Inventory {
 
 impl Node {
     /// Waits until a majority of the hubs knows that this node in `directory` is removed, and stores `inventory`.
-    /// Then stop the node, and call [`DataDirectory::erase_if_copied`], since it may have further entries.
+    /// Then stop the node, and pass the result to [`DataDirectory::erase_if_copied`], since it may have further entries.
     pub async fn wait_until_copied(
         &self,
         directory: &DataDirectory,
         inventory: Option<&Inventory>,
-    ) {
-        let mut interval = MIN_QUERY_INTERVAL;
+    ) -> HubAddresses {
+        let (mut interval, mut addresses) = (MIN_QUERY_INTERVAL, HubAddresses::new());
         loop {
             tokio::time::sleep(interval).await;
             let is_reported = self
                 .get_status()
                 .await
                 .is_ok_and(|status| status.is_removal_reported);
-            let read_chain = || {
-                Some(Inventory::new(
-                    self.read_stored_view(ViewKind::Confirmed)?.chain(),
-                    &[],
-                ))
-            };
             if !is_reported {
                 interval = MIN_QUERY_INTERVAL;
-            } else if let Some(inventory) = inventory.cloned().or_else(read_chain)
-                && inventory.is_copied(directory).await.unwrap_or(false)
-            {
-                return;
-            } else {
-                interval = MAX_QUERY_INTERVAL.min(interval * 3 / 2);
+                continue;
             }
+            let inventory = match inventory {
+                Some(inventory) => Some(inventory.clone()),
+                None => self.read_chain_inventory().await,
+            };
+            if let Some(inventory) = inventory {
+                if (inventory.is_copied(directory, &addresses).await).unwrap_or(false) {
+                    return addresses;
+                }
+                addresses = (self.request_hub_addresses(directory, &inventory.confirmers)).await;
+            }
+            interval = MAX_QUERY_INTERVAL.min(interval * 3 / 2);
         }
     }
 
-    /// Returns the response to the encoded [`CopyQuery`] of `sender`, which is empty unless the device may rely on this hub.
-    pub(crate) async fn answer_copy_query(&self, sender: PublicKey, query: &[u8]) -> Vec<u8> {
-        let (node, query) = (self.clone(), codec::decode("copy query", query));
-        let has_copy = tokio::task::spawn_blocking(move || {
-            query.is_ok_and(|query| node.has_copy(sender, &query))
-        });
-        match has_copy.await {
-            Ok(true) => COPIED_RESPONSE.to_vec(),
-            _ => Vec::new(),
+    /// The inventory of the confirmed chain alone. A removed node may be unable to rebuild its view.
+    async fn read_chain_inventory(&self) -> Option<Inventory> {
+        let history = self.shared().history.clone();
+        let load_chain = move || history.read_chain_state(history.checkpoint_count()).ok();
+        let chain = match self.read_stored_view(ViewKind::Confirmed) {
+            Some(reader) => reader.chain().clone(),
+            None => tokio::task::spawn_blocking(load_chain).await.ok()??,
+        };
+        Some(Inventory::new(&chain, &[]))
+    }
+
+    /// Asks linked peers for the addresses of `hubs`, since the address gossip omits removed keys.
+    async fn request_hub_addresses(
+        &self,
+        directory: &DataDirectory,
+        hubs: &[PublicKey],
+    ) -> HubAddresses {
+        let mut result = HubAddresses::new();
+        if self.settings().configured_peers_only == Some(true) {
+            return result;
         }
+        let mut links = self.transport().list_links();
+        links.sort_by_key(|link| (!hubs.contains(&link.peer), link.kind != LinkKind::Upstream));
+        for link in links.into_iter().take(MAX_ADDRESS_SOURCES) {
+            let mut peer_addresses =
+                (directory.list_member_addresses(&link.peer)).unwrap_or_default();
+            // Discovery may have supplied the only address of this peer.
+            peer_addresses.push(link.remote_address.into());
+            if hubs.contains(&link.peer) {
+                (result.entry(link.peer).or_default()).push(link.remote_address.into());
+            }
+            for keys in hubs.chunks(MAX_ADDRESS_COUNT) {
+                let query = [QUERY_PREFIX, &[ADDRESS_FORMAT], &codec::encode(&keys)].concat();
+                let (keypair, database) = (self.keypair(), self.database());
+                let response =
+                    request_enrolment(keypair, &database, link.peer, &peer_addresses, &query).await;
+                let Some(texts) = response.ok().and_then(|(_, response)| {
+                    let bytes = response.strip_prefix(ADDRESS_RESPONSE_PREFIX)?;
+                    codec::decode::<Vec<Option<String>>>("hub addresses", bytes).ok()
+                }) else {
+                    break;
+                };
+                for (key, text) in keys.iter().zip(texts) {
+                    let address = text.and_then(|text| parse_address(&text).ok());
+                    result.entry(*key).or_default().extend(address);
+                }
+            }
+        }
+        result
+    }
+
+    /// Returns the response to a `query` of `sender` that follows [`QUERY_PREFIX`]. It is empty unless the device may rely on it.
+    pub(crate) async fn answer_copy_query(&self, sender: PublicKey, query: &[u8]) -> Vec<u8> {
+        let (node, query) = (self.clone(), query.to_vec());
+        let response = tokio::task::spawn_blocking(move || match query.split_first()? {
+            (&COPY_FORMAT, bytes) => {
+                let query = codec::decode("copy query", bytes).ok()?;
+                (node.has_copy(sender, &query)).then(|| COPIED_RESPONSE.to_vec())
+            }
+            (&ADDRESS_FORMAT, bytes) => {
+                let keys: Vec<_> = codec::decode("address query", bytes).ok()?;
+                node.encode_hub_addresses(sender, &keys)
+            }
+            _ => None,
+        });
+        response.await.ok().flatten().unwrap_or_default()
+    }
+
+    /// Tells a removed `sender` the addresses of those `keys` that are confirmers.
+    fn encode_hub_addresses(&self, sender: PublicKey, keys: &[PublicKey]) -> Option<Vec<u8>> {
+        let reader = self.read_stored_view(ViewKind::Confirmed)?;
+        if keys.len() > MAX_ADDRESS_COUNT || !is_removed(reader.chain(), &sender) {
+            return None;
+        }
+        let path = self.data_path().join(ADDRESS_FILE);
+        let addresses = Vec::from_iter(keys.iter().map(|key| {
+            reader.chain().confirmers().find_index(key)?;
+            Some(read_stored_address(&path, self.database(), self.keypair(), key)?.to_string())
+        }));
+        Some([ADDRESS_RESPONSE_PREFIX, &codec::encode(&addresses)].concat())
     }
 
     fn has_copy(&self, sender: PublicKey, query: &CopyQuery) -> bool {
@@ -191,7 +270,7 @@ impl Node {
             find_confirmed_hash(history, chain, end.writer, end.head)
                 .is_ok_and(|found| found == Some((end.head, end.hash)))
         };
-        (chain.membership().get_member(&sender)).is_some_and(|member| member.roles.is_empty())
+        is_removed(chain, &sender)
             && chain.confirmers().find_index(&self.public_key()).is_some()
             && query.checkpoint_count <= chain.checkpoint_count()
             && history.find_last_hash(query.checkpoint_count) == Some(query.last_hash)
@@ -201,16 +280,30 @@ impl Node {
     }
 }
 
+fn is_removed(chain: &kumo_chain::ChainState, key: &PublicKey) -> bool {
+    (chain.membership().get_member(key)).is_some_and(|member| member.roles.is_empty())
+}
+
 impl DataDirectory {
+    /// The configured addresses, any of which may be that of `key`, and its stored one.
+    fn list_member_addresses(&self, key: &PublicKey) -> Result<Vec<Address>, SetupError> {
+        let (identity, settings) = (self.read_identity()?, self.read_settings()?);
+        let path = self.data_path().join(ADDRESS_FILE);
+        let stored = read_stored_address(&path, identity.database, &identity.keypair, key)
+            .filter(|_| settings.configured_peers_only != Some(true));
+        let configured = settings.parse_peers()?.into_iter().map(|peer| peer.address);
+        Ok(configured.chain(stored).collect())
+    }
+
     /// Erases the directory of a stopped node, if a majority of the hubs that it knows answers that the node is removed,
     /// and that their confirmed history has every entry in the directory.
-    pub async fn erase_if_copied(&self) -> Result<Erasure, SetupError> {
+    pub async fn erase_if_copied(&self, addresses: &HubAddresses) -> Result<Erasure, SetupError> {
         let lock = self.lock()?;
         let inventory = match self.read_inventory() {
             Ok(inventory) => inventory,
             Err(error) => return Ok(Erasure::Refused(error.to_string())),
         };
-        if !inventory.is_copied(self).await? {
+        if !inventory.is_copied(self, addresses).await? {
             return Ok(Erasure::Pending(inventory));
         }
         let (source, target) = (self.data_path(), self.path().join(ERASED_DIRECTORY));

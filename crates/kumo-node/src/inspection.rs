@@ -27,6 +27,11 @@ impl Node {
         self.shared().view.read(kind)
     }
 
+    /// Increases about once per second while a large message arrives, which no other counter shows.
+    pub fn bulk_progress_count(&self) -> u64 {
+        self.transport().bulk_progress_count()
+    }
+
     /// Returns the counters and conditions of the view.
     pub fn get_view_status(&self) -> ViewStatus {
         self.shared().view.get_status()

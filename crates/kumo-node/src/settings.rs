@@ -122,6 +122,35 @@ impl Settings {
         self.peers.iter().map(parse_peer).collect()
     }
 
+    /// Returns the settings file `text` with these values. Its comments and its unchanged lines stay.
+    pub(crate) fn update_toml(&self, text: &str) -> Result<String, Box<dyn std::error::Error>> {
+        let previous = toml::Table::try_from(toml::from_str::<Self>(text)?)?;
+        let (mut document, mut added_text) =
+            (text.parse::<toml_edit::DocumentMut>()?, String::new());
+        for (name, value) in toml::Table::try_from(self)? {
+            if previous.get(&name) == Some(&value) {
+                continue;
+            }
+            let is_alias = name == "peers" && document.contains_key("peer");
+            let item = document.get_mut(if is_alias { "peer" } else { &name });
+            match item.and_then(toml_edit::Item::as_value_mut) {
+                Some(stored) => {
+                    let decor = stored.decor().clone();
+                    *stored = value.to_string().parse()?;
+                    *stored.decor_mut() = decor;
+                }
+                None => added_text += &format!("{name} = {value}\n"),
+            }
+        }
+        let text = document.to_string();
+        let separator = if text.is_empty() || text.ends_with('\n') {
+            ""
+        } else {
+            "\n"
+        };
+        Ok(format!("{text}{separator}{added_text}"))
+    }
+
     pub(crate) fn to_toml(&self) -> Result<String, toml::ser::Error> {
         Ok(format!("{TEMPLATE}\n{}", toml::to_string(self)?))
     }

@@ -27,7 +27,7 @@ use crate::{
     enrolment::{EnrolmentRequest, MAX_QUEUED_ENROLMENTS},
     quic::Quic,
     socket,
-    statistics::{LinkInfo, Statistics},
+    statistics::{DialFailure, LinkInfo, Statistics},
     tls::{Protocol, Tls},
 };
 
@@ -112,6 +112,12 @@ impl Transport {
             links: Mutex::default(),
             timeout_count: AtomicU64::default(),
             connection_count: AtomicU64::default(),
+            bulk_progress_count: AtomicU64::default(),
+            dial_failures: Mutex::new(
+                (config.peers.iter())
+                    .map(|peer| (peer.address.clone(), None))
+                    .collect(),
+            ),
         });
         let (inputs, receiver) = mpsc::unbounded_channel();
         let on_event = Box::new(on_event);
@@ -241,6 +247,19 @@ impl Transport {
     /// The connections that ended since the start because the peer was silent.
     pub fn timeout_count(&self) -> u64 {
         self.0.statistics.timeout_count.load(Ordering::Relaxed)
+    }
+
+    /// The number of [`Event::BulkProgress`] events since the start.
+    pub fn bulk_progress_count(&self) -> u64 {
+        (self.0.statistics.bulk_progress_count).load(Ordering::Relaxed)
+    }
+
+    /// The configured addresses whose last dial failed.
+    pub fn list_dial_failures(&self) -> Vec<(Address, DialFailure)> {
+        let failures = self.0.statistics.dial_failures.lock();
+        (failures.iter())
+            .filter_map(|(address, failure)| Some((address.clone(), failure.clone()?)))
+            .collect()
     }
 
     /// The links that are up.

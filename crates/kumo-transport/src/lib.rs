@@ -34,7 +34,7 @@ pub use enrolment::{EnrolmentRequest, MAX_ENROLMENT_BYTES, request_enrolment};
 pub use event::{Event, Permit};
 pub use handle::{StartError, Transport};
 pub use kumo_sync::topology::{Address, Lane, LinkId, LinkKind, MemberSet};
-pub use statistics::LinkInfo;
+pub use statistics::{DialFailure, LinkInfo};
 
 /// The largest message on either lane.
 pub const MAX_MESSAGE_BYTES: usize = 20 << 20;

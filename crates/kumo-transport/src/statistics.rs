@@ -8,7 +8,7 @@ use std::{
 };
 
 use kumo_log::PublicKey;
-use kumo_sync::topology::{LinkId, LinkKind};
+use kumo_sync::topology::{Address, LinkId, LinkKind};
 use parking_lot::Mutex;
 
 use crate::socket::ByteCounters;
@@ -30,6 +30,28 @@ pub struct LinkInfo {
     pub round_trip: Duration,
 }
 
+/// Why a dial failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DialFailure {
+    /// The peer answered, and refused the name of the protocol, which includes the database's tag.
+    #[error("it belongs to another database, or runs a release that cannot connect")]
+    OtherDatabase,
+    /// Any other error.
+    #[error("{0}")]
+    Other(String),
+}
+
+impl From<&std::io::Error> for DialFailure {
+    fn from(error: &std::io::Error) -> Self {
+        match error.get_ref().and_then(|source| source.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+                Self::OtherDatabase
+            }
+            _ => Self::Other(error.to_string()),
+        }
+    }
+}
+
 /// What the engine publishes for the handle.
 pub(crate) struct Statistics {
     pub listen_address: Mutex<SocketAddr>,
@@ -38,4 +60,7 @@ pub(crate) struct Statistics {
     pub links: Mutex<BTreeMap<LinkId, (LinkInfo, Arc<AtomicU64>)>>,
     pub timeout_count: AtomicU64,
     pub connection_count: AtomicU64,
+    pub bulk_progress_count: AtomicU64,
+    /// Each configured address, with the cause if its last dial failed.
+    pub dial_failures: Mutex<BTreeMap<Address, Option<DialFailure>>>,
 }

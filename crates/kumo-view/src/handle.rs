@@ -278,9 +278,15 @@ impl ViewHandle {
             .map_or_else(Default::default, |view| view.chain().known_logs())
     }
 
-    /// Replaces the outcomes that [`ViewReader::find_reported_outcome`] searches.
+    /// Replaces the outcomes that [`ViewReader::find_reported_outcome`] searches. An event tells clients to read their receipts again.
     pub fn set_reported_outcomes(&self, outcomes: crate::ReportedOutcomes) {
         *self.shared.reported_outcomes.write() = outcomes;
+        if let Some(reader) = self.read(ViewKind::Confirmed) {
+            self.shared.visibility.write().push_event(Event::Reordered {
+                position: reader.chain().confirmed_length(),
+                are_changes_listed: false,
+            });
+        }
         self.shared.notify_listener();
     }
 

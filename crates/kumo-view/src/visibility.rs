@@ -58,6 +58,14 @@ impl<V> Visibility<V> {
         replaced
     }
 
+    /// Adds an `event` that belongs to no new view. It becomes visible with the newest one.
+    pub fn push_event(&mut self, event: Event) {
+        self.events.push(event);
+        let end = (self.pending.back_mut())
+            .map_or(&mut self.visible_event_end, |last| &mut last.event_end);
+        *end = self.events.next_sequence();
+    }
+
     /// Shows the newest view that the syncs up to `sync_number` cover. Returns the replaced views.
     pub fn finish_sync(&mut self, sync_number: u64) -> Vec<Arc<V>> {
         assert!(sync_number >= self.finished_sync_number);

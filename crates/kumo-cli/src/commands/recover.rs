@@ -136,7 +136,7 @@ pub async fn run_recover_command(arguments: RecoverArguments, is_json: bool) -> 
             require_confirmation(&format!(
                 "changes these members without the confirmers, which splits the database if a majority of them ever runs again:{changes}"
             ))?;
-            let mut codes = takeover.list_earlier_codes();
+            let mut codes = takeover.list_earlier_codes()?;
             codes.push(takeover.commit()?);
             let code = join_codes(&codes);
             let text = format!(

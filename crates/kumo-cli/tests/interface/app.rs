@@ -289,6 +289,45 @@ fn erasure_needs_the_answers_of_a_majority() {
 }
 
 #[test]
+fn removed_device_is_erased_after_most_hubs_have_moved() {
+    let hub = TestNode::start_founder();
+    let mut other_hubs = ["hub-2", "hub-3"].map(|name| start_hub(&hub, name));
+    let mut device = AppDevice::join(&hub, "writer");
+    for other_hub in &mut other_hubs {
+        other_hub.disconnect();
+        other_hub.reconnect(&hub);
+    }
+    hub.run_json(&["member", "remove", "tablet"]);
+    device.spawn(&[]);
+    device.wait_until_erased();
+}
+
+#[test]
+fn removed_device_without_a_view_is_erased() {
+    let hub = TestNode::start_founder();
+    for _ in 0..3 {
+        hub.write_until_snapshot();
+    }
+    let mut device = AppDevice::join(&hub, "writer");
+    for name in ["data/view", "data/snapshot"] {
+        std::fs::remove_dir_all(device.node.data_directory().join(name)).unwrap();
+    }
+    hub.run_json(&["member", "remove", "tablet"]);
+    device.start(&[&hub]);
+    device.wait_until_erased();
+}
+
+#[test]
+fn the_app_is_told_before_the_node_releases_its_port() {
+    let hub = TestNode::start_founder();
+    let mut device = AppDevice::join(&hub, "writer");
+    hub.run_json(&["member", "remove", "tablet"]);
+    device.start(&[&hub]);
+    device.wait_for_event("stopping");
+    device.wait_until_erased();
+}
+
+#[test]
 fn removed_device_keeps_checkpoints_that_a_restored_hub_has_lost() {
     let mut hub = TestNode::start_founder();
     let mut device = AppDevice::join(&hub, "writer");
@@ -330,7 +369,7 @@ fn assert_erasure_is_pending(device: &AppDevice) {
         kumo_node::DataDirectory::new(device.node.data_directory()).with_secrets(secrets);
     let result = tokio::runtime::Runtime::new()
         .unwrap()
-        .block_on(directory.erase_if_copied());
+        .block_on(directory.erase_if_copied(&BTreeMap::new()));
     assert!(
         matches!(result, Ok(kumo_node::Erasure::Pending(_))),
         "{result:?}"

@@ -9,6 +9,7 @@ mod pruned_fleet;
 mod pruned_recipes;
 mod reporting;
 mod restored_hubs;
+mod takeover_codes;
 mod unmerged_writes;
 
 use std::fs;

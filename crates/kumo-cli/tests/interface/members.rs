@@ -184,3 +184,30 @@ fn a_demoted_hub_refuses_to_trust_its_disk() {
         "confirmer",
     );
 }
+
+#[test]
+fn a_removed_member_whose_chain_shows_the_loss_of_its_role_learns_its_outcomes() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    let receipt = tablet.write(build_receive("north", "rice", 1));
+    remove_member(&hub, "tablet").expect_ok();
+    let path = hub.get_path("bundle");
+    hub.run_json(&["bundle", "export", path.to_str().unwrap()]);
+    tablet.run_json(&["bundle", "import", path.to_str().unwrap()]);
+    assert!(tablet.terminate());
+    tablet.start(&["--peer", &hub.listen_address]);
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    wait_until("the receipt is confirmed on its own node", || {
+        tablet.get(&path).body["status"] == "confirmed"
+    });
+    assert_eq!(tablet.get(&path).body["reason"], "writer_revoked");
+}
+
+#[test]
+fn an_admin_without_the_writer_role_learns_of_its_own_removal() {
+    let hub = TestNode::start_founder();
+    let admin = hub.start_member("admin", &["admin"]);
+    let receipt = remove_member(&admin, "admin").expect_ok();
+    assert_eq!(receipt["status"], "confirmed", "{receipt}");
+}

@@ -2,18 +2,21 @@
 //!
 //! The peer's chain is downloaded into a second directory, so the node's data is unchanged until it is complete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kumo_chain::{ChainState, Genesis};
+use kumo_chain::{ChainState, Genesis, LogState};
 use kumo_log::{DecodeError, Hash, Head, LogId, Payload, PublicKey, Slice, batch::Batch, pack};
 use kumo_order::recovery::{ChainPosition, LostChainError, SharedPrefixFinder};
 use kumo_replica::{Reply, Request, copy_idempotency_records, is_legacy_page, record_chain_choice};
-use kumo_sync::replication::{CheckpointItem, Message};
+use kumo_sync::replication::{
+    CheckpointItem, Message,
+    log_lookup::{LogRequest, MAX_REQUESTED_LOGS},
+};
 use kumo_view::Application;
 
 use super::RecoveryError;
@@ -82,13 +85,11 @@ pub async fn follow_chain(
         follower.remove_download()?;
     }
     let chosen = follower.download_chain(&own, peer).await?;
-    let chain = chosen.read_confirmed_chain()?;
+    let mut chain = chosen.read_confirmed_chain()?;
     let own_count = own.shared().history.checkpoint_count();
     let shared_count = count_shared_checkpoints(&own, &chosen);
     let has_other_position = (read_exported_position(&own).await?)
         .is_some_and(|position| chosen.compare_position(&position) == Some(false));
-    chosen.shutdown().await?;
-    drop(chosen);
     let mut summary = FollowSummary::default();
     let status = own.get_status().await?;
     let is_empty = own_count + status.unconfirmed_entry_count + status.staged_entry_count == 0;
@@ -102,8 +103,14 @@ pub async fn follow_chain(
         );
         let counts = match is_empty {
             true => UnmergedCounts::default(),
-            false => export_lost_chain(&own, shared_count, &chain, &bundle_path).await?,
+            false => {
+                own.save_bundle(shared_count, &bundle_path).await?;
+                look_up_retired_logs((&own, &bundle_path), &chosen, &mut chain).await?;
+                count_unmerged_writes(&own, &chain, &bundle_path).await?
+            }
         };
+        chosen.shutdown().await?;
+        drop(chosen);
         own.shutdown().await?;
         drop(own);
         let _lock = directory.lock()?;
@@ -134,6 +141,8 @@ pub async fn follow_chain(
         let path = directory.path().join(format!("replaced-data-{suffix}"));
         follower.replace_data(summary.replaced_directory.insert(path))?;
     } else {
+        chosen.shutdown().await?;
+        drop(chosen);
         own.shutdown().await?;
     }
     follower.remove_download()?;
@@ -237,18 +246,7 @@ impl Follower {
         let Some(chain) = storage.chain() else {
             return Ok(0);
         };
-        // A log that `chosen` has forgotten is complete there if both chains have its last change.
-        let raise_count = chain
-            .membership()
-            .find_protocol_start(kumo_chain::PROTOCOL_VERSION)
-            .unwrap_or(0);
-        let is_shared =
-            |count: u64| chosen.compare_term(count, chain.find_term(count)) == Some(true);
-        let logs = chain
-            .logs()
-            .iter()
-            .filter(|(_, state)| !is_shared(raise_count.max(state.checkpoint_index + 1)));
-        Ok(logs
+        Ok(iter_unshared_logs(chain, chosen)
             .map(|(log, state)| state.length.saturating_sub(chosen.get_log_length(&log)))
             .sum())
     }
@@ -540,19 +538,16 @@ struct UnmergedCounts {
     other_lengths: BTreeMap<LogId, u64>,
 }
 
-/// Writes the bundle of `own` from `first_index` on, and counts its entries that `chosen` lacks.
-async fn export_lost_chain(
+/// Calls `visit` with each slice of the bundle of `own` at `path`, its writer if that is named, and whether it is confirmed.
+async fn visit_slices(
     own: &Node,
-    first_index: Option<u64>,
-    chosen: &ChainState,
     path: &Path,
-) -> Result<UnmergedCounts, RecoveryError> {
-    own.save_bundle(first_index, path).await?;
+    mut visit: impl FnMut(Slice, Option<&PublicKey>, bool),
+) -> Result<(), RecoveryError> {
     let file = tokio::fs::File::open(path)
         .await
         .map_err(SetupError::for_file(path))?;
     let mut bundle = BundleReader::open(file, own.database()).await?;
-    let (mut counts, own_key) = (UnmergedCounts::default(), own.keypair().public_key());
     let mut writers = BTreeMap::new();
     while let Some(record) = bundle.read_record().await? {
         // This node has just exported the record.
@@ -560,29 +555,96 @@ async fn export_lost_chain(
         let message = Message::decode_within(&record, limit).map_err(LostChainError::from)?;
         let is_confirmed = matches!(message, Message::Checkpoints(_));
         for slice in decode_slices(message, &mut writers).map_err(LostChainError::from)? {
-            let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);
-            let writes = (missing.entries.iter()).filter(|entry| {
-                matches!(
-                    entry.payload,
-                    Payload::Operation { .. } | Payload::Membership(_) | Payload::ForkProof(_)
-                )
-            });
-            let write_count = writes.count() as u64;
-            counts.write_count += write_count;
-            let state = chosen.logs().get(&slice.log);
-            let writer = writers
-                .get(&slice.log)
-                .or(state.as_ref().map(|state| &state.header.writer));
-            if write_count > 0 && writer == Some(&own_key) {
-                counts.own_lengths.insert(slice.log, slice.end());
-            } else if write_count > 0 {
-                counts.other_lengths.insert(slice.log, slice.end());
-            }
-            if is_confirmed {
-                counts.confirmed_count += missing.entries.len() as u64;
-            }
+            let writer = writers.get(&slice.log);
+            visit(slice, writer, is_confirmed);
         }
     }
+    Ok(())
+}
+
+/// Adds to the `chain` of `chosen` the retired logs that `own` or its bundle has. Those that no hub describes stay
+/// unknown, so their entries count as unmerged.
+async fn look_up_retired_logs(
+    (own, bundle_path): (&Node, &Path),
+    chosen: &Node,
+    chain: &mut ChainState,
+) -> Result<(), RecoveryError> {
+    if chain.logs_known_from() == 0 {
+        return Ok(());
+    }
+    let mut logs = BTreeSet::new();
+    visit_slices(own, bundle_path, |slice, _, _| logs.extend([slice.log])).await?;
+    let history = &own.shared().history;
+    if let Ok(own_chain) = history.read_chain_state(history.checkpoint_count()) {
+        logs.extend(iter_unshared_logs(&own_chain, chain).map(|(log, _)| log));
+    }
+    let unknown_logs = Vec::from_iter(logs.into_iter().filter(|log| !chain.is_log_known(log, 0)));
+    let position = ChainPosition {
+        checkpoint_count: chain.checkpoint_count(),
+        last_hash: chain.last_hash(),
+    };
+    for logs in unknown_logs.chunks(MAX_REQUESTED_LOGS) {
+        let request = LogRequest {
+            position,
+            logs: logs.iter().map(|log| (*log, None)).collect(),
+            includes_own_logs: false,
+        };
+        let Some(states) = chosen.call_hub(&request, NO_PEER_TIMEOUT).await? else {
+            tracing::warn!(
+                "no hub has described the retired logs; their merged writes count as unmerged"
+            );
+            break;
+        };
+        chain.add_known_logs(position.checkpoint_count, &states);
+    }
+    Ok(())
+}
+
+/// The logs of `chain` that may be longer than in `chosen`. The others are complete there even if it has forgotten them,
+/// because both chains have their last change.
+fn iter_unshared_logs<'a>(
+    chain: &'a ChainState,
+    chosen: &'a ChainState,
+) -> impl Iterator<Item = (LogId, LogState)> + 'a {
+    let raise_count = chain
+        .membership()
+        .find_protocol_start(kumo_chain::PROTOCOL_VERSION)
+        .unwrap_or(0);
+    chain.logs().iter().filter(move |(_, state)| {
+        let count = raise_count.max(state.checkpoint_index + 1);
+        chosen.compare_term(count, chain.find_term(count)) != Some(true)
+    })
+}
+
+/// Counts the entries of the bundle of `own` at `path` that `chosen` lacks.
+async fn count_unmerged_writes(
+    own: &Node,
+    chosen: &ChainState,
+    path: &Path,
+) -> Result<UnmergedCounts, RecoveryError> {
+    let (mut counts, own_key) = (UnmergedCounts::default(), own.keypair().public_key());
+    visit_slices(own, path, |slice, writer, is_confirmed| {
+        let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);
+        let writes = (missing.entries.iter()).filter(|entry| {
+            matches!(
+                entry.payload,
+                Payload::Operation { .. } | Payload::Membership(_) | Payload::ForkProof(_)
+            )
+        });
+        let write_count = writes.count() as u64;
+        counts.write_count += write_count;
+        let state = chosen.logs().get(&slice.log);
+        let writer = writer.or(state.as_ref().map(|state| &state.header.writer));
+        if write_count > 0 && writer == Some(&own_key) {
+            counts.own_lengths.insert(slice.log, slice.end());
+        } else if write_count > 0 {
+            counts.other_lengths.insert(slice.log, slice.end());
+        }
+        if is_confirmed {
+            counts.confirmed_count += missing.entries.len() as u64;
+        }
+    })
+    .await?;
     Ok(counts)
 }
 

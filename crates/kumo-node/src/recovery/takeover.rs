@@ -60,18 +60,20 @@ impl Takeover {
         (self.record.as_ref()).map_or(&[], |record| &record.checkpoint.effects[0].changes)
     }
 
-    /// The codes of the takeovers that directly precede this one. Nothing was confirmed after them, so the other
-    /// nodes may not have them yet.
-    pub fn list_earlier_codes(&self) -> Vec<Hash> {
-        let history = self.storage.history();
-        let certificates = (0..history.checkpoint_count())
-            .rev()
-            .map_while(|index| history.read_header(index).ok()?.1);
-        let takeovers = certificates.take_while(|certificate| certificate.signatures.is_empty());
-        takeovers
-            .map(|certificate| certificate.vote.hash)
-            .filter(|code| *code != self.code)
-            .collect()
+    /// The codes of the chain's earlier takeovers, which a new or lagging node needs as well. If one may be in
+    /// pruned history, they include every code that this node has accepted.
+    pub fn list_earlier_codes(&self) -> Result<Vec<Hash>, SetupError> {
+        let chain = self.storage.chain().expect("a takeover has a chain");
+        let mut codes = std::collections::BTreeSet::new();
+        for first_index in chain.membership().list_epoch_starts() {
+            match self.storage.history().read_header(first_index - 1) {
+                Ok((_, Some(certificate))) if !certificate.signatures.is_empty() => {}
+                Ok((_, Some(certificate))) => codes.extend([certificate.vote.hash]),
+                _ => codes.extend(self.directory.read_settings()?.accepted_takeovers),
+            }
+        }
+        codes.remove(&self.code);
+        Ok(codes.into_iter().collect())
     }
 
     /// Appends the checkpoint durably, and returns the code for [`DataDirectory::accept_takeover`]. If a

@@ -232,7 +232,7 @@ fn a_forged_certificate_or_run_and_a_gap_are_refused() {
         ),
         (
             Certificate::from_takeover(0, &proposal.checkpoint),
-            CertificateError::Takeover(0),
+            CertificateError::Takeover(0, proposal.checkpoint.compute_hash()),
         ),
     ] {
         let result = chosen.merge_chain(&[(proposal.clone(), certificate)], &[], 9);

@@ -16,8 +16,8 @@ pub(crate) enum Event {
     CommitAttempted,
     /// A valid certificate contradicts the chain.
     CertificateConflicted(Certificate),
-    /// The peer of this link supplied a takeover that the operator has not accepted.
-    TakeoverRefused(LinkId),
+    /// The peer of this link, or else a bundle, supplied the takeover with this code, which the operator has not accepted.
+    TakeoverRefused(Option<LinkId>, kumo_log::Hash),
     /// The stored entries changed.
     EntriesChanged,
     /// Storage maintenance moved entries out of memory.

@@ -253,12 +253,16 @@ impl Revocations {
             }
             RevocationMessage::Answer(mut signed)
                 if is_queried
-                    && signed.is_applicable(&context.storage, &context.env)
+                    && (signed.is_applicable(&context.storage, &context.env)
+                        || signed.is_in_chain(&context.storage, &context.env))
                     && signed.verify(context) =>
             {
                 self.query_times.entry(link).or_default().1 = true;
                 self.receipts
                     .store_pages(context, std::mem::take(&mut signed.pages));
+                if signed.is_in_chain(&context.storage, &context.env) {
+                    return;
+                }
                 // A clone has extended such a log, so a new entry in it would count as confirmed earlier.
                 for (&log, &length) in &signed.revocation.confirmed_lengths {
                     if length > context.storage.graph().get_stored_length(&log) {
@@ -368,14 +372,16 @@ impl Revocations {
     }
 }
 
-/// The checkpoint count since which `key` lacks the writer role, if it had that role and is removed.
+/// The checkpoint count since which the removed `key` lacks the writer role. An admin that never had that role also has
+/// entries, so the count is then that since which it lacks the admin role.
 fn find_revocation_count(membership: &Membership, key: &PublicKey) -> Option<u64> {
     if Access::of(Some(membership), key) != Access::Removed {
         return None;
     }
-    let mut indexes = membership.list_change_indexes().into_iter();
-    let index =
-        indexes.rfind(|index| membership.get_roles_at(key, *index).contains(Role::Writer))?;
+    let indexes = membership.list_change_indexes();
+    let index = [Role::Writer, Role::Admin].into_iter().find_map(|role| {
+        (indexes.iter()).rfind(|index| membership.get_roles_at(key, **index).contains(role))
+    })?;
     Some(index + 1)
 }
 

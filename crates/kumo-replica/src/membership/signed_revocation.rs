@@ -64,14 +64,28 @@ impl SignedRevocation {
     /// Whether a confirmer of the stored chain or a later epoch has signed it, and that chain neither
     /// shows nor contradicts the revocation.
     pub(super) fn is_applicable(&self, storage: &Storage, env: &Environment) -> bool {
+        self.has_current_signer(storage, env)
+            && storage.chain().is_some_and(|chain| {
+                chain.checkpoint_count() < self.revocation.checkpoint_count
+                    && !(chain.logs().iter_writer_logs(self.revocation.writer))
+                        .any(|(log, state)| self.is_exceeded_by(&log, state.length))
+            })
+    }
+
+    /// Whether the stored chain shows the revocation, so that only the outcomes of later entries are new.
+    pub(super) fn is_in_chain(&self, storage: &Storage, env: &Environment) -> bool {
+        self.has_current_signer(storage, env)
+            && (storage.chain())
+                .is_some_and(|chain| chain.checkpoint_count() >= self.revocation.checkpoint_count)
+    }
+
+    /// Whether it is about this node, and names a confirmer of the stored chain or a later epoch as its signer.
+    fn has_current_signer(&self, storage: &Storage, env: &Environment) -> bool {
         self.revocation.writer == env.key()
             && storage.chain().is_some_and(|chain| {
                 let (confirmers, last_proof) = (chain.confirmers(), self.proofs.last());
-                (confirmers.find_index(&self.signer).is_some()
-                    || last_proof.is_some_and(|proof| proof.epoch() >= confirmers.epoch))
-                    && chain.checkpoint_count() < self.revocation.checkpoint_count
-                    && !(chain.logs().iter_writer_logs(self.revocation.writer))
-                        .any(|(log, state)| self.is_exceeded_by(&log, state.length))
+                confirmers.find_index(&self.signer).is_some()
+                    || last_proof.is_some_and(|proof| proof.epoch() >= confirmers.epoch)
             })
     }
 

@@ -8,7 +8,6 @@ use crate::{
     context::{event::Event, group_commit::Waiter, jobs::JobOutput},
     local_log::displaced_entries::record_discarded_range,
     membership::hub_changes::has_required_checkpoints,
-    replication::divergence::ChainFault,
 };
 
 impl Replica {
@@ -58,14 +57,8 @@ impl Replica {
             Event::CertificateConflicted(certificate) => {
                 self.confirmation.record_conflict(context, &certificate)
             }
-            Event::TakeoverRefused(link) => {
-                if let Some(peer) = context.peers.get(link) {
-                    (self.divergence).record_fault(
-                        context.env.now(),
-                        peer,
-                        ChainFault::UnacceptedTakeover,
-                    );
-                }
+            Event::TakeoverRefused(link, code) => {
+                self.divergence.record_refused_takeover(context, link, code)
             }
             Event::BranchesDiscarded(ends) => {
                 ends.iter()

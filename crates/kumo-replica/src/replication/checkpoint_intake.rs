@@ -168,8 +168,10 @@ impl CheckpointIntake {
         if is_member && self.count_uncertified(link) > uncertified_count {
             subscriptions.record_uncertified_progress(context.env.now(), link);
         }
-        if let Err(IntakeError::Certificate(CertificateError::Takeover(_))) = result {
-            context.env.emit_event(Event::TakeoverRefused(link));
+        if let Err(IntakeError::Certificate(CertificateError::Takeover(_, code))) = result {
+            context
+                .env
+                .emit_event(Event::TakeoverRefused(Some(link), code));
         }
         let is_incomplete = matches!(result, Err(IntakeError::Incomplete(_)));
         let delay = match result {

@@ -104,8 +104,10 @@ struct LinkState {
 #[derive(Default)]
 pub(crate) struct DivergenceMonitor {
     links: BTreeMap<LinkId, LinkState>,
-    /// When each fault was last seen with each peer.
+    /// When each fault was last seen with each peer. The default key stands for a bundle.
     faults: BTreeMap<(ChainFault, PublicKey), Duration>,
+    /// The code of the last takeover that caused a fault.
+    refused_code: Hash,
     /// Whether this node has no usable view, so that its chain may not name the present hubs.
     is_bootstrapping: bool,
     /// Whether it has lost the chosen checkpoint, and so refuses the chain that would make a peer a member.
@@ -117,8 +119,8 @@ pub(crate) struct DivergenceMonitor {
 
 /// Closes a link whose proofs of past epochs are invalid.
 pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: SnapshotError) {
-    if let SnapshotError::Certificate(CertificateError::Takeover(_)) = error {
-        env.emit_event(Event::TakeoverRefused(link));
+    if let SnapshotError::Certificate(CertificateError::Takeover(_, code)) = error {
+        env.emit_event(Event::TakeoverRefused(Some(link), code));
     }
     env.close_link(link, &error);
 }
@@ -205,16 +207,36 @@ impl DivergenceMonitor {
         }
     }
 
-    /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
-    pub fn record_fault(&mut self, now: Duration, peer: &Peer, fault: ChainFault) {
+    /// Whether `fault` is listed in the status. It is not if a non-member dialed this node to cause it.
+    fn is_fault_listed(&self, peer: &Peer, fault: ChainFault) -> bool {
         let blocks_bootstrap = (fault == ChainFault::UnacceptedTakeover
             || self.lacks_chosen_checkpoint)
             && self.is_bootstrapping;
-        if peer.access == Access::Member || peer.kind == LinkKind::Upstream || blocks_bootstrap {
-            self.faults.insert((fault, peer.key), now);
-            if self.faults.len() > MAX_FAULT_COUNT {
-                self.faults.pop_first();
-            }
+        peer.access == Access::Member || peer.kind == LinkKind::Upstream || blocks_bootstrap
+    }
+
+    fn record_fault(&mut self, now: Duration, key: PublicKey, fault: ChainFault) {
+        self.faults.insert((fault, key), now);
+        if self.faults.len() > MAX_FAULT_COUNT {
+            self.faults.pop_first();
+        }
+    }
+
+    /// Records the takeover with `code` that the peer of `link`, or else a bundle, has supplied.
+    pub fn record_refused_takeover(&mut self, context: &Context, link: Option<LinkId>, code: Hash) {
+        let fault = ChainFault::UnacceptedTakeover;
+        // A hub that was enrolled in this node's absence proves its role only through the takeover.
+        let is_listed = |peer: &&Peer| {
+            self.is_fault_listed(peer, fault)
+                || (peer.access == Access::Unknown
+                    && context.peers.local_status().quorum_distance.is_none())
+        };
+        let key = link.map_or(Some(PublicKey::default()), |link| {
+            Some(context.peers.get(link).filter(is_listed)?.key)
+        });
+        if let Some(key) = key {
+            self.refused_code = code;
+            self.record_fault(context.env.now(), key, fault);
         }
     }
 
@@ -237,7 +259,9 @@ impl DivergenceMonitor {
             ),
         };
         for (_, peer) in context.peers.iter().filter(|(_, peer)| peer.is_diverged()) {
-            self.record_fault(context.env.now(), peer, ChainFault::Diverged);
+            if self.is_fault_listed(peer, ChainFault::Diverged) {
+                self.record_fault(context.env.now(), peer.key, ChainFault::Diverged);
+            }
         }
         let mut messages = Vec::new();
         for (link, peer) in context.peers.iter() {
@@ -295,6 +319,7 @@ impl DivergenceMonitor {
     pub fn describe_fault(&self, storage: &ChainStorage) -> Option<(ChainFault, String)> {
         let format_name = |key: &PublicKey| match storage.find_name(key) {
             Some(name) => format!("{name:?}"),
+            None if *key == PublicKey::default() => "an imported bundle".to_owned(),
             None => format!("{key:?}"),
         };
         let (fault, subject, object) = match self.faults.keys().next() {
@@ -315,6 +340,11 @@ impl DivergenceMonitor {
                 )
             }
         };
+        // The whole code must come from the administrator, since any member can supply a takeover.
+        let code_hint = match self.faults.is_empty() {
+            true => String::new(),
+            false => format!(", which starts with {:.8},", self.refused_code),
+        };
         let text = match fault {
             ChainFault::Diverged => format!(
                 "{subject} has another confirmed chain than {object}, because hubs confirmed over lost \
@@ -323,7 +353,7 @@ impl DivergenceMonitor {
             ),
             ChainFault::UnacceptedTakeover => format!(
                 "{subject} has not accepted the takeover in the chain of {object}, which replaced lost hubs; \
-                 get its code from the administrator, and run `kumo recover accept CODE`"
+                 get its code{code_hint} from the administrator, and run `kumo recover accept CODE`"
             ),
         };
         Some((fault, text))

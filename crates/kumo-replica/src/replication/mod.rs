@@ -517,6 +517,13 @@ impl Replicator {
             .receive_checkpoints(context, None, items)
             .map_err(|error| match error {
                 IntakeError::Store(error) => convert_store_error(error),
+                IntakeError::Certificate(kumo_chain::CertificateError::Takeover(_, code)) => {
+                    context.env.emit_event(crate::context::event::Event::TakeoverRefused(None, code));
+                    to_invalid_record(format!(
+                        "{error}; anyone can forge one, so go on only if this bundle is your own backup, or the administrator \
+                         confirms the code: run `kumo recover accept {code} --yes`, restart the node, and import the bundle again"
+                    ))
+                }
                 error => to_invalid_record(error),
             })
     }

@@ -137,6 +137,9 @@ impl Engine {
     }
 
     pub(super) fn handle_dial_result(&mut self, address: Address, result: io::Result<Established>) {
+        if let Some(failure) = self.statistics.dial_failures.lock().get_mut(&address) {
+            *failure = result.as_ref().err().map(Into::into);
+        }
         match result {
             Ok(session) => self.add_link(session, Some(address)),
             Err(error) => {

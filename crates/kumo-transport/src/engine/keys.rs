@@ -1,6 +1,6 @@
 //! Reports the connected keys that are no member's, that two processes use, or whose release is outdated.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::PublicKey;
 use kumo_sync::topology::LinkId;
@@ -8,6 +8,26 @@ use serde::{Deserialize, Serialize};
 
 use super::Engine;
 use crate::{Event, tls::Protocol};
+
+/// A device reports an outdated member for this long after its last refused connection.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(45);
+
+/// When each member's connection was last refused because of its release.
+///
+/// A confirmer keeps these, since the member's report reaches it after an upgrade. A device may never hear of that.
+#[derive(Default)]
+pub(super) struct Refusals(BTreeMap<PublicKey, Duration>);
+
+impl Refusals {
+    pub fn next_deadline(&self, is_confirmer: bool) -> Option<Duration> {
+        let oldest = self.0.values().min().filter(|_| !is_confirmer)?;
+        Some(*oldest + REFUSAL_LIFETIME)
+    }
+
+    fn remove_expired(&mut self, now: Duration, is_confirmer: bool) {
+        (self.0).retain(|_, time| is_confirmer || now < *time + REFUSAL_LIFETIME);
+    }
+}
 
 /// Follows the first status of a connection.
 #[derive(Serialize, Deserialize)]
@@ -21,14 +41,18 @@ pub(super) struct ProcessReport {
 impl Engine {
     /// Records the `protocol` of a new connection of `peer`. Only members are kept, which bounds memory.
     pub(super) fn record_protocol(&mut self, peer: PublicKey, protocol: Protocol) {
-        let outdated = &mut self.reported_keys.outdated;
-        let is_changed = match protocol {
-            Protocol::OutdatedLink => {
-                self.topology.members().members.contains(&peer) && outdated.insert(peer)
+        match protocol {
+            Protocol::OutdatedLink if self.topology.members().members.contains(&peer) => {
+                self.refusals.0.insert(peer, self.get_time())
             }
-            Protocol::Link | Protocol::Enrolment => outdated.remove(&peer),
+            _ => self.refusals.0.remove(&peer),
         };
-        if is_changed {
+        self.report_outdated_keys();
+    }
+
+    fn report_outdated_keys(&mut self) {
+        if self.refusals.0.keys().ne(&self.reported_keys.outdated) {
+            self.reported_keys.outdated = self.refusals.0.keys().copied().collect();
             (self.on_event)(Event::KeysObserved(self.reported_keys.clone()));
         }
     }
@@ -59,6 +83,8 @@ impl Engine {
     }
 
     pub(super) fn report_observed_keys(&mut self, now: Duration) {
+        self.refusals.remove_expired(now, self.is_confirmer());
+        self.report_outdated_keys();
         let cloned_keys = self.clones.poll_cloned_keys(now);
         let unassigned_address = (!self.is_listening).then_some(self.config.listen);
         if self.topology.has_hub_route() != self.reported_keys.has_hub_route
@@ -78,6 +104,24 @@ impl Engine {
                     .contains(&self.config.keypair.public_key()),
             );
             (self.on_event)(Event::KeysObserved(self.reported_keys.clone()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_confirmer_keeps_a_refusal_that_is_not_repeated() {
+        for is_confirmer in [false, true] {
+            let mut refusals = Refusals([(PublicKey::default(), Duration::ZERO)].into());
+            let expected_deadline = (!is_confirmer).then_some(REFUSAL_LIFETIME);
+            assert_eq!(refusals.next_deadline(is_confirmer), expected_deadline);
+            refusals.remove_expired(REFUSAL_LIFETIME / 2, is_confirmer);
+            assert_eq!(refusals.0.len(), 1);
+            refusals.remove_expired(REFUSAL_LIFETIME, is_confirmer);
+            assert_eq!(refusals.0.len(), usize::from(is_confirmer));
         }
     }
 }

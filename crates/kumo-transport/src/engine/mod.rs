@@ -105,6 +105,7 @@ pub(crate) struct Engine {
     process_nonce: [u8; 8],
     clones: CloneDetector,
     reported_keys: ObservedKeys,
+    refusals: keys::Refusals,
     connector: Connector,
     inputs: mpsc::UnboundedSender<Input>,
     dials: Dials,
@@ -162,6 +163,7 @@ impl Engine {
             process_nonce,
             clones: CloneDetector::default(),
             reported_keys: ObservedKeys::default(),
+            refusals: keys::Refusals::default(),
             resources: Resources {
                 report: create_reporter(&inputs, |(link, report)| Input::Report(link, report)),
                 partial_messages: Arc::default(),
@@ -198,6 +200,7 @@ impl Engine {
                 self.topology.next_deadline(),
                 self.gossip.next_deadline(),
                 self.clones.next_deadline(),
+                self.refusals.next_deadline(self.is_confirmer()),
             ];
             let deadline = deadlines.into_iter().flatten().min();
             let deadline = deadline.map(|time| self.started_at + time);

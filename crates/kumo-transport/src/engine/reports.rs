@@ -40,6 +40,7 @@ impl Engine {
             Report::BulkProgress => {
                 self.topology.record_bulk_progress(self.get_time(), link);
                 if self.is_up(link) {
+                    (self.statistics.bulk_progress_count).fetch_add(1, Ordering::Relaxed);
                     (self.on_event)(Event::BulkProgress { link });
                 }
             }

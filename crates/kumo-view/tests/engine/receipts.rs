@@ -186,3 +186,23 @@ fn a_reported_outcome_appears_only_in_a_view_that_applies_the_revocation() {
     let revoked = Outcome::Rejected(Reason::WRITER_REVOKED);
     assert_eq!(read_state(&world), (Some(item), revoked));
 }
+
+#[test]
+fn reported_outcomes_cause_an_event() {
+    let mut world = World::new(ViewConfig::default());
+    let id = world.append_operations(2, 0, &[[ADD, 1, 1]]);
+    world.run_until_published();
+    let sequence = world.handle.next_event_sequence();
+    let item = ConfirmedOutcome {
+        position: 7,
+        outcome: OutcomeCode::from_reason(Reason::WRITER_REVOKED),
+    };
+    world.handle.set_reported_outcomes(ReportedOutcomes {
+        pages: [(id, Arc::new(vec![item]))].into(),
+    });
+    let expected = Event::Reordered {
+        position: world.read(ViewKind::Confirmed).chain().confirmed_length(),
+        are_changes_listed: false,
+    };
+    assert_eq!(world.handle.read_events(sequence, 9).events, [expected]);
+}

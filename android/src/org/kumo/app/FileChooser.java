@@ -1,6 +1,6 @@
 package org.kumo.app;
 
-import android.content.ContentValues;
+import android.content.ClipData;
 import android.content.Intent;
 import android.net.Uri;
 import android.provider.MediaStore;
@@ -37,24 +37,16 @@ final class FileChooser extends WebChromeClient {
         }
     }
 
-    /** Removes the last photograph from the gallery. */
     void deletePhoto() {
-        try {
-            if (photo != null) {
-                activity.getContentResolver().delete(photo, null, null);
-            }
-        } catch (SecurityException error) {
-            activity.launcher.log.appendLine("cannot delete " + photo + ": " + error);
-        }
+        PhotoProvider.deletePhoto(activity);
         photo = null;
     }
 
     private boolean openCamera() {
-        deletePhoto();
-        ContentValues values = new ContentValues();
-        values.put(MediaStore.MediaColumns.MIME_TYPE, "image/jpeg");
-        photo = activity.getContentResolver().insert(MediaStore.Images.Media.EXTERNAL_CONTENT_URI, values);
+        photo = PhotoProvider.createPhoto(activity);
         Intent intent = new Intent(MediaStore.ACTION_IMAGE_CAPTURE).putExtra(MediaStore.EXTRA_OUTPUT, photo);
-        return photo != null && activity.openActivity(intent, PHOTO_REQUEST);
+        intent.setClipData(ClipData.newRawUri("", photo));
+        intent.addFlags(Intent.FLAG_GRANT_READ_URI_PERMISSION | Intent.FLAG_GRANT_WRITE_URI_PERMISSION);
+        return activity.openActivity(intent, PHOTO_REQUEST);
     }
 }

@@ -240,6 +240,9 @@ final class NodeLauncher extends Thread {
                 notice = "";
                 platform.releaseWakeLock();
                 break;
+            case "stopping":
+                api = null;
+                break;
             case "kept":
                 api = null;
                 log.appendLine(text);

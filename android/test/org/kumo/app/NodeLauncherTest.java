@@ -58,6 +58,13 @@ public final class NodeLauncherTest {
         waitUntil(() -> Files.exists(getPath("stopped")) && launcher.getConsoleToken().isEmpty());
     }
 
+    @Test public void tokenIsWithheldWhileTheNodeRestartsInItsProcess() throws Exception {
+        joinAndServe("echo ready url; read -r request; echo 'stopping '; echo merging text; cat >/dev/null");
+        launcher.pollStatus();
+        waitUntil(() -> calls.contains("renewWakeLock"));
+        Assert.assertEquals("", launcher.getConsoleToken());
+    }
+
     @Test public void hostLookupIsAnswered() throws Exception {
         joinAndServe("echo resolve 7 localhost; read -r line; echo $line >answer; " + SERVE);
         Assert.assertTrue(Files.readString(getPath("answer")).matches("(?s)addresses 7 .*127\\.0\\.0\\.1.*"));

@@ -85,6 +85,15 @@ async fn join_database(directory: &DataDirectory, options: NodeOptions, token: &
     Ok(kumo_node::download_first_view_with(directory, Ledger, report_progress).await?)
 }
 
+/// Sends `stopping` when it is dropped, which precedes each release of the API's port. Another app may then bind that.
+struct StopEventGuard;
+
+impl Drop for StopEventGuard {
+    fn drop(&mut self) {
+        send_event("stopping", "");
+    }
+}
+
 async fn serve_until_erased(
     directory: &DataDirectory,
     mut options: NodeOptions,
@@ -116,20 +125,21 @@ async fn serve_until_erased(
         if erasure.is_some() {
             tokio::time::sleep(RESTART_DELAY).await;
         }
-        let is_copied = Cell::new(false);
+        let hub_addresses = Cell::new(None);
         let supervise = async |node: &Node, api_url: &str| {
             send_event("ready", api_url);
+            let _guard = StopEventGuard;
             tokio::select! {
                 _ = channel.input_end.cancelled() => {}
                 _ = async { tokio::join!(report_merges(node), answer_status_requests(node, channel)) } => {}
-                _ = node.wait_until_copied(directory, inventory), if may_erase => is_copied.set(true),
+                addresses = node.wait_until_copied(directory, inventory), if may_erase => hub_addresses.set(Some(addresses)),
             }
         };
         run_node(directory, &mut options, false, supervise).await?;
-        if !is_copied.get() {
+        let Some(addresses) = hub_addresses.take() else {
             return Ok(());
-        }
-        erasure = Some(directory.erase_if_copied().await?);
+        };
+        erasure = Some(directory.erase_if_copied(&addresses).await?);
     }
 }
 
