@@ -49,10 +49,7 @@ async function listCardFigures() {
   return figures.flatMap((change, index) => (index % 2 === 0 ? [[change, figures[index + 1]]] : [])).reverse();
 }
 
-test("an amendment or a reversal of a reserved issue changes its reservation", {
-  ...RULES_6_ONLY,
-  todo: true,
-}, async () => {
+test("an amendment or a reversal of a reserved issue changes its reservation", RULES_6_ONLY, async () => {
   await openConsole([buildReceive("north", "rice", 30)]);
   device.writeConfirmed([
     { type: "stock.reserve", ...RESERVED_RICE, quantity: 30 },
@@ -94,10 +91,7 @@ for (const [label, values, text] of /** @type {const} */ ([
   });
 }
 
-test("a row that two devices have reversed does not claim to omit a movement", {
-  ...RULES_6_ONLY,
-  todo: true,
-}, async () => {
+test("a row that two devices have reversed does not claim to omit a movement", RULES_6_ONLY, async () => {
   await openConsole([buildReceive("north", "rice", 100), buildIssue("north", "rice", 90)]);
   const reversal = { type: "entry.reverse", id: findEntryId("stock.issue") };
   await writeConcurrently([reversal], [reversal]);

@@ -77,6 +77,7 @@ impl Executor<'_> {
             }
         }
         let version = self.context.rules_version();
+        let operation = &target.operations[operation_index];
         for (old_posting, new_posting) in old.postings().zip(new.postings()) {
             let difference = Posting {
                 nominal_delta: new_posting.nominal_delta - old_posting.nominal_delta,
@@ -85,7 +86,12 @@ impl Executor<'_> {
             };
             let loss = new.compute_loss(&new_line, version) - old.compute_loss(&old_line, version);
             if repost.sign != 0 && new_posting.nominal_delta < old_posting.nominal_delta.min(0) {
-                let operation = &target.operations[operation_index];
+                self.repost_reservation(
+                    &old,
+                    &operation.observed,
+                    difference.key,
+                    difference.nominal_delta,
+                );
                 self.withdraw_difference(difference, &new, operation, writer_period);
             }
             if is_valid && !old.options.follows_counts() {
@@ -96,14 +102,17 @@ impl Executor<'_> {
                 });
             }
             if difference.nominal_delta != 0 {
-                self.check_repost_order(
-                    &[old_posting, new_posting],
-                    &old,
-                    &target.operations[operation_index],
-                    repost,
-                );
+                self.check_repost_order(&[old_posting, new_posting], &old, operation, repost);
             }
             let delta = self.repost_stock(difference, repost);
+            if repost.sign != 0 && difference.nominal_delta > 0 {
+                self.repost_reservation(
+                    &old,
+                    &operation.observed,
+                    difference.key,
+                    difference.nominal_delta,
+                );
+            }
             if is_valid && (difference.nominal_delta != 0 || loss != 0) {
                 let deltas = [difference.nominal_delta, delta];
                 let is_reduction = new_line.quantity < old_line.quantity;

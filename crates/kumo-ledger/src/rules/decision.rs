@@ -30,6 +30,8 @@ pub(super) struct Repost {
     /// Whether it withdraws what the target has reported, as a void and the amendment of a quantity do.
     pub is_void: bool,
     pub flags_every_row: bool,
+    /// Whether it voids a target that is void already, so that its rejection omits nothing.
+    pub repeats_void: bool,
     /// Whether a receipt is posted only if its goods are in transit, or in a rejected dispatch.
     pub needs_transit: bool,
     /// Whether the rows of a handoff's end are flagged through its offer.
@@ -50,6 +52,7 @@ impl Repost {
             sign: 0,
             is_void: false,
             flags_every_row: false,
+            repeats_void: false,
             needs_transit: false,
             has_ended_offer: false,
             outflow_causes: RecountCauses::empty(),
@@ -176,6 +179,7 @@ impl Executor<'_> {
                 || (writer_period.is_outdated
                     && conflict.is_none()
                     && DecisionRow::may_lack_decisions(old_row.as_ref())),
+            repeats_void: is_void && old_row.as_ref().is_some_and(|row| row.is_void),
             needs_transit: conflict.is_some_and(|conflict| conflict.reason == NOT_FOUND)
                 && !self.has_unique_receipts(observed),
             outflow_causes: observed.recount_causes,
@@ -393,6 +397,14 @@ impl Executor<'_> {
             for posting in postings.into_iter().flatten() {
                 self.check_repost_order(&[posting], movement, operation, repost);
                 let (delta, sign) = (self.repost_stock(posting, repost), repost.sign);
+                if sign < 0 && posting.nominal_delta < 0 {
+                    self.repost_reservation(
+                        movement,
+                        &operation.observed,
+                        posting.key,
+                        -posting.nominal_delta,
+                    );
+                }
                 if sign != 0 {
                     let deltas = [sign * posting.nominal_delta, delta];
                     let loss = sign * movement.compute_loss(line, self.context.rules_version());
@@ -464,6 +476,9 @@ impl Executor<'_> {
                 this.context.rules_version(),
             );
             let mut causes = this.entry_causes;
+            if repost.repeats_void && this.has_rules_6() {
+                causes -= RecountCauses::REJECTED_ENTRY;
+            }
             // Only history tells whether a row that has been collected had a count.
             if !is_counted
                 && repost.sign != 0

@@ -1,7 +1,7 @@
 //! Reservations, and the shares of protected stock.
 
 use super::{Executor, Mode, describe_stock, quote_name};
-use crate::operation::{Instance, Observed, Posting};
+use crate::operation::{Instance, Movement, Observed, Posting};
 use crate::reason::{ALREADY_EXISTS, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER};
 use crate::rows::{RecountCauses, Reservation, StockKey, Table, format_share_name};
 
@@ -126,6 +126,48 @@ impl Executor<'_> {
             0 => self.transaction.delete(slot),
             _ => self.transaction.put(slot, &reservation.encode()),
         }
+    }
+
+    /// Lets the open reservation that `movement` drew on follow a decision, which adds `change` to the row `stock`. A
+    /// gain must be posted already. Protected goods go to the escrow's owner instead: a merge can close the reservation
+    /// first, and both members would then spend them.
+    pub(super) fn repost_reservation(
+        &mut self,
+        movement: &Movement<'_>,
+        observed: &Observed,
+        stock: StockKey<'_>,
+        change: i64,
+    ) {
+        let Some((name, instance)) = movement.reservation.zip(observed.instance) else {
+            return;
+        };
+        if !self.has_rules_6()
+            || movement.source != Some(stock.site)
+            || self.is_escrow_owner(stock).is_some()
+        {
+            return;
+        }
+        let slot = self.resolve_row(Table::Reservation, &[name]);
+        let value = self.transaction.get(slot).unwrap_or_default().to_vec();
+        let Some(mut reservation) =
+            decode_instance(&value, Some(instance)).filter(|row| row.stock == stock)
+        else {
+            return;
+        };
+        self.update_stock(stock, &mut |this, row| {
+            if change < 0 {
+                let quantity = change.unsigned_abs().min(reservation.quantity);
+                this.reduce_reservation(slot, &mut reservation, quantity);
+                row.reserved = row.reserved.saturating_sub(quantity);
+            } else {
+                // `drawn_quantity` stays, because a guarantee subtracts its growth from the confirmed quantity.
+                let quantity = (change.unsigned_abs().min(reservation.drawn_quantity))
+                    .min(row.unreserved_quantity());
+                reservation.quantity += quantity;
+                this.transaction.put(slot, &reservation.encode());
+                row.reserved += quantity;
+            }
+        });
     }
 
     /// Returns the key of the reservation `name`, or else of the writer's share of `stock`.

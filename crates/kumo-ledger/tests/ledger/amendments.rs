@@ -158,3 +158,65 @@ fn known_issue_a_reversal_two_periods_after_an_amendment_undoes_the_original_fig
     assert!(balance == 100 || !causes.is_empty(), "the row has no flag");
     assert_eq!(balance, 100, "the reversal used the original quantity");
 }
+
+#[test]
+fn a_second_reversal_flags_its_row_only_as_a_decision() {
+    let mut view = View::with_version(6).with_stock(100);
+    let issue = view.write("ana", build_issue(40));
+    let second = view.write_offline("bo", build_decision("entry.reverse", &issue));
+    view.write("ana", build_decision("entry.reverse", &issue));
+    assert_eq!(view.merge(&second), "not_found");
+    assert_eq!(view.get_state("north"), (100, RecountCauses::DECISION));
+}
+
+fn build_reservation(name: &str, quantity: u64) -> Value {
+    build_stock(
+        "reserve",
+        json!({"reservation": name, "quantity": quantity, "holder": "bo"}),
+    )
+}
+
+fn build_draw(quantity: u64) -> Value {
+    build_stock("issue", json!({"reservation": "r", "quantity": quantity}))
+}
+
+fn get_reserved(view: &View) -> u64 {
+    view.get_row(["north", "rice", ""]).reserved
+}
+
+#[test]
+fn an_open_reservation_follows_the_amendments_and_the_reversal_of_its_draw() {
+    for (rules_version, expected) in [(5, [9, 9, 9]), (6, [18, 5, 30])] {
+        let mut view = View::with_version(rules_version).with_stock(40);
+        view.write("ana", build_reservation("r", 30));
+        let draw = view.write("bo", build_draw(21));
+        let decisions = [
+            build_amendment(&draw, 12),
+            build_amendment(&draw, 25),
+            build_decision("entry.reverse", &draw),
+        ];
+        let reserved = decisions.map(|decision| {
+            view.write("bo", decision);
+            get_reserved(&view)
+        });
+        assert_eq!(reserved, expected);
+        view.assert_refused("bo", build_draw(expected[2] + 1), "insufficient_stock");
+        view.write("bo", build_draw(expected[2]));
+        assert_eq!(get_reserved(&view), 0);
+    }
+}
+
+#[test]
+fn an_amendment_restores_no_other_instance_and_no_goods_that_are_gone() {
+    let mut view = View::with_version(6).with_stock(30);
+    view.write("ana", build_reservation("r", 30));
+    let draw = view.write("bo", build_draw(21));
+    view.write("ana", build_count(13));
+    view.write("bo", build_amendment(&draw, 12));
+    assert_eq!(get_reserved(&view), 13);
+    view.write("bo", json!({"type": "stock.release", "reservation": "r"}));
+    view.write("ana", build_reservation("r", 2));
+    view.write("bo", build_draw(1));
+    view.write("bo", build_amendment(&draw, 1));
+    assert_eq!(get_reserved(&view), 1);
+}
