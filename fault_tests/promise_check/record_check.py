@@ -121,6 +121,15 @@ class Checker:
             self.violations[promise, description, (explain and explain()) or labels.NEW].append(evidence)
         return condition
 
+    def find_period_at(self, node, time, select=max):
+        """Returns the newest period that `node` had shown by `time`, or with `min` the oldest that it showed from then on."""
+        lengths = [
+            record["lengths"][0]
+            for record in self.by_node[node]
+            if "lengths" in record and (record["end"] <= time) == (select is max)
+        ]
+        return self.find_period(select(lengths, default=0))
+
     def is_upgraded(self, node, time):
         return not self.final["options"]["upgrade_from"] or self.upgrade_times.get(node, float("inf")) <= time
 
@@ -540,6 +549,22 @@ class Checker:
             return labels.REPEATED_RETRY
         return not first_attempt["is_issued"] and labels.FORGOTTEN_KEY
 
+    def explain_refused_retry(self, records, retry, entries):
+        """Explains the 4xx that a node which has lost the key gives to the `retry` of the saved `entries`."""
+        if retry["status"] == 422:
+            return (
+                any(record["role"] == "mismatch" and record["status"] in (0, 200) for record in records)
+                and labels.LOST_KEY
+            )
+        lengths = [
+            record["lengths"][0]
+            for record in self.by_node[retry["node"]]
+            if "lengths" in record and record["end"] < retry["start"]
+        ]
+        if entries[0]["position"] >= lengths[-1]:
+            return labels.UNSEEN_ATTEMPT
+        return entries[0]["operation"]["type"].startswith(("entry.", "conflict.")) and labels.REFUSED_DECISION_RETRY
+
     def check_writes(self):
         by_note, by_key = collections.defaultdict(list), collections.defaultdict(list)
         for entry in self.history:
@@ -651,11 +676,7 @@ class Checker:
                     or attempts[-1]["error"]["code"] == "retry_undecidable"
                     or attempts[-1]["error"].get("possibly_saved"),
                     attempts,
-                    lambda: (
-                        attempts[-1]["status"] == 422
-                        and any(record["role"] == "mismatch" and record["status"] in (0, 200) for record in records)
-                        and explain_key_loss()
-                    ),
+                    lambda: explain_key_loss() and self.explain_refused_retry(records, attempts[-1], entries),
                 )
             for record in attempts:
                 if record.get("error", {}).get("code") == "retry_undecidable":
@@ -666,8 +687,11 @@ class Checker:
                         attempts,
                         lambda: (
                             first["is_issued"]
+                            and self.find_period_at(node, record["end"] + 2)
+                            > self.find_period_at(node, start - 2, min) + 1
                             and labels.EXPIRED_KEY
-                            or self.has_lost_data(node, 0, record["end"], "wal|integrity|history")
+                            or not first["is_issued"]
+                            and self.has_lost_data(node, 0, record["end"], "wal|integrity|history")
                             and labels.FORGOTTEN_KEY
                         ),
                     )
@@ -1076,6 +1100,30 @@ class Checker:
                             item["status"] != 404,
                             item,
                         )
+
+    def check_copies(self):
+        """A loss on its writer does not excuse an entry that another node has shown, and has kept."""
+        for node, records in self.by_node.items() if self.final["converged"] else ():
+            last_loss_time = max(
+                (
+                    fault["loss_time"]
+                    for fault in self.node_faults[node]
+                    if "loss_time" in fault and self.has_lost_data(node, fault["start"], fault["start"])
+                ),
+                default=0,
+            )
+            for record in records:
+                if (
+                    record.get("status", 200) == 200
+                    and last_loss_time < record.get("start", record["end"] - 1) < self.final["stop"]
+                ):
+                    missing_ids = [entry_id for entry_id in self.list_shown_ids(record) if entry_id not in self.by_id]
+                    self.check(
+                        "BR1 G2",
+                        "an entry that an intact node has shown is in the final order",
+                        not missing_ids,
+                        (node, record["end"], missing_ids),
+                    )
 
     def check_events(self):
         streams = collections.defaultdict(list)
@@ -1737,6 +1785,7 @@ class Checker:
             self.check_reads,
             self.check_lists,
             self.check_real_time_order,
+            self.check_copies,
             self.check_events,
             self.check_membership,
             self.check_errors,

@@ -27,7 +27,12 @@ class EscrowChecker:
 
     def explain_rejection(self, step):
         reason = step["entries"][0]["reason"]
-        if reason == "writer_revoked":
+        # An admin's node takes the escrow of a removed owner, which may be readmitted before its issues arrive.
+        if (
+            reason == "writer_revoked"
+            or reason == "not_owner"
+            and self.checker.has_lost_role(step["writer"], step["end"])
+        ):
             return labels.REVOKED_ISSUE
         if reason == "site_not_allowed":
             return labels.LOST_SITE

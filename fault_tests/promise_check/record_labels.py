@@ -8,6 +8,8 @@ FORGOTTEN_AMENDMENT = "known issue: a reversal merges two periods after an amend
 EARLIER_RULES = "known issue: earlier rules stay in force until the raise"
 DAMAGED_CHECKPOINT = "known issue: a node that must replay a damaged checkpoint refuses requests"
 
+UNSEEN_ATTEMPT = "open case: audit/retry_of_write_at_offline_peer_is_refused"
+REFUSED_DECISION_RETRY = "open case: clients/old_amendment_retry_is_refused"
 ERASED_LOSS_REPORT = "open case: audit/wal_damage_erases_loss_report"
 
 OLD_LOG = "guarantees.md, P1: only a hub knows the entries of a forgotten log"

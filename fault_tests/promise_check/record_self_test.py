@@ -128,6 +128,9 @@ def run_self_test(directory):
     )
     take_record("an acknowledged write is in the final order", "write", is_keyless)["receipts"][0][0] = "0000000000:0"
     take_record("an entry has the operation and writer", "write", is_keyless)["checksums"][0] += 1
+    take_record(
+        "an entry that an intact node has shown", "tail", lambda record: record["node"] == "hub-00" and record["result"]
+    )["result"][0][1] = "0000000000:0"
     take_record("a refused write saved nothing", "write", is_keyless).update(status=409, error={"code": "not_found"})
     take_record(
         "an NDJSON body is ordered whole",

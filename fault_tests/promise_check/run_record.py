@@ -17,7 +17,10 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 ORDINARY_FAULTS = "kill,terminate,pause,reboot,partition,one-way,truck,clock,membership,bundle,interrupt,move,replace"
+SHORT_FAULTS = "kill,terminate,pause,partition,truck,clock,membership,bundle,move,replace"
 FAULT_SETS = {
+    "short": SHORT_FAULTS,
+    "short-loss": SHORT_FAULTS + ",wipe,restore,destroy",
     "none": "",
     "ordinary": ORDINARY_FAULTS,
     "all": ORDINARY_FAULTS + ",wipe,restore,damage,full,destroy",
@@ -44,7 +47,7 @@ SHORT_DEFAULTS = {
     "quiescence_timeout": 0,
     "real_disk": True,
     "no_timing_checks": True,
-    "faults": "kill,terminate,pause,partition,truck,clock,membership,bundle,move,replace,wipe,restore,destroy",
+    "faults": "short",
 }
 
 
