@@ -98,7 +98,11 @@ class Checker:
         self.partitions = [fault for fault in self.by_kind["fault"] if "sides" in fault]
         self.one_way_partitions = [fault for fault in self.by_kind["fault"] if fault["fault"] == "one_way"]
         self.hubs = [name for name in self.final["nodes"] if name.startswith("hub")]
-        self.waivers = [record for record in self.by_kind["waiver"] if not 400 <= record["response_status"] < 500]
+        self.waivers = [
+            record
+            for record in self.by_kind["waiver"]
+            if not 400 <= record["response_status"] < 500 or "is confirmed" in str(record["response_error"])
+        ]
         # The time by which each node had the newest rules, and that of each node's upgrade.
         self.raise_time = max(
             (

@@ -12,6 +12,12 @@ class EscrowChecker:
         for step in sorted(checker.by_kind["shelf"], key=lambda step: step["number"]):
             entries = checker.list_effective_entries(checker.entries_by_key.get(step["key"], ()))
             self.steps[step["site"], step["item"], step["lot"]].append(step | {"entries": entries})
+        operations = [entry["operation"] for entry in checker.history if entry["kind"] == "operation"]
+        self.owners = {
+            (operation.get("site"), operation["owner"])
+            for operation in operations
+            if operation["type"] == "escrow.transfer"
+        }
         self.revoked_grants = {
             entry["operation"].get("lot")
             for entry in checker.history
@@ -34,6 +40,8 @@ class EscrowChecker:
             and self.checker.has_lost_role(step["writer"], step["end"])
         ):
             return labels.REVOKED_ISSUE
+        if reason == "insufficient_stock" and (step["site"], step["writer"]) in self.owners:
+            return labels.OWNER_CLAIM
         if reason == "site_not_allowed":
             return labels.LOST_SITE
         if reason in ("waived", "retry_undecidable"):
