@@ -107,6 +107,8 @@ pub enum Defect {
     EmptyStatus,
     /// The status always says that no peer is reachable.
     WrongCause,
+    /// A retry after the loss of data is sent without its idempotency key.
+    ForgottenKeyAfterLoss,
     /// A hub with an intact disk refuses to trust it.
     FalseDataLoss,
     /// Every retry of an unanswered write is refused as undecidable.

@@ -20,8 +20,9 @@ pub use checker::{WriteId, WriteState};
 pub use cluster::{Backup, Cluster, NodeId, Statistics};
 pub use config::{ClusterConfig, Defect, NetworkConfig};
 pub use run::{
-    FIRST_DAMAGE_SEED, FIRST_FORK_SEED, has_single_founder, run_seed, run_seed_with_camps,
-    run_seed_with_custom_application, run_seed_with_defect, run_seed_with_enforced_plan,
-    run_seed_with_periods, run_seed_without_plan,
+    FIRST_DAMAGE_SEED, FIRST_FORK_SEED, RunOptions, has_single_founder, run_seed,
+    run_seed_with_camps, run_seed_with_custom_application, run_seed_with_defect,
+    run_seed_with_enforced_plan, run_seed_with_options, run_seed_with_periods,
+    run_seed_without_plan,
 };
 pub use violation::{Property, Violation};

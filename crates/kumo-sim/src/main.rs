@@ -6,10 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use kumo_sim::{
-    run_seed, run_seed_with_camps, run_seed_with_custom_application, run_seed_with_periods,
-    run_seed_without_plan,
-};
+use kumo_sim::{RunOptions, run_seed_with_options};
 use parking_lot::Mutex;
 
 /// In a run of several seeds, each violation is cut to this length.
@@ -29,14 +26,20 @@ struct Arguments {
     #[arg(long)]
     camps: Option<bool>,
     /// Grows every database without a fork from one founder, with no planned hub count.
-    #[arg(long, conflicts_with = "camps")]
+    #[arg(long)]
     no_plan: bool,
     /// Runs a custom application at rules version 1. Odd seeds start at protocol version 1.
-    #[arg(long, conflicts_with_all = ["camps", "no_plan"])]
+    #[arg(long)]
     custom_application: bool,
     /// Use short periods, and idempotency keys that the nodes issue.
     #[arg(long, conflicts_with = "custom_application")]
     periods: bool,
+    /// Also retries writes after a wipe, a restore or damage, and requires that each applies once.
+    #[arg(long)]
+    late_retries: bool,
+    /// Begins the faults once periods have passed, logs are retired, devices have pruned and hubs have compacted.
+    #[arg(long)]
+    aged: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
@@ -62,19 +65,17 @@ fn main() -> ExitCode {
     let run_seeds = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| seed - arguments.seed < arguments.count) {
-            let has_camps = arguments.camps.unwrap_or(seed % 4 == 1);
-            let run = if arguments.no_plan {
-                run_seed_without_plan
-            } else if arguments.periods {
-                run_seed_with_periods
-            } else if arguments.custom_application {
-                run_seed_with_custom_application
-            } else if has_camps {
-                run_seed_with_camps
-            } else {
-                run_seed
+            let has_mode = arguments.no_plan || arguments.periods || arguments.custom_application;
+            let options = RunOptions {
+                has_camps: arguments.camps.unwrap_or(seed % 4 == 1 && !has_mode),
+                lacks_plan: arguments.no_plan,
+                has_custom_application: arguments.custom_application,
+                has_short_periods: arguments.periods,
+                has_late_retries: arguments.late_retries,
+                is_aged: arguments.aged,
+                defect: None,
             };
-            match run(seed) {
+            match run_seed_with_options(seed, options) {
                 Ok(statistics) => {
                     let counts = [
                         ("event", statistics.event_count),

@@ -12,7 +12,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use crate::config::choose;
-use crate::faults::FaultInjector;
+use crate::faults::{FaultInjector, aging::shorten_lifetimes};
 use crate::upgrade::UpgradePlan;
 use crate::violation::violation;
 use crate::workload::{draw_operation, write_randomly};
@@ -22,11 +22,39 @@ const STEP_COUNTS: std::ops::Range<u32> = 30..120;
 /// How long a majority may take to replace its leader and confirm a write.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The probability that a step retries writes after a loss of data, and the most that it retries.
+const LATE_RETRY_PROBABILITY: f64 = 0.2;
+const LATE_RETRY_COUNT: usize = 4;
+
 /// From this seed on, every run starts with a forked device. Of the other runs, 1 in 16 has a fork.
 pub const FIRST_FORK_SEED: u64 = 1_000_000_000;
 
 /// From this seed on, runs often damage nodes that have unconfirmed writes. Only odd ones start with a fork.
 pub const FIRST_DAMAGE_SEED: u64 = 1_000_000_000_000;
+
+/// What a run has besides the workload and the faults that its seed determines. Any combination is valid.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// See [`run_seed_with_camps`].
+    pub has_camps: bool,
+    /// See [`run_seed_without_plan`].
+    pub lacks_plan: bool,
+    /// See [`run_seed_with_custom_application`].
+    pub has_custom_application: bool,
+    /// See [`run_seed_with_periods`].
+    pub has_short_periods: bool,
+    /// Clients also retry their writes after a wipe, a restore or damage.
+    pub has_late_retries: bool,
+    /// The faults begin once periods have passed, logs are retired, devices have pruned and hubs have compacted.
+    pub is_aged: bool,
+    /// A deliberate bug.
+    pub defect: Option<Defect>,
+}
+
+/// Runs the simulation that `seed` and `options` determine.
+pub fn run_seed_with_options(seed: u64, options: RunOptions) -> Result<Statistics, Violation> {
+    catch_panic(|| simulate(seed, options, |_| {}))
+}
 
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
@@ -35,46 +63,76 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Like [`run_seed`], with a deliberate bug.
 pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, true, |config| config.defect = defect))
+    run_seed_with_options(
+        seed,
+        RunOptions {
+            defect,
+            ..Default::default()
+        },
+    )
 }
 
 /// Like [`run_seed`], for a database that grows from one founder with no planned count, as by default.
 pub fn run_seed_without_plan(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, false, |_| {}))
+    run_seed_with_options(
+        seed,
+        RunOptions {
+            lacks_plan: true,
+            ..Default::default()
+        },
+    )
 }
 
 /// Like [`run_seed`], with one or two camps: see [`ClusterConfig::camp_count`].
 pub fn run_seed_with_camps(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| {
-        simulate(seed, true, |config| {
-            config.camp_count = select_camp_count(seed)
-        })
-    })
+    run_seed_with_options(
+        seed,
+        RunOptions {
+            has_camps: true,
+            ..Default::default()
+        },
+    )
 }
 
 /// Like [`run_seed`], with a custom application at rules version 1. An odd seed starts at protocol version 1.
 pub fn run_seed_with_custom_application(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| {
-        simulate(seed, true, |config| {
-            config.has_custom_application = true;
-            if seed % 2 == 1 {
-                config.parameters = kumo_chain::Parameters::FIRST;
-            }
-        })
-    })
+    run_seed_with_options(
+        seed,
+        RunOptions {
+            has_custom_application: true,
+            ..Default::default()
+        },
+    )
 }
 
 /// Like [`run_seed`], with short periods and keys that the nodes issue. An even seed has the ledger's newest rules, and
 /// an odd one a custom application.
 pub fn run_seed_with_periods(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| {
-        simulate(seed, true, |config| {
-            config.has_custom_application = seed % 2 == 1;
-            config.rules_version = Some(config.application().rules_version());
-            config.parameters.period_length = [4, 20, 100][seed as usize % 3];
-            config.has_issued_keys = true;
-        })
-    })
+    run_seed_with_options(
+        seed,
+        RunOptions {
+            has_short_periods: true,
+            ..Default::default()
+        },
+    )
+}
+
+fn apply_options(config: &mut ClusterConfig, options: RunOptions) {
+    let seed = config.seed;
+    config.defect = options.defect;
+    config.camp_count = select_camp_count(seed).filter(|_| options.has_camps);
+    config.has_custom_application = options.has_custom_application;
+    if options.has_short_periods {
+        config.has_custom_application |= seed % 2 == 1;
+        config.rules_version = Some(config.application().rules_version());
+        config.parameters.period_length = [4, 20, 100][seed as usize % 3];
+        config.has_issued_keys = true;
+    } else if options.has_custom_application && seed % 2 == 1 {
+        config.parameters = kumo_chain::Parameters::FIRST;
+    }
+    if options.is_aged {
+        shorten_lifetimes(config);
+    }
 }
 
 /// Like [`run_seed`], but a database that grows from one founder refuses promotions past its plan, as in
@@ -84,10 +142,13 @@ pub fn run_seed_with_enforced_plan(
     has_camps: bool,
     has_plan: bool,
 ) -> Result<Statistics, Violation> {
-    let camp_count = select_camp_count(seed).filter(|_| has_camps);
+    let options = RunOptions {
+        has_camps,
+        lacks_plan: !has_plan,
+        ..Default::default()
+    };
     catch_panic(|| {
-        simulate(seed, has_plan, |config| {
-            config.camp_count = camp_count;
+        simulate(seed, options, |config| {
             config.allows_growth_past_plan &= !config.has_single_founder;
         })
     })
@@ -146,11 +207,15 @@ fn draw_config(seed: u64, has_plan: bool) -> (ClusterConfig, bool, ChaCha8Rng) {
 
 fn simulate(
     seed: u64,
-    has_plan: bool,
+    options: RunOptions,
     configure: impl FnOnce(&mut ClusterConfig),
 ) -> Result<Statistics, Violation> {
-    let (mut config, is_aimed_at_hubs, mut random) = draw_config(seed, has_plan);
+    let (mut config, is_aimed_at_hubs, mut random) = draw_config(seed, !options.lacks_plan);
     let random = &mut random;
+    // A stream of its own, so that the faults of a seed do not depend on its options.
+    let option_random = &mut ChaCha8Rng::seed_from_u64(seed);
+    option_random.set_stream(3);
+    apply_options(&mut config, options);
     configure(&mut config);
     let mut upgrade = UpgradePlan::draw(&mut config);
     let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;
@@ -164,6 +229,9 @@ fn simulate(
         injector.grow_cluster(&mut cluster, random)?;
     }
     cluster.run_for(Duration::from_millis(choose(random, &[0, 2000, 2000])))?;
+    if options.is_aged {
+        injector.age_cluster(&mut cluster, choose(option_random, &[4, 20]), option_random)?;
+    }
     if is_aimed_at_forks {
         injector.aim_at_forks(&mut cluster)?;
     }
@@ -187,6 +255,9 @@ fn simulate(
                 }
             }
         }
+        if options.has_late_retries && option_random.random_bool(LATE_RETRY_PROBABILITY) {
+            retry_after_losses(&mut cluster, option_random)?;
+        }
         let longest_us = if is_aimed_at_hubs {
             4_000_000
         } else {
@@ -201,6 +272,9 @@ fn simulate(
     (cluster.nodes.iter_mut()).for_each(|node| node.is_dormant = false);
     cluster.converge()?;
     retry_writes(&mut cluster, random)?;
+    if options.has_late_retries {
+        retry_after_losses(&mut cluster, option_random)?;
+    }
     check_progress_without_minority(&mut cluster, random)?;
     for node in 0..cluster.nodes.len() {
         write_randomly(&mut cluster, node, random)?;
@@ -310,6 +384,17 @@ fn retry_writes(cluster: &mut Cluster, random: &mut ChaCha8Rng) -> Result<(), Vi
         }
     }
     Ok(())
+}
+
+/// Retries a few of the writes whose disks have lost data, and sends another body under the key of one.
+fn retry_after_losses(cluster: &mut Cluster, random: &mut ChaCha8Rng) -> Result<(), Violation> {
+    let writes = (0..cluster.checker.ledger.writes.len()).map(WriteId);
+    let writes = writes.filter(|write| cluster.accepts_late_retry(*write));
+    let writes = writes.sample(random, LATE_RETRY_COUNT);
+    if let Some(write) = writes.first() {
+        cluster.check_key_mismatch(*write)?;
+    }
+    (writes.into_iter()).try_for_each(|write| cluster.retry_after_loss(write).map(drop))
 }
 
 fn summarize_run(cluster: Cluster) -> Statistics {

@@ -23,6 +23,7 @@ use access::AccessChecker;
 pub(crate) use branches::StoredBranches;
 use model::{Model, ModelEntry};
 pub(crate) use staged::{DestroyedEntries, StagedAllowance, is_met};
+use writes::CheckedOutcome;
 pub(crate) use writes::{Retry, Write, WriteLedger, format_tag};
 pub use writes::{WriteId, WriteState};
 
@@ -187,11 +188,13 @@ impl Checker {
         {
             items.iter().for_each(log_item);
         }
-        for (item, entry) in items.iter().zip(ordered) {
+        let mut outcomes = Vec::new();
+        for (item, entry) in items.iter().zip(&ordered) {
             let (actual, expected) = (
                 (item.id, item.outcome),
-                (entry.id, model.apply_entry(&entry, None)?),
+                (entry.id, model.apply_entry(entry, None)?),
             );
+            outcomes.push(self.describe_outcome(&model, entry, expected.1));
             check_item(item.position, actual, expected)?;
             if let Some(reported) = latest.find_reported_outcome(item.id) {
                 let outcome = reported.outcome.decode(latest.application());
@@ -203,6 +206,7 @@ impl Checker {
             }
             lengths.insert(entry.id.log, entry.id.index + 1);
         }
+        (self.ledger).check_outcomes(latest.confirmed_length(), &outcomes)?;
         check_rows(latest, &model)?;
         self.check_heads_hash(latest, latest.compute_heads_hash()?)?;
         Ok(lengths)
@@ -335,6 +339,21 @@ impl Checker {
         Ok(())
     }
 
+    /// Describes `entry`, which `model` has just applied.
+    fn describe_outcome<'a>(
+        &self,
+        model: &Model,
+        entry: &'a ModelEntry,
+        outcome: Outcome,
+    ) -> CheckedOutcome<'a> {
+        CheckedOutcome {
+            entry,
+            outcome,
+            may_repeat: self.ledger.has_late_retries(entry) && model.has_retry_flag(),
+            is_staged: model.staged_ranks.contains_key(&entry.id),
+        }
+    }
+
     fn check_heads_hash(&mut self, view: &ViewReader, hash: Hash) -> Result<(), Violation> {
         let key = (
             view.chain().checkpoint_count(),
@@ -383,6 +402,7 @@ impl Checker {
         self.ledger
             .check_order(model.get_lengths(), &ordered, |_| false)?;
         self.ledger.record_confirmed(&ordered);
+        let mut outcomes = Vec::new();
         for entry in &ordered {
             let is_change = matches!(
                 entry.parse().payload,
@@ -397,7 +417,10 @@ impl Checker {
                 outcome => outcome,
             };
             self.confirmed.push((entry.id, outcome));
+            outcomes.push(self.describe_outcome(&model, entry, outcome));
         }
+        let positions = (self.ledger).check_outcomes(model.chain.confirmed_length(), &outcomes)?;
+        self.ledger.record_applications(positions);
         for header in checkpoint
             .effects
             .iter()

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use kumo_chain::{ChainState, Cut};
+use kumo_ledger::query::{self, PageRequest};
 use kumo_log::{Anchor, Entry, EntryId, Head, LogId, Payload, PublicKey, codec};
 use kumo_order::reference::{self, Lengths};
-use kumo_view::{Outcome, Writer, reference::Replay};
+use kumo_view::{Application, Outcome, Writer, reference::Replay};
 
 use crate::Violation;
 use crate::violation::{ensure, violation};
@@ -106,6 +107,19 @@ impl Model {
         }
         let outcome = self.replay.apply_entry(entry.id, &writer, &entry.bytes);
         outcome.map_err(|error| violation!(Robustness, "cannot replay {}: {error}", entry.id))
+    }
+
+    /// Whether the ledger asks for the recount of a stock row because a retry may have counted twice.
+    pub fn has_retry_flag(&self) -> bool {
+        let request = PageRequest {
+            after: None,
+            limit: 100,
+        };
+        self.chain.genesis().application == kumo_ledger::Ledger.name()
+            && query::list_stock(&self.replay, None, None, request).is_ok_and(|page| {
+                let mut reasons = page.items.iter().flat_map(|item| &item.recount_reasons);
+                reasons.any(|reason| reason.code == "possible_retry")
+            })
     }
 
     /// Counts lengths from the confirmed end of each log, so that the reference sees few entries.

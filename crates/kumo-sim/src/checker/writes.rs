@@ -6,6 +6,7 @@ use kumo_chain::{ChainState, Change, Role, decode_changes};
 use kumo_log::{EntryId, Hash, Head, LogId, Payload, PublicKey, Run};
 use kumo_order::reference::Lengths;
 use kumo_replica::{Request, RequestError};
+use kumo_view::{Outcome, Reason};
 
 use super::model::ModelEntry;
 use crate::violation::ensure;
@@ -56,6 +57,16 @@ pub(crate) struct Write {
     /// Whether the node still has the disk on which it may have stored the idempotency key.
     pub can_retry: bool,
     pub is_first_attempt: bool,
+    /// For a retry after a loss of data, the write that it repeats, and whose tags its entries have.
+    pub first_write: Option<WriteId>,
+    /// Those retries of this write.
+    pub late_retries: Vec<WriteId>,
+    /// Whether such a retry was answered with the entries of an earlier attempt.
+    pub is_replayed: bool,
+    /// The first entry with which such a retry must be answered.
+    pub expected_first: Option<EntryId>,
+    /// Whether at least one file of its node is certain to have its key, once it is saved.
+    pub is_key_stored: bool,
     /// For a key that the node issued, the node's checkpoint count before that.
     pub key_checkpoint_count: Option<u64>,
     /// For a promotion that was answered as abandoned, the keys that it had added as readers.
@@ -95,6 +106,20 @@ impl Write {
     }
 }
 
+/// An entry with its outcome in the replay.
+pub(crate) struct CheckedOutcome<'a> {
+    pub entry: &'a ModelEntry,
+    pub outcome: Outcome,
+    /// Whether the ledger may apply it as a possible duplicate, because it has asked for a recount.
+    pub may_repeat: bool,
+    pub is_staged: bool,
+}
+
+fn add_offset(first: EntryId, offset: usize) -> EntryId {
+    let index = first.index + offset as u64;
+    EntryId { index, ..first }
+}
+
 /// Identifies one entry of a write.
 type Tag = (WriteId, usize);
 
@@ -107,7 +132,11 @@ pub(crate) struct WriteLedger {
     forked_logs: BTreeSet<LogId>,
     /// The chain hashes at each end of a run that a test has imported, with the run's writer.
     imported_hashes: BTreeMap<(PublicKey, Head), BTreeSet<Hash>>,
-    confirmed: BTreeMap<Tag, EntryId>,
+    /// Only a write with late retries may have several entries per tag.
+    confirmed: BTreeMap<Tag, Vec<EntryId>>,
+    /// The position of the first confirmed application of each tag.
+    applied_positions: BTreeMap<Tag, u64>,
+    has_waivers: bool,
     imported_fork_keys: BTreeSet<PublicKey>,
     /// The final length of each closed log.
     pub closed_lengths: Lengths,
@@ -162,7 +191,83 @@ impl WriteLedger {
     }
 
     pub fn is_confirmed(&self, write: WriteId) -> bool {
-        (0..self.get(write).entry_count).all(|offset| self.confirmed.contains_key(&(write, offset)))
+        let record = self.get(write);
+        (0..record.entry_count).all(|offset| {
+            let tag = (record.first_write.unwrap_or(write), offset);
+            let mut ids = self.confirmed.get(&tag).into_iter().flatten();
+            ids.any(|id| match record.state {
+                WriteState::Saved(first) if record.is_replayed => *id == add_offset(first, offset),
+                _ => self.find_write(tag, *id) == Some(write),
+            })
+        })
+    }
+
+    /// Whether the write of `entry` was retried after a loss of data.
+    pub fn has_late_retries(&self, entry: &ModelEntry) -> bool {
+        find_tag(entry).is_some_and(|(write, _)| !self.get(write).late_retries.is_empty())
+    }
+
+    /// The write or late retry that made the entry `id` with `tag`. An unanswered late retry cannot be identified.
+    fn find_write(&self, (first_write, offset): Tag, id: EntryId) -> Option<WriteId> {
+        let record = self.get(first_write);
+        let mut logs = record.interrupted_attempts.iter().map(|(logs, _)| logs);
+        if record.late_retries.is_empty() || logs.any(|logs| logs.contains(&id.log)) {
+            return Some(first_write);
+        }
+        let mut writes = [first_write].into_iter().chain(record.late_retries.clone());
+        writes.find(|write| {
+            let record = self.get(*write);
+            !record.is_replayed
+                && matches!(record.state, WriteState::Saved(first) if add_offset(first, offset) == id)
+        })
+    }
+
+    /// Checks the `outcomes` of entries that follow the first `confirmed_length` ones: no operation applies twice, unless
+    /// its outcome `may_repeat`, and none is a duplicate without an earlier attempt. Returns the newly applied tags.
+    pub fn check_outcomes(
+        &self,
+        confirmed_length: u64,
+        outcomes: &[CheckedOutcome<'_>],
+    ) -> Result<BTreeMap<Tag, u64>, Violation> {
+        let (mut positions, mut tags) = (BTreeMap::new(), BTreeSet::new());
+        for (position, item) in (confirmed_length..).zip(outcomes) {
+            let Some(tag @ (write, _)) = find_tag(item.entry) else {
+                continue;
+            };
+            let (id, is_repeated) = (item.entry.id, !tags.insert(tag));
+            if item.outcome.is_applied() {
+                let confirmed = self.applied_positions.get(&tag).copied();
+                let earlier = (confirmed.filter(|position| *position < confirmed_length))
+                    .or(positions.get(&tag).copied());
+                ensure!(
+                    earlier.is_none() || item.may_repeat,
+                    ExactlyOnce,
+                    "{write:?} applies at position {earlier:?}, and again as {id} at position {position}: {:?}",
+                    item.entry.parse().payload.request()
+                );
+                positions.entry(tag).or_insert(position);
+            } else if item.outcome.reason() == Some(Reason::DUPLICATE) {
+                let mut confirmed_ids = self.confirmed.get(&tag).into_iter().flatten();
+                // A staged duplicate may be in a view without the attempt that it follows.
+                ensure!(
+                    is_repeated
+                        || confirmed_ids.any(|other| *other != id)
+                        || item.is_staged
+                        || self.has_waivers
+                        || self.forked_keys.contains(&item.entry.writer),
+                    ExactlyOnce,
+                    "{write:?} is a duplicate as {id}, and has no earlier attempt"
+                );
+            }
+        }
+        Ok(positions)
+    }
+
+    /// Records the result of [`Self::check_outcomes`] for a checkpoint.
+    pub fn record_applications(&mut self, positions: BTreeMap<Tag, u64>) {
+        for (tag, position) in positions {
+            self.applied_positions.entry(tag).or_insert(position);
+        }
     }
 
     /// Whether a change that is neither refused nor confirmed makes `key` a confirmer.
@@ -211,6 +316,7 @@ impl WriteLedger {
 
     /// Limits what each unconfirmed write must follow to the entries of `chain`, before a waiver.
     pub fn forget_unconfirmed_reads(&mut self, chain: &ChainState) {
+        self.has_waivers = true;
         for (log, length) in self.writes.iter_mut().flat_map(|write| {
             let attempts = write.interrupted_attempts.iter_mut();
             (attempts.flat_map(|(_, lengths)| lengths)).chain(&mut write.seen_lengths)
@@ -234,10 +340,13 @@ impl WriteLedger {
             let is_lost = |log: &LogId| {
                 is_staged(&id) && ordered[position..].iter().all(|later| later.id.log != *log)
             };
-            if let Some(tag @ (write_id, offset)) = find_tag(entry) {
-                let (write, other_id) = (self.get(write_id), ids.insert(tag, id));
-                let confirmed_id = self.confirmed.get(&tag).copied();
-                for other_id in other_id.into_iter().chain(confirmed_id) {
+            if let Some(tag @ (_, offset)) = find_tag(entry)
+                && let Some(write_id) = self.find_write(tag, id)
+            {
+                let (write, other_id) = (self.get(write_id), ids.insert((write_id, offset), id));
+                let confirmed_ids = (self.confirmed.get(&tag).into_iter().flatten().copied())
+                    .filter(|id| self.find_write(tag, *id) == Some(write_id));
+                for other_id in other_id.into_iter().chain(confirmed_ids) {
                     ensure!(
                         other_id == id,
                         ExactlyOnce,
@@ -312,7 +421,9 @@ impl WriteLedger {
         let tags = ordered
             .iter()
             .filter_map(|entry| Some((find_tag(entry)?, entry.id)));
-        self.confirmed.extend(tags);
+        for (tag, id) in tags {
+            self.confirmed.entry(tag).or_default().push(id);
+        }
         for entry in ordered {
             if let Payload::Membership(body) = entry.parse().payload {
                 let changes = decode_changes(body).unwrap_or_default();
@@ -368,9 +479,15 @@ impl WriteLedger {
                 "key {key} got a role, though every request that names it was refused"
             );
         }
-        let mut entries = self.confirmed.iter();
-        entries
-            .try_for_each(|(&(write, offset), id)| check_reply(write, self.get(write), offset, *id))
+        for (&tag, ids) in &self.confirmed {
+            for (write, id) in ids
+                .iter()
+                .filter_map(|id| Some((self.find_write(tag, *id)?, *id)))
+            {
+                check_reply(write, self.get(write), tag.1, id)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -218,13 +218,32 @@ impl Cluster {
             _ => reply,
         };
         let state = match (reply, &request.previous_state) {
-            (Ok(Reply::Written { first, .. }), previous) => {
-                if let WriteState::Saved(expected) = previous {
+            (
+                Ok(Reply::Written {
+                    first, is_retry, ..
+                }),
+                previous,
+            ) => {
+                let record = &mut self.checker.ledger.writes[write.0];
+                let expected = match previous {
+                    WriteState::Saved(expected) => Some(*expected),
+                    _ => record.expected_first,
+                };
+                if let Some(expected) = expected {
                     ensure!(
-                        first == *expected,
+                        first == expected,
                         ExactlyOnce,
                         "{write:?} is both {first} and {expected}"
                     );
+                }
+                if is_retry
+                    && record.first_write.is_some()
+                    && !matches!(previous, WriteState::Saved(_))
+                {
+                    // The node may have those entries from a peer, without a second copy or a record of their key.
+                    (record.is_replayed, record.has_torn_dependency) = (true, true);
+                    (record.can_retry, record.is_expected_on_disk) = (false, false);
+                    record.is_key_stored &= record.expected_first.is_some();
                 }
                 if *previous == WriteState::Unknown && !self.is_confirmed(write) {
                     // Damage to the sync record can leave an unsynced write behind a torn dependency.
@@ -288,7 +307,12 @@ impl Cluster {
                     // The node has a record of each write that it has saved.
                     RequestError::RetryUndecidable { .. } => {
                         let is_retry = *previous == WriteState::Unknown;
-                        (is_retry && self.may_have_forgotten_key(write))
+                        let record = self.checker.ledger.get(write);
+                        let has_lost_key = record.first_write.is_some()
+                            && record.expected_first.is_none()
+                            && !matches!(previous, WriteState::Saved(_));
+                        has_lost_key
+                            || (is_retry && self.may_have_forgotten_key(write))
                             || ((is_retry || *previous == WriteState::Pending)
                                 && ((state.is_disk_failing && may_lack_keys)
                                     || self.may_lack_untagged_entries(node, &request)))
@@ -460,6 +484,11 @@ impl Cluster {
             has_torn_dependency: false,
             is_forked: self.nodes[node].is_forked,
             is_first_attempt: true,
+            first_write: None,
+            late_retries: Vec::new(),
+            is_replayed: false,
+            expected_first: None,
+            is_key_stored: !self.nodes[node].is_forked,
             key_checkpoint_count: None,
             abandoned_keys: None,
             is_synced: false,

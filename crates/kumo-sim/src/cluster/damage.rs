@@ -182,7 +182,11 @@ impl Cluster {
         let retained_writes: BTreeSet<_> = (0..self.checker.ledger.writes.len())
             .map(WriteId)
             .filter(|write| damage != LatentDamage::Anywhere && !self.is_confirmed(*write))
+            .filter(|write| !self.checker.ledger.get(*write).is_replayed)
             .collect();
+        for write in &mut self.checker.ledger.writes {
+            write.is_key_stored &= write.node != node || damage != LatentDamage::Anywhere;
+        }
         for write in &retained_writes {
             let write = &mut self.checker.ledger.writes[write.0];
             write.has_torn_dependency |= write.node == node && damage == LatentDamage::Wal;
@@ -197,6 +201,10 @@ impl Cluster {
     pub(super) fn record_disk_loss(&mut self, node: NodeId, retained_writes: &BTreeSet<WriteId>) {
         let (ledger, state) = (&mut self.checker.ledger, &mut self.nodes[node]);
         ledger.record_disk_loss(node, |write| retained_writes.contains(&write));
+        // A reply may be that of an attempt which the lost data had.
+        for write in ledger.writes.iter_mut().filter(|write| write.node == node) {
+            write.expected_first = write.expected_first.filter(|_| write.is_key_stored);
+        }
         let retained = ledger
             .iter_saved(node)
             .filter(|(id, _)| ledger.get(*id).can_retry);

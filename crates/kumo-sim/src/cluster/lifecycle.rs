@@ -87,7 +87,10 @@ impl Cluster {
     fn record_recovered_logs(&mut self, node: NodeId) {
         let own_logs = self.collect_own_logs(node);
         for write in &mut self.checker.ledger.writes {
-            if write.node == node && write.state == WriteState::Unknown {
+            if write.node == node
+                && write.state == WriteState::Unknown
+                && write.late_retries.is_empty()
+            {
                 (write.interrupted_attempts).push((own_logs.clone(), write.seen_lengths.clone()));
             }
         }
@@ -184,6 +187,8 @@ impl Cluster {
             .filter(|write| write.node == node)
         {
             write.is_expected_on_disk &= write.can_retry;
+            write.is_key_stored &= write.can_retry && !backup.is_damaged;
+            write.expected_first = None;
         }
         if self.config.defect == Some(Defect::ForgedBootMarker) {
             (state.marker, state.shown.is_marker_lost) = (create_new_key_marker(), true);

@@ -6,6 +6,7 @@ mod convergence;
 mod damage;
 mod dialing;
 mod events;
+mod late_retries;
 mod lifecycle;
 mod lost_entries;
 mod network;
@@ -215,6 +216,13 @@ impl Cluster {
     /// The storage of `node`, if it runs.
     pub fn get_storage(&self, node: NodeId) -> Option<&Storage> {
         Some(self.nodes[node].process.as_ref()?.replica.storage())
+    }
+
+    /// Whether the running `hub` stores the first checkpoints in a compacted segment.
+    pub fn has_compacted_history(&self, hub: NodeId) -> bool {
+        (self.nodes[hub].disk.list_files().iter()).any(|(path, _)| {
+            path.starts_with("history/0000000000000000-") && path.ends_with(".compacted")
+        })
     }
 
     /// The confirmers of the longest chain.

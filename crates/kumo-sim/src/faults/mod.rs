@@ -1,5 +1,6 @@
 //! Random faults and membership changes, within the fault model.
 
+pub(crate) mod aging;
 mod growth;
 mod sequences;
 
