@@ -1,5 +1,7 @@
 //! Appending to this process's own logs.
 
+mod destroyed_writes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{MAX_BIRTH_COUNT, Role, get_birth_count, set_birth_count};
@@ -150,7 +152,9 @@ impl LocalWriter {
         write: Write<'_>,
     ) -> Result<Reply, RequestError> {
         storage.request_mirror_repair();
-        if let Some(reply) = find_earlier_write(storage, write.idempotency)? {
+        if let Some(reply) = find_earlier_write(storage, write.idempotency)?
+            && !destroyed_writes::is_write_destroyed(storage, &reply)?
+        {
             return Ok(reply);
         }
         check_write(readiness, write.operations.len())?;

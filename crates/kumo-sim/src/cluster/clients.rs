@@ -23,6 +23,8 @@ pub(crate) struct PendingRequest {
     pub previous_state: WriteState,
     /// Whether the node had a view and the role, so that it must accept a write.
     must_accept: bool,
+    /// Whether a damaged node had fewer checkpoints than it once stored, or had yet to fetch its own retired logs.
+    lacks_lost_data: bool,
     /// Whether the view store was corrupt when the request arrived.
     had_corrupt_view: bool,
     /// The node's checkpoint count when the request arrived.
@@ -323,6 +325,13 @@ impl Cluster {
                             || (state.needs_repair
                                 && (request.had_corrupt_view || state.view_disk.is_corrupt()))
                     }
+                    // The node cannot tell a destroyed entry from one in a checkpoint or a retired log that it lacks.
+                    RequestError::CatchingUp
+                        if self.checker.ledger.get(write).first_write.is_some()
+                            && request.lacks_lost_data =>
+                    {
+                        true
+                    }
                     RequestError::MirrorIncomplete => state.is_disk_failing,
                     RequestError::Rejected { .. } => true,
                     RequestError::NotWriter => {
@@ -546,6 +555,12 @@ impl Cluster {
         tracing::info!(now = ?self.now, "{write:?} of {} entries goes to node {node}", record.entry_count);
         self.event_number += 1;
         let (id, key) = (RequestId(self.event_number), self.nodes[node].key);
+        let state = &self.nodes[node];
+        let lacks_lost_data = state.is_damaged
+            && state.get_chain().is_some_and(|chain| {
+                chain.checkpoint_count() < state.max_holdings.checkpoint_count
+                    || chain.logs_known_from() > 0
+            });
         let had_corrupt_view = self.nodes[node].view_disk.is_corrupt();
         let process = self.get_process(node);
         let view = process.view.read(ViewKind::Latest);
@@ -567,6 +582,7 @@ impl Cluster {
             write,
             previous_state,
             must_accept: process.is_readable && is_writer,
+            lacks_lost_data,
             had_corrupt_view,
             checkpoint_count: chains[1].map_or(0, |chain| chain.checkpoint_count()),
             contacted_nodes: BTreeSet::from([node]),

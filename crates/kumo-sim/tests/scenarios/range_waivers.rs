@@ -30,7 +30,15 @@ fn destroy_writes(config: ClusterConfig) -> Result<(Cluster, Vec<WriteId>), Viol
     destroy_writes_in(start_cluster_with(config)?)
 }
 
-fn destroy_writes_in(mut cluster: Cluster) -> Result<(Cluster, Vec<WriteId>), Violation> {
+fn destroy_writes_in(cluster: Cluster) -> Result<(Cluster, Vec<WriteId>), Violation> {
+    destroy_writes_after(cluster, |_| Ok(()))
+}
+
+/// Calls `prepare_disk` before the damage.
+fn destroy_writes_after(
+    mut cluster: Cluster,
+    prepare_disk: impl FnOnce(&mut Cluster) -> TestResult,
+) -> Result<(Cluster, Vec<WriteId>), Violation> {
     cluster.isolate_nodes(&[DEVICE, NEIGHBOURS[0], NEIGHBOURS[1]]);
     run_seconds(&mut cluster, 30)?;
     let mut writes = Vec::new();
@@ -43,6 +51,7 @@ fn destroy_writes_in(mut cluster: Cluster) -> Result<(Cluster, Vec<WriteId>), Vi
         assert_eq!(sum_stock(&cluster, node, "north"), 0b11_1111);
         cluster.stop_node(node, false);
     }
+    prepare_disk(&mut cluster)?;
     for prefix in ["wal/", "integrity/"] {
         assert!(cluster.damage_bytes(DEVICE, prefix, DESTROYED_ITEM.as_bytes()));
     }
@@ -255,4 +264,45 @@ fn a_waiver_is_rejected_if_a_copy_was_confirmed_first() -> TestResult {
         Outcome::Rejected(Reason::INVALID_CHANGE)
     );
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn the_retry_of_a_destroyed_write_is_saved_again_and_counts_once() -> TestResult {
+    for (is_acknowledged, is_waived_first, do_copies_return) in [
+        (false, false, false),
+        (true, false, false),
+        (true, true, false),
+        (false, false, true),
+    ] {
+        // A rewritten mirror has the keys in other frames than the entries, so the damage leaves the keys.
+        let (mut cluster, writes) = destroy_writes_after(start_cluster(3, 3)?, |cluster| {
+            delete_mirror(cluster, DEVICE);
+            restart_node(cluster, DEVICE, false)?;
+            run_seconds(cluster, 5)
+        })?;
+        if is_acknowledged {
+            let reply = cluster.run_command(DEVICE, kumo_replica::Request::AcknowledgeLoss)?;
+            assert!(reply.is_ok(), "{reply:?}");
+        }
+        let waiver = get_needed_waiver(&cluster);
+        if is_waived_first {
+            assert!(confirm_waiver(&mut cluster, waiver.clone())?.is_applied());
+            run_seconds(&mut cluster, 30)?;
+        }
+        for (write, item) in writes.iter().zip(ITEMS) {
+            let retry = cluster.retry_after_loss(*write)?.unwrap();
+            let state = wait_for_reply(&mut cluster, retry)?;
+            assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+            let is_saved_again = state != *cluster.get_write_state(*write);
+            assert_eq!(is_saved_again, item == DESTROYED_ITEM, "{write:?}");
+        }
+        if do_copies_return {
+            finish_scenario(&mut cluster)?;
+        } else if !is_waived_first {
+            assert!(confirm_waiver(&mut cluster, waiver)?.is_applied());
+        }
+        run_seconds(&mut cluster, 30)?;
+        assert_eq!(sum_stock(&cluster, 0, "north"), 0b11_1111);
+    }
+    Ok(())
 }
