@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use kumo_sim::{
-    Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property,
+    Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property, RunOptions,
     has_single_founder, run_seed, run_seed_with_camps, run_seed_with_defect,
-    run_seed_with_enforced_plan, run_seed_with_periods, run_seed_without_plan,
+    run_seed_with_enforced_plan, run_seed_with_options, run_seed_with_periods,
+    run_seed_without_plan,
 };
 
 /// Seeds that failed on some earlier commit. Any change of the protocol's timing changes what a seed does,
@@ -322,7 +323,14 @@ fn a_false_cause_of_a_stall_is_caught() {
 
 #[test]
 fn a_refusal_to_trust_an_intact_disk_is_caught() {
-    check_defect_is_caught(Defect::FalseDataLoss, Property::Robustness);
+    let mut config = ClusterConfig::new(1, 0);
+    config.defect = Some(Defect::FalseDataLoss);
+    let mut cluster = Cluster::start(config).unwrap();
+    cluster.converge().unwrap();
+    cluster.stop_node(0, true);
+    cluster.start_node(0).unwrap();
+    let violation = cluster.trust_disk(0).unwrap_err();
+    assert_eq!(violation.property, Property::Robustness);
 }
 
 #[test]
@@ -362,5 +370,80 @@ fn runs_with_short_periods_and_issued_keys_keep_every_promise() {
         if let Err(violation) = run_seed_with_periods(seed) {
             panic!("seed {seed}: {violation}");
         }
+    }
+}
+
+/// Runs each of `seeds` with `options`, and requires that together they reach each of `expected_states`.
+fn check_seeds_with_options(
+    seeds: impl IntoIterator<Item = u64>,
+    options: RunOptions,
+    expected_states: &[&str],
+) {
+    let mut missing_states = expected_states.to_vec();
+    for seed in seeds {
+        let statistics = run_seed_with_options(seed, options)
+            .unwrap_or_else(|violation| panic!("seed {seed}, {options:?}: {violation}"));
+        missing_states.retain(|state| statistics.counts.get(state).is_none_or(|count| *count == 0));
+    }
+    assert_eq!(missing_states, [""; 0]);
+}
+
+#[test]
+fn a_retry_after_each_loss_of_data_applies_once() {
+    let seeds = [0, FIRST_DAMAGE_SEED, 2 * FIRST_DAMAGE_SEED].map(|first| first..first + 8);
+    let options = RunOptions {
+        has_late_retries: true,
+        ..Default::default()
+    };
+    let states = [
+        "wipe",
+        "restore",
+        "late retry with a lost client key",
+        "late retry with a lost issued key",
+        "late retry with a stored key",
+        "other body under a stored key",
+    ];
+    check_seeds_with_options(seeds.into_iter().flatten(), options, &states);
+}
+
+#[test]
+fn aged_clusters_keep_every_promise() {
+    let seeds = (0..6).chain(FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + 4);
+    let options = RunOptions {
+        has_late_retries: true,
+        is_aged: true,
+        ..Default::default()
+    };
+    let states = [
+        "archive of retired logs",
+        "device with pruned history",
+        "fast-forward of a running process",
+        "node without all retired logs",
+    ];
+    check_seeds_with_options(seeds, options, &states);
+}
+
+#[test]
+fn a_retry_that_applies_again_after_a_wipe_is_caught() {
+    let device = 1;
+    for defect in [None, Some(Defect::ForgottenKeyAfterLoss)] {
+        let mut cluster = Cluster::start(ClusterConfig {
+            defect,
+            ..ClusterConfig::new(1, 1)
+        })
+        .unwrap();
+        cluster.converge().unwrap();
+        let operations = [r#"{"type":"kv.put","key":"k","value":1}"#];
+        let write = cluster
+            .write_operations(device, &operations, false)
+            .unwrap();
+        cluster.converge().unwrap();
+        cluster.wipe_disk(device);
+        cluster.converge().unwrap();
+        let result = (cluster.retry_after_loss(write)).and_then(|_| cluster.converge());
+        assert_eq!(
+            result.err().map(|violation| violation.property),
+            defect.map(|_| Property::ExactlyOnce)
+        );
     }
 }

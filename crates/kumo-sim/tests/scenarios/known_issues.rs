@@ -191,3 +191,83 @@ fn known_issue_an_only_hub_that_must_replay_a_lost_checkpoint_has_no_view() {
         "the only hub has no view"
     );
 }
+
+#[test]
+#[should_panic(expected = "the returned write precedes the write that it follows")]
+fn known_issue_a_damaged_device_misorders_a_returned_write_whose_dependency_is_missing() {
+    use kumo_log::{EntryId, Head, LogWriter};
+
+    let device = 3;
+    let damaged = crate::log_gaps::damage_log(device, &[4]).map(|(cluster, ..)| cluster);
+    run_scenario(damaged, |cluster| {
+        cluster.isolate_nodes(&[device]);
+        let database = *cluster.chain().database();
+        let [mut lost_log, mut hub_log, mut returned_log] =
+            [(device, 1), (0, 2), (device, 3)].map(|(node, nonce)| {
+                LogWriter::new(cluster.get_keypair(node).clone(), database, [nonce; 16])
+            });
+        // A returned write follows a lost entry, and the next write of the device follows that.
+        let lost_end = Head {
+            length: 1,
+            ..hub_log.head()
+        };
+        sign_operation(&mut hub_log, &[], b"lost");
+        let batch = sign_operation(&mut lost_log, &[lost_end], b"first");
+        assert_eq!(cluster.import_batch(device, &batch)?, Ok(()));
+        run_seconds(cluster, 2)?;
+        let write = save_operations(cluster, device, &[PUT])?;
+        assert!(is_staged_in_view(cluster, device, write));
+        let earlier = find_receipt(cluster, device, write).unwrap().id;
+        // The later write saw that one only through an entry of the hub, which the device lacks.
+        let earlier_end = Head {
+            log: earlier.log,
+            length: earlier.index + 1,
+        };
+        sign_operation(&mut hub_log, &[earlier_end], b"link");
+        let batch = sign_operation(&mut returned_log, &[hub_log.head()], b"later");
+        assert_eq!(cluster.import_batch(device, &batch)?, Ok(()));
+        run_seconds(cluster, 2)?;
+        let later = EntryId {
+            log: returned_log.head().log,
+            index: 0,
+        };
+        let view = read_view(cluster, device);
+        let [earlier, later] = [earlier, later].map(|id| view.get_receipt(id).unwrap());
+        assert!(
+            later.is_none_or(|later| earlier.unwrap().position < later.position),
+            "the returned write precedes the write that it follows"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the hub omits the issue that follows the losing branch")]
+fn known_issue_a_node_that_never_held_a_losing_branch_omits_the_entries_behind_it() {
+    run_scenario(start_cluster(3, 2), |cluster| {
+        let [device, honest] = [3, 4];
+        save_operations(cluster, 0, &[format_stock_operation("receive", 1)])?;
+        cluster.converge()?;
+        let clone = cluster.fork_node(device)?;
+        cluster.isolate_nodes(&[honest, clone]);
+        run_seconds(cluster, 7)?;
+        let losing = save_operations(cluster, clone, &[PUT; 3])?;
+        confirm_write(cluster, device)?;
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, honest, losing).is_some()
+        })?;
+        save_operations(cluster, honest, &[format_stock_operation("issue", 1)])?;
+        for node in [1, 2, device, clone] {
+            cluster.stop_node(node, false);
+        }
+        cluster.heal_network();
+        run_seconds(cluster, 30)?;
+        assert_eq!(sum_stock(cluster, honest, "north"), 0);
+        assert_eq!(
+            sum_stock(cluster, 0, "north"),
+            0,
+            "the hub omits the issue that follows the losing branch"
+        );
+        Ok(())
+    });
+}

@@ -304,3 +304,12 @@ fn a_scan_of_a_long_history_does_not_keep_its_logs_in_memory() {
     assert!(storage.chain().unwrap().logs().resident().len() < 4_000);
     assert!(storage.chain() == Some(&expected));
 }
+
+#[test]
+#[should_panic(expected = "cannot read either copy of a retired log")]
+fn known_issue_damage_to_both_copies_of_a_block_ends_the_process() {
+    let (disk, storage) = create_hub(CHECKPOINT_COUNT, true);
+    let (path, length) = list_paths(&disk, DIRECTORY).remove(0);
+    disk.set_unreadable_range(&path, 0..length);
+    assert_exact_table(storage.chain().unwrap());
+}
