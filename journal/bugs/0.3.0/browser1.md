@@ -9,3 +9,4 @@ A model tester found it on 2dee6307.
 - **Cost.** A history scan of up to 2^20 entries for such a conflict, also when groups are listed.
 - **Open:** Two parts with equal goods cannot be told from a repetition, and are omitted and flagged. So is a part that a bare `conflict.correct` decides, or whose dispatch has not merged.
 - **Tests.** `stock_repairs/deliveries.rs` in the interface tests: `correction_counts_both_parts_of_a_delivery_in_either_order`, `correction_omits_a_repeated_short_receipt_and_one_that_exceeds_the_dispatch`.
+  `crates/kumo-http/console/test/deliveries.test.js`: "the correction of two devices' parts of one delivery counts both".

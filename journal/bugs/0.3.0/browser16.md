@@ -7,4 +7,4 @@ A model tester found it on 2dee6307.
 - **Fix.** Every line of a receipt, dispatch or stocktake is compared too.
 - **Tests.** `crates/kumo-http/console/test/typos.test.js`: "a receipt refuses a barcode as the quantity of an added line" and "a
   stocktake refuses a barcode as a figure".
-- **Open:** A barcode that the catalogue lacks is not detected.
+- **Other barcodes.** A quantity of over 10 digits, or of 8 to 10 with a GTIN's check digit, needs a confirmation. `crates/kumo-http/console/test/stocktakes.test.js`: "a barcode that the catalogue lacks ...".

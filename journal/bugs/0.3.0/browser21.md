@@ -6,4 +6,4 @@ A model tester found it on 2dee6307.
 - **Cause.** Only Reports read the fleet's state.
 - **Fix.** A trace names every other writer that is not connected, or is merging.
 - **Tests.** `crates/kumo-http/console/test/visibility.test.js`: "a trace names the device that is out of contact".
-- **Open:** Only a hub's trace is tested. A connected device also names writers that it has no direct link to.
+- **On a device.** See [browser34](browser34.md), whose test covers a device's trace. A device still names the devices that it has no link to: its state is the same whether they are connected to a hub or offline with writes.

@@ -6,4 +6,4 @@ A model tester found it on 2dee6307.
 - **Cause.** The tab counts every site, and the list has a Site filter.
 - **Fix.** An empty list says that the filter hides open conflicts.
 - **Tests.** `crates/kumo-http/console/test/visibility.test.js`: "Conflicts says that its filter hides conflicts".
-- **Open:** The default filter still hides them, and the node's `site` filter for tasks was not changed.
+- **Second fix.** Conflicts starts with all sites, and Recounts says when its filter hides rows. Under rules 5 and 6, `site` matches the site of an open task. `crates/kumo-http/console/test/sites.test.js`, and "the conflict of a task has its site, ..." in `crates/kumo-http/console/test/mistakes.test.js`.

@@ -6,4 +6,4 @@ A model tester found it on 2dee6307.
 - **Cause.** The dialog did not read reservations.
 - **Fix.** If the quantity needs reserved goods, or exceeds the share, it points to the Reservations page first.
 - **Tests.** `crates/kumo-http/console/test/visibility.test.js`: "a row's Issue points to the device's own reservation".
-- **Open:** The protected case has no test.
+  `crates/kumo-http/console/test/sites.test.js`: "a protected row's Issue points to the device's own reservation", which needed no further fix.

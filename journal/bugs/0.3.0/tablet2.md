@@ -7,4 +7,3 @@ A model tester found it on 2dee6307.
 - **Cause.** `joining/` was deleted for any other token, and an error in reading its token ended the join.
 - **Fix.** Other attempts wait in `interrupted/` until a join completes, and an undecryptable one is replaced.
 - **Tests.** `mistyped_link_destroys_interrupted_join.py` and `lost_key_blocks_every_join.py`.
-- **Cost and limits.** An undecryptable `console-token` still keeps the node from starting.
