@@ -24,7 +24,7 @@ def corrupt_escrow(data, baseline):
         if step["action"] == "withdrawal" and step["item"] == "protected" and step["key"] in baseline.entries_by_key
     ]
     withdrawals[-1]["shortage"] = 1000
-    baseline.entries_by_key[withdrawals[-1]["key"]][0]["reason"] = "not_owner"
+    baseline.entries_by_key[withdrawals[-1]["key"]][0]["reason"] = "overflow"
     rows = [
         row
         for row in data["lists"]["stock"]
@@ -150,9 +150,9 @@ def run_self_test(directory):
         "write",
         lambda record: is_keyless(record) and baseline.by_id[record["receipts"][0][0]]["reason"],
     )["receipts"][0][4] = True
-    take_record("a write follows everything", "write", is_keyless).update(
-        start=data["final"]["convergence_time"] - 0.002, end=data["final"]["convergence_time"] - 0.001
-    )
+    take_record(
+        "a write follows everything", "write", lambda record: is_keyless(record) and record["node"] == "hub-00"
+    ).update(start=data["final"]["convergence_time"] - 0.002, end=data["final"]["convergence_time"] - 0.001)
     take_record(
         "wait=confirmed is tentative only", "write", lambda record: is_keyless(record) and not record["receipts"][0][2]
     )["query"] = "?precheck=false&timeout_ms=9000"
@@ -171,7 +171,9 @@ def run_self_test(directory):
         ),
     )["result"][0][2] = "writer_revoked"
     take_record(
-        "a tail is in the order", "tail", lambda record: len(record["result"]) > 1 and is_confirmed_later(record)
+        "a tail is in the order",
+        "tail",
+        lambda record: record["node"] == "hub-00" and len(record["result"]) > 1 and is_confirmed_later(record),
     )["result"].reverse()
     take_record("rows of the latest view equal", "tail", is_confirmed_later)["rows"]["/v1/kv?prefix=hot/"] = []
     take_record("a read reports equal lengths", "rows").pop("header")
@@ -203,7 +205,7 @@ def run_self_test(directory):
     pinned = copy.deepcopy(
         take_record("paged lists are equal at equal", "lists", lambda record: "conflicts?" in record["hashes"])
     )
-    pinned["node"], pinned["hashes"]["conflicts?"][1] = "hub-01" if pinned["node"] == "hub-00" else "hub-00", "0"
+    pinned["hashes"]["conflicts?"][1] = "0"
     records.append(pinned)
     flagged = copy.deepcopy(
         take_record(
