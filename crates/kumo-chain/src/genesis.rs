@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Change, Member, Parameters, Role, parameters::VersionedField};
 
-/// The planned confirmer count of a database from release 0.1.0 with one first confirmer. Three
-/// confirmers then resume by themselves after all have rebooted, and one or two do not.
+/// The most confirmers of a database with one first confirmer that states no plan. Earlier releases let three of
+/// them resume by themselves, which restored disk images of those releases still do.
 pub const DEFAULT_PLANNED_CONFIRMER_COUNT: u8 = 4;
 /// What a new database states if it has no plan. No confirmer set is near it, so none resumes by itself.
 pub const UNPLANNED_CONFIRMER_COUNT: u8 = u8::MAX;
@@ -73,6 +73,15 @@ impl Genesis {
     pub fn get_max_confirmer_count(&self, planned_count: Option<u8>) -> usize {
         let planned_count = planned_count.unwrap_or_else(|| self.get_planned_confirmer_count());
         self.count_confirmers().max(planned_count.into())
+    }
+
+    /// The plan under which rebooted confirmers may resume. Restored disk images then do too, so a database with one
+    /// first confirmer has one only if it is stated.
+    pub fn get_resumption_plan(&self) -> u8 {
+        match self.nonce.starts_with(PLANNED_COUNT_PREFIX) || self.count_confirmers() > 1 {
+            true => self.get_planned_confirmer_count(),
+            false => UNPLANNED_CONFIRMER_COUNT,
+        }
     }
 
     /// The stated count. If a database with several first confirmers states none, a majority of them

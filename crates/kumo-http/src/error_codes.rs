@@ -91,7 +91,9 @@ impl From<RequestError> for ApiError {
                 let message = format!("this attempt was refused: {error}");
                 return Self::from((**cause).clone()).with_message(message);
             }
-            RequestError::BackupIncomplete => return Self::catching_up(error),
+            RequestError::BackupIncomplete | RequestError::LegacyRowsUncertified => {
+                return Self::catching_up(error);
+            }
             RequestError::IdempotencyMismatch => {
                 let message = "this Idempotency-Key was used with another body, or issued for another body or member";
                 return Self::new(

@@ -562,6 +562,12 @@ pub async fn get_receipt(
             "entry {id} may be in an old log of this node, which it has yet to fetch from a hub"
         )));
     }
+    if reader.get_log_length(&id.log) <= id.index && state.node.get_view_status().needs_legacy_rows
+    {
+        return Err(ApiError::catching_up(format!(
+            "entry {id} may follow the checkpoint at which this node's view has stopped; see `kumo status`"
+        )));
+    }
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
     let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {

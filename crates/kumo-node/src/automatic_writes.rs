@@ -29,12 +29,15 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
         };
         let (chain, state) = (reader.chain(), (reader.length(), reader.confirmed_length()));
         let writer = Writer::from_chain(chain, node.public_key(), chain.checkpoint_count());
-        if writer.is_revoked
-            || is_suspended
-            || last_run.is_some_and(|(last_state, time)| {
-                last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
-            })
-        {
+        if writer.is_revoked || is_suspended {
+            continue;
+        }
+        if let Err(error) = crate::repeated_writes::reverse_repeated_writes(&node).await {
+            tracing::debug!("cannot reverse the retries that were applied twice: {error}");
+        }
+        if last_run.is_some_and(|(last_state, time)| {
+            last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
+        }) {
             continue;
         }
         let offset_ms = node.read_clock_state().get_hub_offset_ms();
@@ -67,7 +70,10 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
 }
 
 /// Saves `operations` in order, except those that the precheck refuses.
-async fn save_accepted_operations(node: &Node, operations: &[Vec<u8>]) -> Result<(), NodeError> {
+pub(crate) async fn save_accepted_operations(
+    node: &Node,
+    operations: &[Vec<u8>],
+) -> Result<(), NodeError> {
     let mut parts = vec![operations];
     while let Some(part) = parts.pop() {
         if part.is_empty() {

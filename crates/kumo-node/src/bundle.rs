@@ -4,6 +4,7 @@
 
 mod increments;
 mod record_stack;
+mod stated_length;
 
 use std::io;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::record_stack::RecordStack;
+use self::stated_length::{decode_length_record, encode_length_record};
 use crate::{Node, NodeError, RequestError};
 
 const MAGIC: [u8; 8] = *b"KUMOBNDL";
@@ -84,17 +86,22 @@ impl Node {
         let mut header = Some(encode_header(self.database()));
         let mut record_count = 0;
         let mut cursor = None;
+        let checkpoint_count = self.get_status().await?.checkpoint_count;
         loop {
             let request = Request::ExportRecords {
                 cursor: cursor.take(),
                 first_checkpoint,
             };
             let reply = self.send_request(request).await?;
-            let Reply::Records { records, next } = reply else {
+            let Reply::Records { mut records, next } = reply else {
                 unreachable!("the reply to ExportRecords has records");
             };
             // A refused export writes nothing.
-            output.write_all(&header.take().unwrap_or_default()).await?;
+            if let Some(header) = header.take() {
+                output.write_all(&header).await?;
+                // An empty node of an earlier release accepts only the genesis record first.
+                records.insert(1, encode_length_record(checkpoint_count));
+            }
             for record in records.iter().filter(|record| !record.is_empty()) {
                 write_record(&mut output, record_count, record).await?;
                 record_count += 1;
@@ -147,7 +154,12 @@ impl Node {
         self.send_request(Request::BeginImport).await?;
         let mut deferred_batches = RecordStack::new(self.data_path());
         let (mut bundle_checkpoint_count, mut backfills) = (0, RecordStack::new(self.data_path()));
-        while let Some(record) = bundle.read_record().await? {
+        while let Some(record) = bundle.read_any_record().await? {
+            if let Some(checkpoint_count) = decode_length_record(&record) {
+                self.send_request(Request::StateImportLength { checkpoint_count })
+                    .await?;
+                continue;
+            }
             let record = Bytes::from(record);
             let result = self
                 .send_request(Request::ImportRecord(record.clone()))
@@ -288,8 +300,18 @@ impl<R: AsyncRead + Unpin> BundleReader<R> {
         })
     }
 
-    /// The next record, or `None` at the bundle's end.
+    /// The next record that has data of the database, or `None` at the bundle's end.
     pub async fn read_record(&mut self) -> Result<Option<Vec<u8>>, BundleError> {
+        loop {
+            match self.read_any_record().await? {
+                Some(record) if decode_length_record(&record).is_some() => {}
+                record => return Ok(record),
+            }
+        }
+    }
+
+    /// Unlike [`Self::read_record`], it also returns a record with the stated length.
+    async fn read_any_record(&mut self) -> Result<Option<Vec<u8>>, BundleError> {
         let record = read_record(&mut self.input, self.record_count).await?;
         self.record_count += u64::from(!record.is_empty());
         Ok(Some(record).filter(|record| !record.is_empty()))

@@ -57,6 +57,7 @@ mod node;
 mod origin;
 mod receipts;
 mod recovery;
+mod repeated_writes;
 mod rules_upgrade;
 mod runtime;
 mod searches;

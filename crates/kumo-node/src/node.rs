@@ -485,6 +485,7 @@ impl Node {
             Request::IssueKey { .. }
                 | Request::GetStatus
                 | Request::ListFleet
+                | Request::ListRepeatedWrites
                 | Request::ExportRecords { .. }
                 | Request::Call(_)
                 | Request::ServeQuery(_)

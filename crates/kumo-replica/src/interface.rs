@@ -223,6 +223,12 @@ pub enum Request {
     AnnounceImport,
     /// Reports that a bundle has a valid header. It is unfinished until [`Request::FinishImport`].
     BeginImport,
+    /// Reports how far the bundle of the last [`Request::BeginImport`] reaches. If its import fails, no shorter bundle
+    /// replaces it. Answered once durable.
+    StateImportLength {
+        /// The number of checkpoints that its exporter had.
+        checkpoint_count: u64,
+    },
     /// Verifies and stores one record of a bundle. Answered with [`Reply::Imported`] once durable.
     ImportRecord(Bytes),
     /// Stores the checkpoints that an imported record left missing. Send such records after the bundle's end, the
@@ -233,10 +239,23 @@ pub enum Request {
         /// The greatest `checkpoint_count` of their replies.
         checkpoint_count: u64,
     },
+    /// Answered with [`Reply::RepeatedWrites`].
+    ListRepeatedWrites,
+    /// Deletes an item of that list. Answered once durable.
+    ForgetRepeatedWrite(RepeatedWrite),
     /// Sends an [`RpcRequest`](crate::RpcRequest) to another member. Answered with [`Reply::Answer`].
     Call(crate::OutgoingCall),
     /// Gives the answer, if any, to the previous [`Reply::Query`]. Answered with the next one.
     ServeQuery(Option<Bytes>),
+}
+
+/// A write of which a reload of idempotency keys has found another attempt, with the same key and body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RepeatedWrite {
+    /// The first entry of each attempt. The other attempt may have only the first of the operations.
+    pub attempts: [EntryId; 2],
+    /// The number of operations in the write.
+    pub entry_count: u64,
 }
 
 /// Identifies a write across retries.
@@ -266,6 +285,8 @@ pub enum Reply {
     Status(Box<Status>),
     /// Every current member, by name.
     Fleet(Vec<crate::FleetMember>),
+    /// The writes that this node has saved although an earlier attempt existed. Views may have applied both.
+    RepeatedWrites(Vec<RepeatedWrite>),
     /// Part of a bundle.
     Records {
         /// The records, in the order in which to import them.
@@ -490,6 +511,11 @@ pub enum RequestError {
         "this hub has lost data, so its backup may lack confirmed entries; export on another hub, or pass --from-checkpoint 0 to copy what it has"
     )]
     BackupIncomplete,
+    /// A restore of this confirmer's backup would lack the certified rows of the 0.2.0 preview.
+    #[error(
+        "the hubs have yet to certify the hidden rows of the 0.2.0 preview, without which a backup cannot be restored; repeat the export once a majority of them is upgraded, or pass --from-checkpoint 0 to copy what this hub has"
+    )]
+    LegacyRowsUncertified,
     /// A removed confirmer receives no checkpoints, so it exports no backup.
     #[error(
         "this hub was removed, so its backup would lack later entries; export on another hub, or pass --from-checkpoint 0 to copy what it has"
@@ -521,12 +547,12 @@ pub enum RequestError {
     HubLostData(String),
     /// The disk cannot be trusted, because it has only part of a bundle.
     #[error(
-        "a bundle is only partly imported; import the whole bundle, or restart this node to do without the rest"
+        "a bundle is only partly imported; import the whole bundle, or shut this node down and start it to do without the rest"
     )]
     ImportUnfinished,
     /// The disk cannot be trusted, because this linked confirmer has only part of a bundle.
     #[error(
-        "hub {0:?} has imported only part of a bundle; import the whole bundle there, or restart that hub to do without the rest"
+        "hub {0:?} has imported only part of a bundle; import the whole bundle there, or shut that hub down and start it to do without the rest"
     )]
     PeerImportUnfinished(String),
     /// Trusting the disk would not remove this cause of a confirmer's fault.

@@ -36,7 +36,8 @@ pub use fleet::{
     TransferUnit, format_names,
 };
 pub use interface::{
-    Idempotency, Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
+    Idempotency, Input, OpenError, Output, RepeatedWrite, ReplicaConfig, Reply, Request,
+    RequestError, RequestId,
 };
 pub use kumo_clock::Time;
 pub use kumo_sync::{

@@ -98,6 +98,17 @@ pub trait HistoryService: Send + Sync {
         None
     }
 
+    /// Returns an operation that cancels the confirmed entry `repeat`, a retry of the applied entry `first` that the view
+    /// [did not recognize](crate::Context::may_be_duplicate). The node that saved the retry saves it, with a precheck.
+    fn build_repeat_reversal(
+        &self,
+        _first: kumo_log::EntryId,
+        _repeat: kumo_log::EntryId,
+        _reader: &ViewReader,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        Ok(None)
+    }
+
     /// Whether a write of `operations` needs [`check_write`](Self::check_write). It must not block.
     fn needs_write_check(&self, _operations: &[Vec<u8>], _reader: &ViewReader) -> bool {
         false

@@ -7,3 +7,4 @@
 - **Script:** `fault_tests/runbooks/removed_hub_exports_stale_backup.py`
 - **Fix:** A former hub that knows of its removal refuses every export but one from checkpoint 0. A hub that is merely cut off still exports what it has.
 - **Test:** `crates/kumo-cli/tests/interface/known_losses.rs`: `a_removed_hub_exports_no_backup`
+- **Regression:** A demoted hub that had pruned and was then removed could export nothing, so its offline writes could not leave by bundle. On such a node, `--from-checkpoint 0` now exports from its first stored checkpoint, and that never replaces a file with all history. The test is `a_removed_former_hub_that_lacks_old_history_exports_its_writes`.

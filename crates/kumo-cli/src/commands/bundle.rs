@@ -101,8 +101,8 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
     Ok(byte_count)
 }
 
-/// Fails if the bundle at `new_path` shows that its node lacks the last readable checkpoint of a bundle at `path`. Without
-/// `from_checkpoint`, a bundle with all history is also not replaced by one that a pruned node has exported.
+/// Fails if the bundle at `new_path` shows that its node lacks the last readable checkpoint of a bundle at `path`. Unless
+/// `from_checkpoint` is above 0, a bundle with all history is also not replaced by one that a pruned node has exported.
 async fn check_replacement(
     path: &Path,
     new_path: &Path,
@@ -143,7 +143,7 @@ async fn check_replacement(
          or database; import that bundle first, or export to another file"
     );
     anyhow::ensure!(
-        has_all_history || !had_all_history || from_checkpoint.is_some(),
+        has_all_history || !had_all_history || from_checkpoint > Some(0),
         "the bundle in this file has all history, which the node has pruned; export on a hub, or to another file"
     );
     Ok(())

@@ -219,9 +219,7 @@ fn hubs_that_have_copied_part_of_a_backup_wait_for_its_whole_import() {
     fs::write(path, content).unwrap();
     founder.run_json(&["bundle", "import", path]);
     for hub in hubs.iter().chain([&founder]) {
-        wait_until("the hub has the whole backup, and trusts it", || {
-            hub.run_command(&ACCEPT_LOSS, b"").status.success()
-        });
+        hub.run_until_accepted(&ACCEPT_LOSS, &["import_unfinished", "trust_ineffective"]);
     }
     wait_until("the hubs confirm", || {
         get_status(&founder)["quorum"] == json!(true)
@@ -316,4 +314,151 @@ fn a_removed_hub_exports_no_backup() {
         removed.assert_command_fails(&["bundle", "export", path], b"", "this hub was removed");
     }
     removed.run_json(&["bundle", "export", &path, "--from-checkpoint", "0"]);
+}
+
+/// Returns a wiped hub, the path of its backup, and the paths of an older bundle and of a copy of the backup that is
+/// truncated before the end of that bundle.
+fn start_wiped_hub_with_bundles() -> (TestNode, [String; 3]) {
+    let mut hub = TestNode::start_founder();
+    let paths = ["backup.kumo", "old.kumo", "truncated.kumo"].map(|name| format_path(&hub, name));
+    for path in [&paths[1], &paths[0]] {
+        receive_rice(&hub);
+        hub.run_json(&["bundle", "export", path]);
+    }
+    let content = fs::read(&paths[0]).unwrap();
+    // The end record has 12 bytes, and one record has all checkpoints.
+    fs::write(&paths[2], &content[..content.len() - 20]).unwrap();
+    power_off(&mut hub);
+    wipe_data(&hub);
+    hub.start(&[]);
+    (hub, paths)
+}
+
+#[test]
+fn a_bundle_that_ends_after_the_truncation_of_a_backup_does_not_finish_its_import() {
+    let (hub, [path, old_path, truncated_path]) = start_wiped_hub_with_bundles();
+    hub.assert_command_fails(&["bundle", "import", &truncated_path], b"", "truncated");
+    hub.run_json(&["bundle", "import", &old_path]);
+    hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    hub.run_json(&["bundle", "import", &path]);
+    hub.run_json(&ACCEPT_LOSS);
+}
+
+#[test]
+fn only_a_shutdown_abandons_an_unfinished_import() {
+    let (mut hub, [_, old_path, truncated_path]) = start_wiped_hub_with_bundles();
+    hub.assert_command_fails(&["bundle", "import", &truncated_path], b"", "truncated");
+    for _ in 0..2 {
+        power_off(&mut hub);
+        hub.start(&[]);
+        hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+        hub.run_json(&["bundle", "import", &old_path]);
+        hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    }
+    assert!(hub.terminate());
+    hub.start(&[]);
+    hub.run_json(&ACCEPT_LOSS);
+}
+
+#[test]
+fn a_bundle_that_ends_within_a_damaged_series_does_not_finish_its_import() {
+    let mut hub = TestNode::start_founder();
+    let [directory, old_path] = ["backup", "old.kumo"].map(|name| format_path(&hub, name));
+    fs::create_dir(&directory).unwrap();
+    let [_, second_increment, _] = [0, 1, 2].map(|index| {
+        receive_rice(&hub);
+        if index == 1 {
+            hub.run_json(&["bundle", "export", &old_path]);
+        }
+        hub.run_json(&["bundle", "export", &directory])["file"].take()
+    });
+    let second_path = second_increment.as_str().unwrap();
+    let content = fs::read(second_path).unwrap();
+    fs::write(second_path, "").unwrap();
+    power_off(&mut hub);
+    wipe_data(&hub);
+    hub.start(&[]);
+    hub.assert_command_fails(&["bundle", "import", &directory], b"", "cannot import");
+    hub.run_json(&["bundle", "import", &old_path]);
+    hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
+    fs::write(second_path, content).unwrap();
+    hub.run_json(&["bundle", "import", &directory]);
+    hub.run_json(&ACCEPT_LOSS);
+}
+
+#[test]
+fn a_restored_hub_of_three_serves_reads_only_from_a_bundle_that_reaches_its_chain() {
+    let mut founder = TestNode::start_founder();
+    let [old_path, path] = ["old.kumo", "backup.kumo"].map(|name| format_path(&founder, name));
+    receive_rice(&founder);
+    founder.run_json(&["bundle", "export", &old_path]);
+    let hubs = add_two_hubs(&founder);
+    assert!(founder.terminate());
+    back_up(&founder, "node/data");
+    founder.start(&[]);
+    founder.wait_until_ready();
+    receive_rice(&founder);
+    founder.run_json(&["bundle", "export", &path]);
+    let expected_quantities = founder.get_quantities("");
+    drop(hubs);
+    power_off(&mut founder);
+    restore_backup(&founder, "node/data");
+    founder.start(&[]);
+
+    founder.run_json(&["bundle", "import", &old_path]);
+    wait_until("the status explains why reads are refused", || {
+        get_status(&founder)["problems"]
+            .to_string()
+            .contains("serves no reads")
+    });
+    founder
+        .get("/v1/stock")
+        .assert_error(503, "catching_up", "");
+    founder.run_json(&["bundle", "import", &path]);
+    founder.wait_until_ready();
+    assert_eq!(founder.get_quantities(""), expected_quantities);
+}
+
+#[test]
+fn a_refused_newer_bundle_does_not_keep_a_whole_backup_from_being_trusted() {
+    let mut hub = TestNode::start_founder();
+    let [path, newer_path] = ["backup.kumo", "newer.kumo"].map(|name| format_path(&hub, name));
+    receive_rice(&hub);
+    hub.run_json(&["bundle", "export", &path]);
+    (0..3).for_each(|_| receive_rice(&hub));
+    hub.run_json(&["bundle", "export", &newer_path, "--from-checkpoint", "999"]);
+    power_off(&mut hub);
+    wipe_data(&hub);
+    hub.start(&[]);
+    hub.assert_command_fails(&["bundle", "import", &newer_path], b"", "does not follow");
+    hub.run_json(&["bundle", "import", &path]);
+    hub.run_json(&ACCEPT_LOSS);
+}
+
+#[test]
+fn a_removed_former_hub_that_lacks_old_history_exports_its_writes() {
+    let founder = TestNode::start_founder();
+    let [_other, mut removed] = add_two_hubs(&founder);
+    let path = format_path(&removed, "backup.kumo");
+    removed.run_json(&["bundle", "export", &path]);
+    let member =
+        json!({"name": "hub-2", "public_key": removed.identity["public_key"], "roles": ["writer"]});
+    founder.post("/v1/members?demote=true", &member).expect_ok();
+    assert!(removed.terminate());
+    founder.write_until_snapshot();
+    wipe_data(&removed);
+    removed.start(&["--peer", &founder.listen_address]);
+    removed.wait_for_same_view(&founder);
+    receive_rice(&removed);
+    founder.run_json(&["member", "remove", "hub-2"]);
+    wait_until("the node reports its removal", || {
+        get_status(&removed).to_string().contains("was removed")
+    });
+    assert_eq!(removed.get("/v1/history?from=0&limit=1").status, 410);
+
+    let export_to = |path| ["bundle", "export", path, "--from-checkpoint", "0"];
+    let writes_path = format_path(&removed, "writes.kumo");
+    removed.run_json(&export_to(&writes_path));
+    founder.run_json(&["bundle", "import", &writes_path]);
+    removed.assert_command_fails(&export_to(&path), b"", "has all history");
 }

@@ -283,6 +283,7 @@ fn check_restored_hubs_wait(
         start_hub(hub, index);
     }
     receive_rice(&first_hubs[0]);
+    first_hubs[0].wait_until_ready();
     assert_eq!(
         first_hubs[0].get_items("/v1/stock?item=rice")[0]["quantity"],
         4

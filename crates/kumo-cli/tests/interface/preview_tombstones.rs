@@ -93,7 +93,7 @@ fn assert_waits_for_rows(node: &TestNode, history: &Value) {
     wait_until("the view has stopped", || lacks_legacy_rows(node));
     let count = find_count(history);
     let receipt = node.get(&format!("/v1/operations/{}", count["id"].as_str().unwrap()));
-    assert!([404, 503].contains(&receipt.status), "{}", receipt.body);
+    receipt.assert_error(503, "catching_up", "");
     for path in [
         "/v1/stock",
         "/v1/stock?view=confirmed",
@@ -411,13 +411,7 @@ fn a_hub_with_a_gap_in_its_history_of_the_first_rules_continues_with_an_acknowle
     wait_until("the view has stopped", || lacks_legacy_rows(&hub));
     hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
     trust_disk(&mut hub);
-    // A hub ignores an acknowledgment that arrives while its view is not waiting for the rows.
-    wait_until("the hub continues", || {
-        if lacks_legacy_rows(&hub) {
-            hub.run_json(&["storage", "acknowledge-loss", "--legacy-rows"]);
-        }
-        hub.get("/v1/status").body["state"] == "ready"
-    });
+    hub.wait_until_ready();
     let device = hub.start_member("auditor", &["reader"]);
     for node in [&hub, &device] {
         wait_until("the node has the certified rows", || {
@@ -500,4 +494,79 @@ fn acknowledging_lost_writes_does_not_end_the_wait_for_the_rows() {
     hub.run_json(&["bundle", "import", &rows_path]);
     select_imported_rows(&hub, &expected);
     wait_for_history(&hub, &expected);
+}
+
+#[test]
+fn a_hub_exports_no_backup_before_the_rows_are_certified() {
+    // Without its origin record, the copy of the fixture counts as an intact disk.
+    let mut hub = copy_preview_node("counted");
+    std::fs::remove_file(hub.data_directory().join("data/origin.inode")).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    let path = hub.get_path("backup.kumo").to_str().unwrap().to_owned();
+    let arguments = ["bundle", "export", &path];
+    hub.assert_command_fails(&arguments, b"", "have yet to certify");
+    export_history(&hub, "copy.kumo");
+    trust_disk(&mut hub);
+    hub.run_until_accepted(&arguments, &["catching_up"]);
+    restore_hub(&mut hub, &path);
+    wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
+    assert_eq!(get_history(&hub), read_counted_history());
+}
+
+#[test]
+fn an_acknowledgment_that_precedes_the_stop_of_the_view_takes_effect() {
+    let mut hub = start_preview_node("counted", &[]);
+    let expected = get_history(&hub);
+    let path = export_history(&hub, "rows.kumo");
+    restore_hub(&mut hub, &path);
+    assert_waits_for_rows(&hub, &expected);
+    hub.kill();
+    std::fs::remove_dir_all(hub.data_directory().join("data/view")).unwrap();
+    hub.start(&[]);
+    hub.post("/v1/storage/acknowledge-loss?legacy_rows=true", &json!({}))
+        .expect_ok();
+    wait_for_history(&hub, &expected);
+}
+
+#[test]
+fn a_device_refuses_to_acknowledge_the_loss_of_the_rows() {
+    let (_hub, tablet, _) = start_tablet_without_rows();
+    let arguments = ["storage", "acknowledge-loss", "--legacy-rows"];
+    tablet.assert_command_fails(&arguments, b"", "not_confirmer");
+}
+
+/// Returns the hub of the fixture `counted`, a tablet that has its history without the rows, and the hub's history.
+fn start_tablet_without_rows() -> (TestNode, TestNode, Value) {
+    let hub = start_preview_node("counted", &[]);
+    let (history, path) = (get_history(&hub), export_history(&hub, "preview.kumo"));
+    remove_legacy_pages(&path);
+    let tablet = start_first_rules_tablet(&[]);
+    tablet.run_json(&["bundle", "import", &path]);
+    assert_waits_for_rows(&tablet, &history);
+    (hub, tablet, history)
+}
+
+#[test]
+fn a_fast_forward_past_the_missing_rows_gives_the_outcome_of_the_hub_or_none() {
+    let (mut hub, mut tablet, history) = start_tablet_without_rows();
+    tablet.terminate();
+    trust_disk(&mut hub);
+    hub.write_until_snapshot();
+    hub.terminate();
+
+    // The tablet stopped between the download and the installation.
+    let [source, target] = [&hub, &tablet].map(|node| node.data_directory().join("data/snapshot"));
+    crate::support::copy_directory(&source, &target);
+    tablet.start(&[]);
+    wait_until("the tablet has fast-forwarded", || {
+        tablet.get("/v1/digest?view=confirmed").body["length"].as_u64() > Some(65_535)
+    });
+    let count = find_count(&history);
+    let receipt = tablet.get(&format!("/v1/operations/{}", count["id"].as_str().unwrap()));
+    assert!(
+        receipt.status == 410 || receipt.body["outcome"] == count["outcome"],
+        "{}",
+        receipt.body
+    );
 }

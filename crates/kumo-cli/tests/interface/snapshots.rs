@@ -11,9 +11,11 @@ fn a_new_device_verifies_a_snapshot_from_another_device_across_confirmer_changes
     let set_roles = |name: &str, node: &TestNode, roles: &[&str]| {
         let member =
             json!({"name": name, "public_key": node.identity["public_key"], "roles": roles});
-        wait_until("the change is confirmed", || {
-            founder.post("/v1/members?demote=true", &member).status == 200
-        });
+        founder.post_until_accepted(
+            "/v1/members?demote=true",
+            &member,
+            crate::support::TRANSIENT_CHANGE_CODES,
+        );
     };
     set_roles("hub-1", &hub, &["confirmer", "writer"]);
     set_roles("hub", &founder, &["admin", "writer"]);
@@ -37,9 +39,11 @@ fn a_wiped_hub_answers_catching_up_while_it_fetches_its_history() {
     let founder = TestNode::start_founder();
     let mut hub = founder.start_member("hub-1", &["writer"]);
     let member = json!({"name": "hub-1", "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
-    wait_until("the promotion is confirmed", || {
-        founder.post("/v1/members", &member).status == 200
-    });
+    founder.post_until_accepted(
+        "/v1/members",
+        &member,
+        crate::support::TRANSIENT_CHANGE_CODES,
+    );
     founder.write_until_snapshot();
     hub.terminate();
     for name in ["history", "wal", "view", "integrity"] {
@@ -77,9 +81,11 @@ fn a_promoted_hub_without_old_outcomes_answers_catching_up_until_it_has_them() {
     };
 
     let member = json!({"name": "hub-1", "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
-    wait_until("the promotion is confirmed", || {
-        founder.post("/v1/members", &member).status == 200
-    });
+    founder.post_until_accepted(
+        "/v1/members",
+        &member,
+        crate::support::TRANSIENT_CHANGE_CODES,
+    );
     wait_until("the member is a confirmer", || {
         hub.get("/v1/status").body["confirmer_state"].is_string()
     });

@@ -201,6 +201,49 @@ impl TestNode {
         );
     }
 
+    /// Repeats a command while it fails with one of the error codes in `transient_codes`. Any other error fails the test.
+    #[track_caller]
+    pub fn run_until_accepted(&self, arguments: &[&str], transient_codes: &[&str]) {
+        wait_until(&format!("{arguments:?} succeeds"), || {
+            let output = self.run_command(arguments, b"");
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(
+                output.status.success()
+                    || transient_codes.iter().any(|code| message.contains(code)),
+                "{arguments:?}: {message}"
+            );
+            output.status.success()
+        });
+    }
+
+    /// Like [`Self::run_until_accepted`], for a request.
+    #[track_caller]
+    pub fn post_until_accepted(&self, path: &str, body: &Value, transient_codes: &[&str]) {
+        wait_until(&format!("POST {path} succeeds"), || {
+            let Response { status, body, .. } = self.post(path, body);
+            let is_transient = transient_codes
+                .iter()
+                .any(|code| body["error"]["code"] == *code);
+            assert!(
+                status == 200 || is_transient,
+                "POST {path}: {status} {body}"
+            );
+            status == 200
+        });
+    }
+
+    /// Runs `trust-disk --accept-data-loss` on a hub that may still be fetching a linked node's checkpoints.
+    #[track_caller]
+    pub fn trust_disk_after_catch_up(&self) {
+        wait_until("the disk is trusted", || {
+            let response = self.post("/v1/confirmer/trust-disk?accept_data_loss=true", &json!({}));
+            if response.status != 200 {
+                response.assert_error(409, "trust_ineffective", "");
+            }
+            response.status == 200 || self.get("/v1/status").body["confirmer_state"] == "current"
+        });
+    }
+
     /// Runs `kumo serve`, on the listen address of the previous run if there was one.
     pub fn start(&mut self, arguments: &[&str]) {
         let mut command =
@@ -448,3 +491,6 @@ pub fn remove_clock_evidence(json: &Value) -> Value {
         _ => json.clone(),
     }
 }
+
+/// The error codes of a membership change that a repetition may not get.
+pub const TRANSIENT_CHANGE_CODES: &[&str] = &["no_quorum", "not_caught_up"];

@@ -15,6 +15,7 @@ mod lot;
 mod movements;
 mod own_sites;
 mod page;
+mod repeats;
 mod report;
 mod scan;
 mod service;

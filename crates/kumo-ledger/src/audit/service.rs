@@ -96,6 +96,15 @@ impl HistoryService for LedgerHistory {
         Some(result.map(|(bytes, is_complete)| LocalAnswer { bytes, is_complete }))
     }
 
+    fn build_repeat_reversal(
+        &self,
+        first: kumo_log::EntryId,
+        repeat: kumo_log::EntryId,
+        reader: &ViewReader,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        super::repeats::build_reversal(first, repeat, reader)
+    }
+
     fn needs_write_check(&self, operations: &[Vec<u8>], reader: &ViewReader) -> bool {
         earlier_writes::needs_check(operations, reader)
             || stale_counts::needs_check(operations, reader)

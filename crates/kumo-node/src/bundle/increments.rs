@@ -6,7 +6,9 @@ use kumo_log::{Hash, codec::MemoryLimit};
 use kumo_sync::replication::Message;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use super::{BundleError, BundleReader, encode_header, read_header, write_record};
+use super::{
+    BundleError, BundleReader, encode_header, encode_length_record, read_header, write_record,
+};
 use crate::Node;
 
 impl Node {
@@ -52,6 +54,16 @@ impl Node {
     /// An error comes with the index of the path at which it occurred.
     pub async fn concatenate_bundles(
         paths: &[PathBuf],
+        output: impl AsyncWrite + Unpin,
+    ) -> Result<(), (usize, BundleError)> {
+        Self::concatenate_bundles_with_length(paths, 0, output).await
+    }
+
+    /// Like [`concatenate_bundles`](Self::concatenate_bundles), for a series that is known to reach `checkpoint_count`.
+    /// If its import fails, a hub that has lost data then accepts no shorter bundle instead.
+    pub async fn concatenate_bundles_with_length(
+        paths: &[PathBuf],
+        checkpoint_count: u64,
         mut output: impl AsyncWrite + Unpin,
     ) -> Result<(), (usize, BundleError)> {
         let mut record_count = 0;
@@ -66,9 +78,14 @@ impl Node {
                     input,
                     record_count: 0,
                 };
-                while let Some(record) = bundle.read_record().await? {
+                while let Some(record) = bundle.read_any_record().await? {
                     write_record(&mut output, record_count, &record).await?;
                     record_count += 1;
+                    if record_count == 1 {
+                        write_record(&mut output, 1, &encode_length_record(checkpoint_count))
+                            .await?;
+                        record_count += 1;
+                    }
                 }
                 if index + 1 == paths.len() {
                     write_record(&mut output, record_count, &[]).await?;

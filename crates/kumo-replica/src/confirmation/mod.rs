@@ -391,7 +391,7 @@ impl ConfirmationDriver {
             has_lost_data: self.has_lost_data,
             planned_confirmer_count: self
                 .planned_confirmer_count
-                .unwrap_or_else(|| chain.genesis().get_planned_confirmer_count()),
+                .unwrap_or_else(|| chain.genesis().get_resumption_plan()),
         };
         let mut machine = Confirmer::new(env.now(), Config::default(), startup, chain);
         if storage

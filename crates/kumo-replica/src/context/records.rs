@@ -56,6 +56,10 @@ pub(crate) enum RecordKind {
     HasView = b'r',
     /// The checkpoint count after the last whole bundle that the node imported without a view.
     ImportedCount = b'B',
+    /// The checkpoint count that would complete a bundle import after a data loss, until then or until a shutdown.
+    UnfinishedImport = b'U',
+    /// A write that this disk has saved although an earlier attempt existed, by the first entries of both.
+    RepeatedWrite = b'Q',
     /// Present on the disk that the key first ran on, which is therefore no wiped one.
     FirstDisk = b'0',
     /// The legacy rows, or else where this node's come from.

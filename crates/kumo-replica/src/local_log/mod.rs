@@ -3,6 +3,7 @@
 pub(crate) mod displaced_entries;
 mod entry_builder;
 pub(crate) mod entry_restoration;
+pub(crate) mod hub_reads;
 pub(crate) mod idempotency;
 pub(crate) mod local_heads;
 pub(crate) mod maintenance;

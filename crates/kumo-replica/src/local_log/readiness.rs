@@ -105,6 +105,12 @@ pub(crate) struct Readiness {
     pub pending_loss: Option<LossKind>,
     /// A linked confirmer that has lost data, and has imported only part of a bundle.
     pub importing_hub: Option<PublicKey>,
+    /// Whether this confirmer's view may be older than one that it has served, and it must not serve that yet.
+    pub is_view_withheld: bool,
+    /// Whether a whole bundle has reached the end of the chain.
+    pub is_chain_imported: bool,
+    /// Whether the operator has accepted the stored chain, or has supplied the view in a bundle.
+    pub is_chain_accepted: bool,
     state: State,
     /// The checkpoint count after the last whole bundle, and the time from which that stands in for a peer's report.
     imported_chain: Option<(u64, Duration)>,
@@ -113,6 +119,8 @@ pub(crate) struct Readiness {
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
     import_state: ImportState,
+    /// The checkpoint count that the newest unfinished bundle states, unless the chain has refused a record of it.
+    stated_count: Option<u64>,
     entries: EntryRestoration,
     started_at: Duration,
     chain_changed_at: Duration,
@@ -129,6 +137,10 @@ impl Readiness {
             },
             previous_confirmed_length,
             import_state: ImportState::Finished,
+            stated_count: None,
+            is_view_withheld: false,
+            is_chain_imported: false,
+            is_chain_accepted: false,
             hub_checkpoint_count: None,
             pending_loss: None,
             importing_hub: None,
@@ -163,10 +175,13 @@ impl Readiness {
 
     /// When a node that lost data stops waiting for a peer that reports more checkpoints than it supplies.
     pub fn get_restoration_deadline(&self) -> Option<Duration> {
+        matches!(self.state, State::Restoring(_)).then(|| self.get_download_deadline())
+    }
+
+    /// When a node with a view stops waiting for checkpoints that a peer has reported.
+    pub fn get_download_deadline(&self) -> Duration {
         let progress_at = self.chain_changed_at.max(self.download_progress_at);
-        let deadline =
-            (progress_at + UNKNOWN_REPORT_TIMEOUT).min(self.started_at + MAX_RESTORATION_TIME);
-        matches!(self.state, State::Restoring(_)).then_some(deadline)
+        (progress_at + UNKNOWN_REPORT_TIMEOUT).min(self.started_at + MAX_RESTORATION_TIME)
     }
 
     pub fn has_view(&self) -> bool {
@@ -197,6 +212,7 @@ impl Readiness {
 
     /// Reports the end of a bundle without checkpoints, which cannot complete the chain of an unfinished one.
     pub fn finish_entry_import(&mut self) {
+        self.stated_count = None;
         if self.import_state == ImportState::Started {
             self.import_state = ImportState::Finished;
         }
@@ -204,7 +220,30 @@ impl Readiness {
 
     /// Reports the start of a bundle.
     pub fn begin_import(&mut self) {
+        if let Some(count) = self.stated_count.take() {
+            self.record_imported_checkpoints(count);
+        }
         self.import_state = self.import_state.max(ImportState::Started);
+    }
+
+    /// Reports that the bundle which has begun last states that it has `checkpoint_count` checkpoints.
+    pub fn record_stated_count(&mut self, checkpoint_count: u64) {
+        self.stated_count = self.stated_count.max(Some(checkpoint_count));
+    }
+
+    /// Reports that the chain has refused a record of that bundle, so that its rest cannot be imported either.
+    pub fn discard_stated_count(&mut self) {
+        self.stated_count = None;
+    }
+
+    /// The checkpoint count that a whole bundle must reach to replace the unfinished ones, if there are any.
+    pub fn find_required_count(&self) -> Option<u64> {
+        let imported_count = match self.import_state {
+            ImportState::Finished => return None,
+            ImportState::Started => 0,
+            ImportState::PartialChain(count) => count,
+        };
+        Some(imported_count.max(self.stated_count.unwrap_or(0)))
     }
 
     /// Reports a record with the checkpoints before `checkpoint_count`.
@@ -219,7 +258,7 @@ impl Readiness {
 
     /// Reports the end of that bundle, after which the chain has `checkpoint_count` checkpoints.
     pub fn finish_import(&mut self, checkpoint_count: u64) {
-        self.import_state = ImportState::Finished;
+        (self.import_state, self.stated_count) = (ImportState::Finished, None);
         self.imported_chain = Some((checkpoint_count, Duration::ZERO));
     }
 
@@ -249,6 +288,7 @@ impl Readiness {
             "the chain of {size:?} is part of a bundle"
         );
         self.previous_confirmed_length = size.confirmed_length;
+        self.is_chain_accepted = true;
         self.fix_target(size.checkpoint_count);
     }
 
@@ -279,6 +319,8 @@ impl Readiness {
         let imported_count = (self.imported_chain)
             .filter(|(count, _)| *count >= self.longest_report.0 || is_report_expired)
             .and_then(|(count, valid_from)| (now >= valid_from).then_some(count));
+        self.is_chain_accepted |= (self.is_chain_imported || !self.has_view())
+            && imported_count.is_some_and(|count| size.checkpoint_count >= count);
         let (state, transition) = match &mut self.state {
             State::CatchingUp(target) => {
                 let target_count = target
@@ -306,6 +348,7 @@ impl Readiness {
                 (is_restored || is_restoration_over)
                     .then_some((State::Writable, Transition::BecameWritable))?
             }
+            State::Writable if self.is_view_withheld && !self.is_chain_accepted => return None,
             State::Writable => {
                 // A device must work offline, so it serves its old view if no peer has a newer one.
                 let is_isolated_device = !observation.is_confirmer

@@ -32,6 +32,7 @@ use crate::{
     fleet::{FleetMonitor, MemberProfile, links::LinkMonitor, stall_report::StallMonitor},
     local_log::{
         displaced_entries::{publish_detached_entries, publish_displacements},
+        hub_reads::ReadGate,
         idempotency::reload::KeyReload,
         maintenance::StorageMaintenance,
         marker::MarkerState,
@@ -43,8 +44,14 @@ use crate::{
     membership::{MembershipChanges, revocations::Revocations},
     replica::{status::StatusSources, step_order::STEP_ORDER},
     replication::{
-        Replicator, divergence::DivergenceMonitor, forks::Forks, history_repair::HistoryRepair,
-        lag::CheckpointLag, missing_logs::MissingLogs, removed_upload::RemovedUpload,
+        Replicator,
+        bundle::import::{resume_unfinished_import, store_required_count},
+        divergence::DivergenceMonitor,
+        forks::Forks,
+        history_repair::HistoryRepair,
+        lag::CheckpointLag,
+        missing_logs::MissingLogs,
+        removed_upload::RemovedUpload,
         retired_logs::RetiredLogs,
     },
     rpc::{application_queries::ApplicationQueries, router::RpcRouter},
@@ -76,6 +83,7 @@ pub struct Replica {
     membership: MembershipChanges,
     missing_logs: MissingLogs,
     readiness: Readiness,
+    read_gate: ReadGate,
     quorum_reports: QuorumReports,
     quorum_route: QuorumRoute,
     removed_upload: RemovedUpload,
@@ -106,6 +114,7 @@ impl Replica {
         publish_displacements(&storage, &view);
         publish_detached_entries(&storage, &view, env.key());
         let mut replica = Self {
+            read_gate: ReadGate::new(disk.has_lost_data, marker.votes().is_some()),
             anchoring: Anchoring::new(time.monotonic),
             confirmation: ConfirmationDriver::new(
                 marker,
@@ -158,6 +167,7 @@ impl Replica {
         {
             replica.readiness.resume_import(count);
         }
+        resume_unfinished_import(&replica.context.storage, &mut replica.readiness);
         match config.genesis {
             Some(genesis) => replica
                 .context
@@ -205,6 +215,7 @@ impl Replica {
     /// Call it before the first input.
     pub fn become_observer(&mut self) {
         self.is_observer = true;
+        self.readiness.is_view_withheld = false;
     }
 
     /// Handles one input.
@@ -354,6 +365,7 @@ impl Replica {
             loss_recovery: &self.loss_recovery,
             missing_logs: &self.missing_logs,
             readiness: &self.readiness,
+            read_gate: self.read_gate,
             quorum_reports: &self.quorum_reports,
             has_quorum: self.quorum_route.has_quorum(&self.context.peers),
             replicator: &self.replicator,
@@ -367,6 +379,7 @@ impl Replica {
     /// Makes everything durable. No [`Output::Sync`] may be running.
     pub fn close(mut self) {
         self.links.end_hub_contact(&mut self.context);
+        store_required_count(&mut self.context.storage, None);
         if let Err(error) = self.context.storage.close() {
             tracing::error!("cannot sync at shutdown: {error}");
         }

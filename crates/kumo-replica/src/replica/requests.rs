@@ -6,12 +6,16 @@ use crate::{
     Reply, Request, RequestError, RequestId,
     confirmation::disk_trust::DiskTrust,
     context::{group_commit::Waiter, records::RecordKind},
-    local_log::{refusals::qualify_refusal, writer::Write},
+    local_log::{
+        idempotency::repeats::{forget_repeated_write, list_repeated_writes},
+        refusals::qualify_refusal,
+        writer::Write,
+    },
     membership::ChangeRequest,
     replication::{
         bundle::{
             BundleRecord, check_export, export_records,
-            import::{backfill_record, finish_import, import_record},
+            import::{backfill_record, finish_import, import_record, store_required_count},
             to_invalid_record,
         },
         missing_logs::EntrySources,
@@ -51,7 +55,7 @@ impl Replica {
                 return Ok(Some(Reply::Done));
             }
             Request::DiscardLegacyRows => {
-                self.snapshots.migration.acknowledge_loss(context);
+                self.snapshots.migration.acknowledge_loss(context)?;
                 return Ok(Some(Reply::Done));
             }
             Request::Call(_) if !context.storage.has_chain() => Reply::Answer(None),
@@ -64,7 +68,24 @@ impl Replica {
                     .serve_query(&mut context.env, id, answer);
                 return Ok(None);
             }
-            Request::ImportRecord(record) => return self.import_record(&record).map(Some),
+            Request::ImportRecord(record) => {
+                let result = self.import_record(&record);
+                if let Err(RequestError::InvalidRecord(_)) = result {
+                    self.readiness.discard_stated_count();
+                    let storage = &mut self.context.storage;
+                    let own_count = storage.history().checkpoint_count();
+                    let count = self.readiness.find_required_count();
+                    store_required_count(storage, count.filter(|count| *count > own_count));
+                }
+                return result.map(Some);
+            }
+            Request::ListRepeatedWrites => {
+                Reply::RepeatedWrites(list_repeated_writes(&context.storage))
+            }
+            Request::ForgetRepeatedWrite(write) => {
+                forget_repeated_write(&mut context.storage, write)?;
+                return Ok(Some(Reply::Done));
+            }
             Request::AnnounceImport => {
                 if !self.readiness.has_view() || RecordKind::DataLoss.is_present(&context.storage) {
                     self.readiness.begin_import();
@@ -73,10 +94,17 @@ impl Replica {
             }
             Request::BeginImport => {
                 self.readiness.begin_import();
+                store_required_count(&mut context.storage, self.readiness.find_required_count());
                 Reply::Done
+            }
+            Request::StateImportLength { checkpoint_count } => {
+                self.readiness.record_stated_count(checkpoint_count);
+                store_required_count(&mut context.storage, self.readiness.find_required_count());
+                return Ok(Some(Reply::Done));
             }
             Request::FinishImport { checkpoint_count } => {
                 finish_import(context, &mut self.readiness, checkpoint_count)?;
+                store_required_count(&mut context.storage, self.readiness.find_required_count());
                 return Ok(Some(Reply::Done));
             }
             Request::TrustDisk { accepts_data_loss } => {
@@ -175,10 +203,12 @@ impl Replica {
             }
             Request::ExportRecords {
                 cursor,
-                first_checkpoint,
+                mut first_checkpoint,
             } => {
                 if cursor.is_none() && !self.is_observer {
-                    check_export(context, &self.readiness, first_checkpoint)?;
+                    let has_final_rows = self.snapshots.migration.has_final_rows(context);
+                    first_checkpoint =
+                        check_export(context, &self.readiness, has_final_rows, first_checkpoint)?;
                 }
                 let legacy_pages = cursor
                     .is_none()

@@ -13,7 +13,9 @@ use crate::{
         Context, confirmers::has_confirmer_link, records::RecordKind, storage::ChainStorage,
     },
     fleet::{FleetMonitor, links::LinkMonitor, stall_report::StallMonitor},
-    local_log::{pending_loss::LossRecovery, readiness::Readiness, writer::LocalWriter},
+    local_log::{
+        hub_reads::ReadGate, pending_loss::LossRecovery, readiness::Readiness, writer::LocalWriter,
+    },
     replication::{
         Replicator,
         divergence::{ChainFault, DivergenceMonitor},
@@ -131,6 +133,7 @@ pub(crate) struct StatusSources<'a> {
     pub loss_recovery: &'a LossRecovery,
     pub missing_logs: &'a MissingLogs,
     pub readiness: &'a Readiness,
+    pub read_gate: ReadGate,
     pub quorum_reports: &'a QuorumReports,
     pub has_quorum: bool,
     pub replicator: &'a Replicator,
@@ -444,6 +447,7 @@ impl StatusSources<'_> {
             self.history_repair
                 .describe_problem(self.context, self.snapshots.catalog()),
         );
+        problems.extend(self.read_gate.describe_problem(self.readiness));
         problems.extend(self.writer.local_heads().describe_staged_writes(storage));
         problems.extend(
             self.loss_recovery

@@ -148,6 +148,14 @@ impl Replica {
                         .hub_chain_length
                         .poll_checkpoint_count(&context.peers, &mut context.env, is_restored);
                 }
+                if !self.is_observer {
+                    (self.read_gate).advance(
+                        context,
+                        &self.view,
+                        &self.writer,
+                        &mut self.readiness,
+                    );
+                }
                 advance_readiness(
                     self.confirmation.get_role(&context.env),
                     context,

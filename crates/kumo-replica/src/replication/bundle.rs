@@ -85,7 +85,7 @@ impl BundleRecord {
     }
 }
 
-/// Fails if the bundle of this node would lack data that its user expects.
+/// Fails if the bundle of this node would lack data that its user expects. Returns the first checkpoint to export.
 pub(crate) fn check_export(
     Context {
         storage,
@@ -93,8 +93,9 @@ pub(crate) fn check_export(
         env,
     }: &Context,
     readiness: &Readiness,
-    first_checkpoint: Option<u64>,
-) -> Result<(), RequestError> {
+    has_final_legacy_rows: bool,
+    mut first_checkpoint: Option<u64>,
+) -> Result<Option<u64>, RequestError> {
     let key = &env.key();
     let is_removed = storage.get_roles(key).is_empty()
         || peers.iter().any(|(_, peer)| {
@@ -103,16 +104,19 @@ pub(crate) fn check_export(
         });
     let was_confirmer = (storage.chain().membership()).has_ever_had_role(key, Role::Confirmer);
     // The increments of a backup start at a later checkpoint.
-    if is_removed && was_confirmer && first_checkpoint != Some(0) {
-        return Err(RequestError::BackupOutdated);
+    if is_removed && was_confirmer {
+        if first_checkpoint != Some(0) {
+            return Err(RequestError::BackupOutdated);
+        }
+        // It may have pruned as a device, and has no other way to export its writes.
+        first_checkpoint = Some(storage.history().get_first_index());
     }
     let is_backup = first_checkpoint.is_none() && storage.is_confirmer(key);
     if !readiness.has_view() || (is_backup && !readiness.is_readable()) {
         return Err(RequestError::CatchingUp);
     }
     // The bundle of a halted confirmer is the input of a merge.
-    let has_lost_data =
-        RecordKind::DataLoss.is_present(storage) && !RecordKind::Conflict.is_present(storage);
+    let must_be_complete = is_backup && !RecordKind::Conflict.is_present(storage);
     let history = storage.history();
     let default_index = if is_backup {
         0
@@ -121,8 +125,13 @@ pub(crate) fn check_export(
     };
     match history.find_missing_range(first_checkpoint.unwrap_or(default_index)) {
         Some(indexes) => Err(RequestError::HistoryMissing(indexes)),
-        None if is_backup && has_lost_data => Err(RequestError::BackupIncomplete),
-        None => Ok(()),
+        None if must_be_complete && !has_final_legacy_rows => {
+            Err(RequestError::LegacyRowsUncertified)
+        }
+        None if must_be_complete && RecordKind::DataLoss.is_present(storage) => {
+            Err(RequestError::BackupIncomplete)
+        }
+        None => Ok(first_checkpoint),
     }
 }
 

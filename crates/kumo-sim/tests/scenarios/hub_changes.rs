@@ -245,11 +245,11 @@ fn a_running_hub_repairs_unread_damage_before_the_other_copies_are_lost() -> Tes
 fn start_founder(
     hub_count: usize,
     device_count: usize,
-    planned_count: u8,
+    planned_count: impl Into<Option<u8>>,
 ) -> Result<Cluster, Violation> {
     start_cluster_with(ClusterConfig {
         confirmer_count: 1,
-        planned_confirmer_count: Some(planned_count),
+        planned_confirmer_count: planned_count.into(),
         allows_growth_past_plan: false,
         ..ClusterConfig::new(hub_count, device_count)
     })
@@ -262,7 +262,10 @@ fn promote_hubs(cluster: &mut Cluster, hubs: std::ops::Range<NodeId>) -> TestRes
 }
 
 /// Images the first three hubs, adds the others, confirms a write, and runs the images in isolation.
-fn restore_three_images(hub_count: usize, planned_count: u8) -> Result<Cluster, Violation> {
+fn restore_three_images(
+    hub_count: usize,
+    planned_count: impl Into<Option<u8>>,
+) -> Result<Cluster, Violation> {
     let mut cluster = start_founder(hub_count, 0, planned_count)?;
     promote_hubs(&mut cluster, 1..3)?;
     let backups = [0, 1, 2].map(|hub| cluster.back_up_disk(hub));
@@ -288,6 +291,15 @@ fn restored_images_do_not_resume_without_a_plan() -> TestResult {
             finish_scenario(&mut cluster)?;
         }
     }
+    Ok(())
+}
+
+/// The genesis record of such a database states no plan, not even that it has none.
+#[test]
+fn restored_images_of_a_database_of_an_earlier_release_do_not_resume() -> TestResult {
+    let mut cluster = restore_three_images(3, None)?;
+    run_seconds(&mut cluster, 100)?;
+    assert!(!get_status(&cluster, FOUNDER).has_quorum);
     Ok(())
 }
 

@@ -104,3 +104,56 @@ fn a_restored_device_guarantees_nothing_on_the_word_of_a_lagging_hub() -> TestRe
     assert!(!is_issue_guaranteed(cluster, DEVICE)?);
     assert_guarantees_resume(cluster, DEVICE)
 }
+
+/// Has hub 0 of three confirm a write, and returns a backup that lacks it, and the confirmed length that it has served.
+fn back_up_before_write(cluster: &mut Cluster) -> Result<(Backup, u64), Violation> {
+    let backup = cluster.back_up_disk(0);
+    confirm_write(cluster, 0)?;
+    cluster.converge()?;
+    Ok((backup, read_view(cluster, 0).confirmed_length()))
+}
+
+fn assert_first_view_has(cluster: &mut Cluster, expected_length: u64) -> TestResult {
+    wait_until_readable(cluster, 0)?;
+    assert!(read_view(cluster, 0).confirmed_length() >= expected_length);
+    finish_scenario(cluster)
+}
+
+#[test]
+fn a_restored_and_rebooted_hub_serves_no_read_until_it_reaches_a_quorum() -> TestResult {
+    let cluster = &mut start_cluster(3, 0)?;
+    let (backup, served_length) = back_up_before_write(cluster)?;
+    cluster.isolate_nodes(&[0]);
+    cluster.restore_files(0, &backup);
+    cluster.stop_node(0, true);
+    cluster.start_node(0)?;
+    run_seconds(cluster, 700)?;
+    assert!(cluster.get_view(0).is_none());
+    let problems = get_status(cluster, 0).problems;
+    assert!(problems[0].contains("serves no reads"), "{problems:?}");
+    save_operations(cluster, 0, &[PUT])?;
+    cluster.heal_network();
+    assert_first_view_has(cluster, served_length)
+}
+
+#[test]
+fn a_hub_that_is_restored_from_an_image_serves_no_read_before_it_has_the_checkpoints_of_reachable_hubs()
+-> TestResult {
+    let cluster = &mut start_cluster(3, 0)?;
+    let (backup, served_length) = back_up_before_write(cluster)?;
+    cluster.restore_disk(0, &backup);
+    cluster.stop_node(0, true);
+    cluster.start_node(0)?;
+    assert_first_view_has(cluster, served_length)
+}
+
+#[test]
+fn a_rebooted_hub_that_reaches_no_other_hub_serves_reads() -> TestResult {
+    let cluster = &mut start_cluster(3, 0)?;
+    cluster.isolate_nodes(&[0]);
+    cluster.stop_node(0, true);
+    cluster.start_node(0)?;
+    run_seconds(cluster, 6)?;
+    assert!(cluster.get_view(0).is_some());
+    Ok(())
+}

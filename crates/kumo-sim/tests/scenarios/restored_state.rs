@@ -12,9 +12,18 @@ const DEVICE: NodeId = 3;
 
 /// Repeats a write until `node` no longer answers that it is catching up.
 fn save_first_write(cluster: &mut Cluster, node: NodeId) -> Result<WriteId, Violation> {
+    save_first_operation(cluster, node, PUT, false)
+}
+
+fn save_first_operation(
+    cluster: &mut Cluster,
+    node: NodeId,
+    operation: &str,
+    precheck: bool,
+) -> Result<WriteId, Violation> {
     let deadline = cluster.now() + TIMEOUT;
     loop {
-        let write = cluster.write_operations(node, &[PUT], false)?;
+        let write = cluster.write_operations(node, &[operation], precheck)?;
         match wait_for_reply(cluster, write)? {
             WriteState::Saved(_) => return Ok(write),
             state => assert_eq!(state, WriteState::Refused(RequestError::CatchingUp)),
@@ -79,7 +88,8 @@ fn a_node_that_lost_data_regains_unconfirmed_entries_before_its_first_write() ->
         run_seconds(&mut cluster, 1)?;
         (2..5).for_each(|hub| cluster.stop_node(hub, false));
         run_seconds(&mut cluster, 20)?;
-        let shown_write = save_operations(&mut cluster, node, &[PUT])?;
+        let receive = format_stock_operation("receive", 1);
+        let shown_write = save_operations(&mut cluster, node, &[receive])?;
         run_seconds(&mut cluster, 10)?;
         assert!(find_receipt(&cluster, 0, shown_write).is_some());
         match is_wiped {
@@ -87,12 +97,20 @@ fn a_node_that_lost_data_regains_unconfirmed_entries_before_its_first_write() ->
             false => cluster.restore_disk(node, &backup),
         }
         cluster.start_node(node)?;
-        save_first_write(&mut cluster, node)?;
-        wait_until_readable(&mut cluster, node)?;
-        assert!(
-            find_receipt(&cluster, node, shown_write).is_some(),
-            "node {node} wrote without an entry that it had shown; is_wiped is {is_wiped}"
-        );
+        // The precheck passes only on a view with `shown_write`. A hub serves no read of that view without a quorum.
+        save_first_operation(
+            &mut cluster,
+            node,
+            &format_stock_operation("issue", 1),
+            true,
+        )?;
+        if node == 5 {
+            wait_until_readable(&mut cluster, node)?;
+            assert!(
+                find_receipt(&cluster, node, shown_write).is_some(),
+                "is_wiped is {is_wiped}"
+            );
+        }
         finish_scenario(&mut cluster)?;
     }
     Ok(())

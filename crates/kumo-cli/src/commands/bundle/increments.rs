@@ -122,15 +122,13 @@ pub(super) async fn import_increments<T: DeserializeOwned>(
             .iter()
             .map(|increment| directory.join(increment.format_name())),
     );
-    ensure!(
-        !paths.is_empty(),
-        "it is a directory without an incremental backup"
-    );
+    let last = (increments.last()).context("it is a directory without an incremental backup")?;
+    let checkpoint_count = last.last_index.saturating_add(1);
     let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
     let body = Body::wrap_stream(ReaderStream::with_capacity(reader, BUFFER_BYTES));
     let upload = client.fetch_json(client.build_request(Method::POST, "/v1/bundle").body(body));
     let copy = async {
-        match Node::concatenate_bundles(&paths, writer).await {
+        match Node::concatenate_bundles_with_length(&paths, checkpoint_count, writer).await {
             // The response says why the node stopped reading.
             Err((_, BundleError::Io(error))) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
             result => {
@@ -138,5 +136,7 @@ pub(super) async fn import_increments<T: DeserializeOwned>(
             }
         }
     };
-    Ok(tokio::try_join!(copy, upload)?.1)
+    // After a damaged file, the upload still ends, so that the node learns how long the series is.
+    let (copy_result, response) = tokio::join!(copy, upload);
+    copy_result.and(response)
 }

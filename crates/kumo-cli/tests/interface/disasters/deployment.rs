@@ -134,9 +134,7 @@ fn the_recipe_for_15_hubs_confirms_with_8_of_them() {
         if index == 14 {
             arguments.extend(["--role", "admin"]);
         }
-        wait_until("the hub is promoted", || {
-            founder.run_command(&arguments, b"").status.success()
-        });
+        founder.run_until_accepted(&arguments, crate::support::TRANSIENT_CHANGE_CODES);
     }
     hubs.iter().for_each(wait_until_current);
     founder.kill();

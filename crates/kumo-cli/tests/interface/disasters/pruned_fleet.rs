@@ -96,13 +96,9 @@ impl PrunedFleet {
 
     /// Runs `trust-disk` on each hub. One refuses until it has the checkpoints of its linked peers.
     pub fn trust_disks(&self) {
-        for hub in &self.hubs {
-            wait_until("the disk is trusted", || {
-                let output =
-                    hub.run_command(&["confirmer", "trust-disk", "--accept-data-loss"], b"");
-                output.status.success() || get_status(hub)["confirmer_state"] == "current"
-            });
-        }
+        self.hubs
+            .iter()
+            .for_each(TestNode::trust_disk_after_catch_up);
         self.hubs.iter().for_each(TestNode::wait_until_ready);
     }
 

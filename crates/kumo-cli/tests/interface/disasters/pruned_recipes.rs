@@ -444,10 +444,10 @@ fn restore_all_hubs(fleet: &mut PrunedFleet) {
 fn enrol_new_hub(fleet: &mut PrunedFleet, admin_index: usize, index: usize) {
     let name = HUB_NAMES[index];
     // The removal is refused until the remaining hubs have a leader and all history.
-    wait_until("the hub is removed", || {
-        let output = fleet.hubs[admin_index].run_command(&["member", "remove", name], b"");
-        output.status.success()
-    });
+    fleet.hubs[admin_index].run_until_accepted(
+        &["member", "remove", name],
+        crate::support::TRANSIENT_CHANGE_CODES,
+    );
     add_new_hub(fleet, admin_index, index, None);
 }
 
@@ -471,10 +471,7 @@ fn add_new_hub(
     fleet.start_hub(index);
     fleet.reconnect_devices();
     let arguments = [&arguments[..], &["--role", "confirmer"]].concat();
-    wait_until("the hub is promoted", || {
-        let output = fleet.hubs[admin_index].run_command(&arguments, b"");
-        output.status.success()
-    });
+    fleet.hubs[admin_index].run_until_accepted(&arguments, crate::support::TRANSIENT_CHANGE_CODES);
 }
 
 /// The second paragraph of "Replace a hub".

@@ -9,12 +9,7 @@ use super::*;
 use crate::mock_peer::MockPeer;
 
 fn trust_disk(hub: &TestNode) {
-    wait_until("the disk is trusted", || {
-        hub.post("/v1/confirmer/trust-disk?accept_data_loss=true", &json!({}))
-            .status
-            == 200
-            || get_status(hub)["confirmer_state"] == "current"
-    });
+    hub.trust_disk_after_catch_up();
     hub.wait_until_ready();
 }
 
@@ -128,7 +123,12 @@ fn connect_as_device(
                     last_hash = item.checkpoint.compute_hash();
                 }
             }
-            Message::Batch(bytes) => batches.push(bytes),
+            // The record with the bundle's length has no runs.
+            Message::Batch(bytes)
+                if !kumo_log::batch::read_directory(&bytes).unwrap().is_empty() =>
+            {
+                batches.push(bytes)
+            }
             _ => {}
         }
     }

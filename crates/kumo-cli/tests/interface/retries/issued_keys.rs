@@ -22,11 +22,15 @@ fn only_one_of_a_write_and_its_superseding_write_counts_after_a_wipe() {
             "another body",
         );
     }
-    wait_until("the device knows that it lacks no write", || {
-        let response = post_with_key(&device, &format!("{unused};supersede"), &edited);
-        assert!(response.status == 200 || response.body["error"]["code"] == "retry_undecidable");
-        response.status == 200
-    });
+    // Only a peer that the device has not reached could have the write of `unused`.
+    wait_until_loss_ends(&device);
+    post_with_key(&device, &format!("{unused};supersede"), &edited).assert_error(
+        409,
+        "retry_undecidable",
+        "",
+    );
+    let new_key = issue_key(&device, &original);
+    post_with_key(&device, &format!("{new_key};supersede"), &edited).expect_ok();
     device.wait_for_same_view(&hub);
     assert_rice(&hub, 40 + 45 + 45);
 }
@@ -78,4 +82,39 @@ fn a_late_use_of_one_series_leaves_an_old_backlog_of_another_decidable() {
     device.reconnect(&hub);
     assert_eq!(hub.get("/v1/kv/counter").expect_ok()["value"], 1);
     assert_rice(&hub, 10);
+}
+
+/// Waits until `device` refuses a write under a client's key without saying that an earlier attempt may be saved.
+fn wait_until_loss_ends(device: &TestNode) {
+    let issue = crate::support::build_issue("north", "absent", 1);
+    wait_until("the device has caught up after its loss", || {
+        let response = post_with_key(device, "probe", &issue);
+        response.assert_error(409, "insufficient_stock", "");
+        response.body["error"]["possibly_saved"] != true
+    });
+}
+
+#[test]
+fn a_wiped_device_does_not_supersede_a_write_that_only_an_unreachable_peer_has() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let mut peer = hub.start_member("peer", &["writer"]);
+    device.wait_for_same_view(&hub);
+    assert!(hub.terminate() && peer.terminate());
+    peer.start(&["--peer", &device.listen_address]);
+    let [original, edited] = [40, 45].map(|quantity| build_receive("north", "rice", quantity));
+    let key = issue_key(&device, &original);
+    post_with_key(&device, &key, &original).expect_ok();
+    wait_until("the peer has the write", || count_attempts(&peer) == 1);
+    assert!(peer.terminate() && device.terminate());
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    hub.start(&[]);
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    wait_until_loss_ends(&device);
+
+    let response = post_with_key(&device, &format!("{key};supersede"), &edited);
+    response.assert_error(409, "retry_undecidable", "");
+    peer.start(&["--peer", &hub.listen_address]);
+    wait_until("the hub has the write", || count_attempts(&hub) == 1);
+    assert_rice(&hub, 40);
 }

@@ -5,7 +5,7 @@ use kumo_ledger::RULES_VERSION;
 use serde_json::{Value, json};
 
 use crate::formats::{copy_fixture, get_fixture_path, start_with_first_rules};
-use crate::support::{TestNode, build_issue, build_receive, wait_until};
+use crate::support::{TestNode, build_issue, build_receive};
 
 /// The lists, and the members of their items that every version has.
 const LISTS: [(&str, &str); 8] = [
@@ -38,9 +38,11 @@ fn raise_rules(hub: &mut TestNode) {
     let lists = read_lists(hub);
     assert!(!lists[0].is_empty());
     hub.identity = hub.run_json(&["status"]);
-    wait_until("the hub accepts the raise", || {
-        hub.post("/v1/rules/upgrade", &json!({})).status == 200
-    });
+    hub.post_until_accepted(
+        "/v1/rules/upgrade",
+        &json!({}),
+        crate::support::TRANSIENT_CHANGE_CODES,
+    );
     assert_eq!(hub.run_json(&["status"])["rules_version"], RULES_VERSION);
     assert_eq!(read_lists(hub), lists);
 }

@@ -7,6 +7,7 @@ mod earlier_attempts;
 mod issued_key;
 pub(crate) mod records;
 pub(crate) mod reload;
+pub(crate) mod repeats;
 pub(crate) mod untagged;
 
 use std::{borrow::Cow, collections::BTreeSet};
@@ -21,7 +22,10 @@ use kumo_view::{
 
 pub(super) use self::issued_key::IssuedKey;
 use super::writer::Write;
-use crate::{Idempotency, RequestError, context::storage::ChainStorage};
+use crate::{
+    Idempotency, RequestError,
+    context::{records::RecordKind, storage::ChainStorage},
+};
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -144,11 +148,11 @@ impl ClientKey {
     fn new(
         storage: &ChainStorage,
         guard: &WriteGuard<'_>,
-        Idempotency { key, body }: Idempotency,
+        idempotency: Idempotency,
         operations: &[Vec<u8>],
     ) -> Result<Self, ViewError> {
         let (application, writer) = (guard.application(), guard.writer());
-        let request_hash = Hash::compute("kumo request 1", &[&writer.key.0, &key.0, &body.0]);
+        let request_hash = hash_request(&writer.key, idempotency);
         // Rules that attach requests have an exact record of the first attempt, whose tag is narrow.
         let is_wide = application.get_request_version(writer.rules_version) > 1
             && guard
@@ -156,8 +160,9 @@ impl ClientKey {
                 .is_none();
         let unknown_ends = untagged::list_unknown_ends(storage, guard.view().tail(), writer.key);
         Ok(Self {
-            wide_tag: is_wide
-                .then(|| WideTag::from_hashes(&hash_key(&writer.key, &key), &request_hash)),
+            wide_tag: is_wide.then(|| {
+                WideTag::from_hashes(&hash_key(&writer.key, &idempotency.key), &request_hash)
+            }),
             request_hash,
             is_short: application.hash_client_fields(&operations[0]).is_some(),
             unknown_count: (guard.count_requests()?)
@@ -165,6 +170,10 @@ impl ClientKey {
             has_unknown_logs: !unknown_ends.is_empty(),
         })
     }
+}
+
+fn hash_request(member: &PublicKey, Idempotency { key, body }: Idempotency) -> Hash {
+    Hash::compute("kumo request 1", &[&member.0, &key.0, &body.0])
 }
 
 fn hash_key(member: &PublicKey, key: &Hash) -> Hash {
@@ -212,7 +221,9 @@ fn check_superseded_key(
     if request_lookup::is_sequence_used(guard.view(), member, key.series, key.sequences.start)? {
         return Err(RequestError::IdempotencyMismatch);
     }
-    if guard.may_lack_own_writes() && !is_key_unused(guard, key, next_sequence) {
+    // The only copy of a write from before a loss may be on a peer that this node has not reached.
+    let precedes_loss = RecordKind::LossEnd.read(storage, &[]) >= Some(key.checkpoint_count);
+    if (guard.may_lack_own_writes() || precedes_loss) && !is_key_unused(guard, key, next_sequence) {
         return Err(build_undecidable_error(storage, guard, key));
     }
     check_key_age(storage, guard, key, next_sequence)

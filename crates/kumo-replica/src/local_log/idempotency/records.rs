@@ -20,7 +20,7 @@ const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
 pub(super) const MIN_RECORD_COUNT: usize = 50_000;
 const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most changes in one write to storage.
-const MAX_CHANGES_PER_WRITE: usize = 16_384;
+pub(super) const MAX_CHANGES_PER_WRITE: usize = 16_384;
 
 /// Stamps and expires the records.
 #[derive(Default)]
@@ -209,6 +209,21 @@ pub(crate) fn find_earlier_write(
             is_retry: true,
         })),
     }
+}
+
+/// The key, the first entry and the entry count of each write that this disk has saved under a client's key.
+pub(super) fn iter_client_writes(
+    storage: &Storage,
+) -> impl Iterator<Item = (Idempotency, EntryId, u64)> {
+    let records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
+    records.into_iter().filter_map(|(key, record)| {
+        let (key, body) = (Hash(key[1..].try_into().ok()?), record.body);
+        (!Idempotency::is_issued_key(&key)).then_some((
+            Idempotency { key, body },
+            record.first,
+            record.entry_count,
+        ))
+    })
 }
 
 /// The first entry of each reloaded attempt with `fingerprint`.

@@ -12,6 +12,7 @@ use kumo_view::{
 
 use super::{
     records::{self, IdempotencyRecords},
+    repeats::record_repeated_writes,
     untagged,
 };
 use crate::{
@@ -272,11 +273,16 @@ impl KeyReload {
         (scan.request.end_index, scan.request_at) = (page.next_end_index, None);
         scan.attempt_count = 0;
         let is_finished = scan.remaining_count == 0 || page.next_end_index == 0;
-        let reloaded = match is_finished {
-            true => (scan.unknown_count, &scan.unknown_ends[..]),
-            false => Default::default(),
-        };
-        match records.store_reloaded_writes(context, page, reloaded) {
+        let mut result = records.store_reloaded_writes(context, page, Default::default());
+        if is_finished {
+            let reloaded = (scan.unknown_count, &scan.unknown_ends[..]);
+            result = result
+                .and_then(|()| record_repeated_writes(&mut context.storage, context.env.key()))
+                .and_then(|()| {
+                    records.store_reloaded_writes(context, TagPage::default(), reloaded)
+                });
+        }
+        match result {
             Ok(()) if is_finished => self.start_scan(context),
             Ok(()) => {
                 self.start_page_job(context, context.env.key(), scan.request, None);

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Reply, RequestError,
-    context::{Context, environment::Environment, records::RecordKind},
+    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
     local_log::readiness::Readiness,
     replication::Replicator,
 };
@@ -91,6 +91,7 @@ pub(crate) fn finish_import(
         }
         let count = storage.checkpoint_count();
         readiness.finish_import(count);
+        readiness.is_chain_imported |= bundle_checkpoint_count >= count;
         if !readiness.has_view() {
             storage.put_record(
                 &RecordKind::ImportedCount.build_key(&[]),
@@ -99,4 +100,29 @@ pub(crate) fn finish_import(
         }
     }
     Ok(())
+}
+
+/// Records the unfinished import of a node that has lost data, so that a crash does not let it confirm over the rest.
+pub(crate) fn store_required_count(storage: &mut ChainStorage, count: Option<u64>) {
+    let count = count.filter(|_| RecordKind::DataLoss.is_present(storage));
+    if RecordKind::UnfinishedImport.read(storage, &[]) == count {
+        return;
+    }
+    let key = RecordKind::UnfinishedImport.build_key(&[]);
+    let result = match count {
+        Some(count) => storage.put_record(&key, codec::encode(&count)),
+        None => storage.delete_record(&key),
+    };
+    if let Err(error) = result {
+        tracing::warn!("cannot record the state of the bundle import: {error}");
+    }
+}
+
+/// Continues to wait for the rest of an import that a crash has interrupted.
+pub(crate) fn resume_unfinished_import(storage: &ChainStorage, readiness: &mut Readiness) {
+    if let Some(count) = RecordKind::UnfinishedImport.read(storage, &[])
+        && RecordKind::DataLoss.is_present(storage)
+    {
+        readiness.record_imported_checkpoints(count);
+    }
 }

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::imports::Imports;
 use super::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog, get_count};
 use crate::{
+    RequestError,
     context::{Context, environment::Environment, records::RecordKind},
     rpc::{Call, Destination, Method, RpcRequest, send_request},
 };
@@ -235,11 +236,44 @@ impl Migration {
                 .is_some_and(|rows| *rows != select_rows(&known.rows, &self.keys))
     }
 
-    /// Lets a confirmer continue with uncertified rows, if [`Self::describe_problem`] offers that.
-    pub fn acknowledge_loss(&mut self, context: &Context) {
-        self.is_loss_acknowledged |= (self.view.get_status().needs_legacy_rows
-            || self.has_contradicting_import())
-            && context.storage.is_confirmer(&context.env.key());
+    /// Whether a backup of this node has the certified rows, or needs none.
+    pub fn has_final_rows(&self, context: &Context) -> bool {
+        self.get_certified_rows().is_some() || self.find_table(context.storage.chain()).is_none()
+    }
+
+    /// Lets a confirmer continue with uncertified rows. Its view may still be replaying the checkpoints before them.
+    pub fn acknowledge_loss(
+        &mut self,
+        Context { storage, env, .. }: &Context,
+    ) -> Result<(), RequestError> {
+        if !storage.has_chain() {
+            return Err(RequestError::CatchingUp);
+        }
+        if storage.is_confirmer(&env.key()) {
+            self.is_loss_acknowledged = self.find_table(storage.chain()).is_some();
+        } else if self.view.get_status().needs_legacy_rows {
+            let name = storage.find_name(&env.key());
+            return Err(RequestError::NotConfirmer(
+                name.unwrap_or_else(|| env.key().to_string()),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether to carry out the operator's acknowledgment now. One that the node turns out not to need is dropped.
+    fn poll_acknowledgment(&mut self, legacy_end: u64) -> bool {
+        if !self.is_loss_acknowledged {
+            return false;
+        }
+        if let Record::Known(_) = self.record {
+            self.is_loss_acknowledged = self.has_contradicting_import();
+            return self.is_loss_acknowledged;
+        }
+        let is_stopped = self.view.get_status().needs_legacy_rows;
+        let reader = self.view.read(ViewKind::Confirmed);
+        self.is_loss_acknowledged = is_stopped
+            || reader.is_none_or(|reader| reader.chain().checkpoint_count() <= legacy_end);
+        is_stopped
     }
 
     pub fn advance(
@@ -263,7 +297,7 @@ impl Migration {
             if self.get_certified_rows().is_none() {
                 self.select_known_rows(context, legacy_end);
             }
-            if self.is_loss_acknowledged {
+            if self.poll_acknowledgment(legacy_end) {
                 self.adopt_last_import(context, catalog, candidates, legacy_end);
             }
             let is_confirmer = context.storage.is_confirmer(&context.env.key());

@@ -1,0 +1,69 @@
+//! Retries that a wiped device saves before it has reloaded its keys.
+
+use super::*;
+
+fn count_reversals(node: &TestNode, first_position: u64) -> usize {
+    let items = node.get_items(&format!("/v1/history?from={first_position}&limit=10000"));
+    let items = items.as_array().unwrap().iter();
+    items
+        .filter(|item| item["operation"]["type"] == "entry.reverse")
+        .count()
+}
+
+#[test]
+fn a_retry_that_no_view_recognizes_is_reversed_after_the_reload_of_keys() {
+    let (mut hub, mut device) = start_pair("6", &[]);
+    let [rice, salt] = ["rice", "salt"].map(|item| build_receive("north", item, 10));
+    let lines = crate::support::format_lines(&[salt.clone(), build_receive("north", "soap", 3)]);
+    let post_lines = |device: &TestNode| {
+        let request = device.build_request(Method::POST, "/v1/operations");
+        let request = request.header("content-type", "application/x-ndjson");
+        send_request(
+            request
+                .header("idempotency-key", "lines")
+                .body(lines.clone()),
+        )
+        .expect_ok();
+    };
+    post_with_key(&device, "first", &rice).expect_ok();
+    post_lines(&device);
+    // A row of fingerprints drops its old ones only at a later request in that row.
+    for index in 0..600 {
+        let operation = json!({"type": "kv.put", "key": "key", "value": index});
+        post_with_key(&device, &format!("later-{index}"), &operation).expect_ok();
+    }
+    device.wait_for_same_view(&hub);
+    assert!(device.terminate());
+    hub.write_until_snapshot();
+    let relay = hub.start_member("relay", &["writer"]);
+    let first_position = hub.get("/v1/digest").body["length"].as_u64().unwrap();
+    assert!(hub.terminate());
+    std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+    device.start(&["--peer", &relay.listen_address]);
+    device.wait_until_ready();
+
+    post_with_key(&device, "first", &rice).expect_ok();
+    post_lines(&device);
+    post_with_key(&device, "new", &rice).expect_ok();
+    assert_eq!(
+        device.get_quantities(""),
+        json!({"north/rice/": 30, "north/salt/": 20, "north/soap/": 6})
+    );
+    device.kill();
+    device.start(&["--peer", &relay.listen_address]);
+    hub.start(&[]);
+    hub.wait_until_ready();
+    let expected = json!({"north/rice/": 20, "north/salt/": 10, "north/soap/": 3});
+    wait_until("each write counts once", || {
+        hub.get_quantities("?view=confirmed") == expected
+    });
+
+    device.kill();
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    post_with_key(&device, "first", &rice).expect_ok();
+    device.wait_for_same_view(&hub);
+    assert_eq!(hub.get_quantities(""), expected);
+    assert_eq!(count_reversals(&hub, first_position), 3);
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}

@@ -1,0 +1,107 @@
+//! Keeps a confirmer whose disk may be old from serving a shorter confirmed prefix than it has served before.
+//!
+//! A reboot clears the boot marker, which has that length. The other confirmers then supply the evidence.
+
+use kumo_view::{ViewHandle, ViewKind};
+
+use super::{readiness::Readiness, writer::LocalWriter};
+use crate::context::Context;
+
+/// With fewer confirmers, no majority is left after a loss, so the evidence could never arrive.
+const MIN_CONFIRMERS_TO_AWAIT_QUORUM: usize = 3;
+
+/// What a confirmer waits for before its first read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReadGate {
+    /// After a known loss, the confirmation of any entry of this process, which follows all that was confirmed before
+    /// the loss. No timeout ends this wait.
+    AwaitingOwnEntry,
+    /// After a reboot, which may be a restored image: the reports of a majority, or the end of the search for peers.
+    AwaitingReports,
+    /// The greatest checkpoint count that the linked confirmers had then.
+    AwaitingCheckpoints(u64),
+    Open,
+}
+
+impl ReadGate {
+    pub fn new(has_lost_data: bool, has_marker: bool) -> Self {
+        match (has_lost_data, has_marker) {
+            (true, _) => Self::AwaitingOwnEntry,
+            (false, false) => Self::AwaitingReports,
+            (false, true) => Self::Open,
+        }
+    }
+
+    /// Sets [`Readiness::is_view_withheld`].
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        view: &ViewHandle,
+        writer: &LocalWriter,
+        readiness: &mut Readiness,
+    ) {
+        if readiness.is_readable() || readiness.is_chain_accepted {
+            *self = Self::Open;
+        }
+        let confirmer_count = context.storage.chain().confirmers().keys.len();
+        readiness.is_view_withheld = context.storage.is_confirmer(&context.env.key())
+            && match self {
+                Self::Open => false,
+                Self::AwaitingOwnEntry => {
+                    confirmer_count >= MIN_CONFIRMERS_TO_AWAIT_QUORUM
+                        && readiness.pending_loss.is_some()
+                        && !view.read(ViewKind::Confirmed).is_some_and(|reader| {
+                            (writer.durable_lengths().keys())
+                                .any(|log| reader.chain().get_log_length(log) > 0)
+                        })
+                }
+                _ => !self.poll_completion(context, view, readiness),
+            };
+    }
+
+    /// The status problem of a confirmer that refuses reads because it has lost data.
+    pub fn describe_problem(self, readiness: &Readiness) -> Option<String> {
+        let is_waiting = matches!(self, Self::AwaitingOwnEntry) && readiness.is_view_withheld;
+        (is_waiting && readiness.is_writable()).then(|| {
+            "this hub's disk was wiped, restored or damaged, so it serves no reads until it has caught up with a majority of \
+             the hubs; if most hubs have lost data, run `kumo confirmer trust-disk --accept-data-loss`"
+                .to_owned()
+        })
+    }
+
+    fn poll_completion(
+        &mut self,
+        Context {
+            storage,
+            peers,
+            env,
+        }: &mut Context,
+        view: &ViewHandle,
+        readiness: &Readiness,
+    ) -> bool {
+        let hubs = peers.iter().map(|(_, peer)| peer).filter(|peer| {
+            storage.is_confirmer(&peer.key) && peer.status.is_some() && !peer.is_diverged()
+        });
+        let counts = Vec::from_iter(hubs.map(|peer| peer.checkpoint_count()));
+        let max_count = counts
+            .iter()
+            .copied()
+            .fold(storage.checkpoint_count(), u64::max);
+        if let Self::AwaitingReports = self
+            && (2 * (counts.len() + 1) > storage.chain().confirmers().keys.len()
+                || env.is_due(readiness.search_deadline()))
+        {
+            *self = Self::AwaitingCheckpoints(max_count);
+        }
+        if let Self::AwaitingCheckpoints(count) = *self {
+            let view_count =
+                (view.read(ViewKind::Confirmed)).map(|reader| reader.chain().checkpoint_count());
+            if view_count >= Some(count.min(max_count))
+                || env.is_due(readiness.get_download_deadline())
+            {
+                *self = Self::Open;
+            }
+        }
+        matches!(self, Self::Open)
+    }
+}
