@@ -1,6 +1,8 @@
 //! Evaluates the operations of a write, and encodes their entries.
 
-use kumo_log::{Entries, EntriesBuilder, EntryFields, Head, MAX_ENTRY_BYTES, Payload};
+use std::borrow::Cow;
+
+use kumo_log::{Entries, EntriesBuilder, EntryFields, Head, MAX_ENTRY_BYTES, MAX_HEADS, Payload};
 use kumo_view::{Evaluation, Reason, ViewError, WriteGuard};
 
 use super::{
@@ -15,10 +17,12 @@ pub(super) fn build_entries(
     write: &Write<'_>,
     requests: &RequestEncoder,
     timestamp_ms: i64,
-    mut heads: &[Head],
+    heads: &[Head],
     mut attach_evidence: impl FnMut(&[u8]) -> Option<Vec<u8>>,
 ) -> Result<Entries, RequestError> {
     guard.check_memory_budget()?;
+    let heads = add_earlier_logs(guard, heads);
+    let mut heads = &heads[..];
     guard.set_timestamp_ms(timestamp_ms);
     guard.set_has_precheck(write.precheck);
     guard.prefetch(write.operations.iter().map(Vec::as_slice))?;
@@ -64,6 +68,21 @@ pub(super) fn build_entries(
         }
     }
     Ok(builder.finish())
+}
+
+/// After a loss, adds the unconfirmed ends of the member's earlier logs to the `heads` of a log's first entry. No record
+/// orders the logs that peers have returned, so only such a head does if further damage takes an anchor between them.
+fn add_earlier_logs<'a>(guard: &WriteGuard<'_>, heads: &'a [Head]) -> Cow<'a, [Head]> {
+    let mut heads = Cow::Borrowed(heads);
+    if guard.may_lack_own_writes() && guard.get_log_length(&guard.log()) == 0 {
+        let ends = guard.view().tail().iter_writer_ends(guard.writer().key);
+        for end in ends.take(MAX_HEADS.saturating_sub(heads.len())) {
+            if let Err(index) = heads.binary_search_by_key(&end.log, |head| head.log) {
+                heads.to_mut().insert(index, end);
+            }
+        }
+    }
+    heads
 }
 
 /// The precheck of the operation at `index`, whose prepared form is `bytes`.
