@@ -47,7 +47,7 @@ impl ClockSample {
     }
 
     /// The hub's clock minus the local one.
-    pub(crate) fn compute_offset_ms(&self) -> i64 {
+    pub fn compute_offset_ms(&self) -> i64 {
         self.hub.time_ms.saturating_sub(self.local_ms)
     }
 
@@ -113,8 +113,10 @@ pub struct ClockState {
     pub reading: ClockReading,
     /// The sample that new entries carry.
     pub sample: Option<ClockSample>,
-    /// Whether a sample shows that a hub's wall clock agrees with this one.
+    /// Whether a sample shows that a hub's wall clock agrees with this one. A corrected clock is never confirmed.
     pub is_confirmed: bool,
+    /// What `reading` and the timestamps of entries add to a wrong wall clock.
+    pub correction_ms: i64,
 }
 
 impl ClockState {

@@ -12,6 +12,7 @@
 mod evidence;
 mod hub_samples;
 mod map;
+mod min_time;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -28,6 +29,8 @@ pub use tracker::{ClockTracker, SystemReading};
 /// The largest total step of a wall clock that keeps its [`ClockId`]. It allows for a time server's
 /// correction after days of drift.
 pub const MAX_STEP_MS: u64 = 30_000;
+/// A device corrects its wall clock only if that is wrong by more than this.
+const MAX_UNCORRECTED_MS: u64 = 180_000;
 /// The largest difference between the rates of two boot clocks, in parts per million.
 pub const MAX_DRIFT_PPM: u64 = 200;
 /// The age at which evidence is repeated, and at which a sample is replaced.

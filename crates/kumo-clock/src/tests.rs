@@ -67,7 +67,7 @@ impl Machine {
                 writer: self.key,
                 clock: state.reading.clock,
             },
-            timestamp_ms: hour * HOUR_MS + self.wall_error_ms,
+            timestamp_ms: hour * HOUR_MS + self.wall_error_ms + state.correction_ms,
         }
     }
 }
@@ -293,5 +293,40 @@ fn a_sample_of_a_stepped_hub_clock_verifies_the_entries_since_the_last_sample() 
         assert_eq!(device.tracker.needs_evidence_entry(), has_written);
         device.write_entry(&mut map, 3);
         start.inspect(|&start| assert_difference(&map, start, end, 1));
+    }
+}
+
+#[test]
+fn a_corrected_clock_has_the_time_of_the_hub_and_keeps_its_entries_verified() {
+    let (mut hub, mut device) = (Machine::new(1, 0), Machine::new(2, -1000 * HOUR_MS));
+    let mut map = ClockMap::new(&HubSamples::default());
+    let early = device.write_entry(&mut map, 1);
+    device.contact_hub(&mut hub, 2);
+    // The entries of the wrong clock need its sample first.
+    let state = device.read_clock(2);
+    assert!(device.tracker.needs_evidence_entry() && state.correction_ms == 0);
+    device.write_entry(&mut map, 2);
+    device.tracker.record_evidence_entry(state);
+    let state = device.read_clock(5);
+    assert_eq!(
+        (state.reading.time_ms, state.is_confirmed),
+        (5 * HOUR_MS, false)
+    );
+    let late = device.write_entry(&mut map, 5);
+    assert_difference(&map, early, late, 4);
+}
+
+#[test]
+fn a_clock_that_was_ahead_while_offline_does_not_delay_its_correction_by_hand() {
+    let (mut hub, mut device) = (Machine::new(1, 0), Machine::new(2, 0));
+    device.contact_hub(&mut hub, 1);
+    for (hour, error_hours, expected_hour) in [(2, 1000, 1002), (3, 0, 3), (4, -1000, 4), (5, 0, 5)]
+    {
+        device.wall_error_ms = error_hours * HOUR_MS;
+        let time_ms = device.read_clock(hour).reading.time_ms;
+        assert!(
+            time_ms.abs_diff(expected_hour * HOUR_MS) < MAX_STEP_MS,
+            "hour {hour}"
+        );
     }
 }

@@ -3,7 +3,10 @@
 use kumo_log::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockId, ClockReading, ClockSample, ClockState, HubSamples, MAX_STEP_MS};
+use crate::min_time::MinTime;
+use crate::{
+    ClockId, ClockReading, ClockSample, ClockState, HubSamples, MAX_STEP_MS, MAX_UNCORRECTED_MS,
+};
 
 /// A simultaneous reading of the operating system's clocks.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +35,15 @@ struct CurrentClock {
     needs_evidence_entry: bool,
     /// Whether `sample` contradicts its predecessor. The clock ends once an entry says so.
     is_contradicted: bool,
+    /// What its readings add to the wall clock.
+    #[serde(default)]
+    correction_ms: i64,
+    /// The correction of the clock that replaces this one, once its entries have evidence.
+    #[serde(default)]
+    next_correction_ms: Option<i64>,
+    /// Whether its wall clock has ever agreed with a hub's.
+    #[serde(default)]
+    has_agreed: bool,
 }
 
 /// Detects steps of the wall clock, and keeps the samples. A node stores it, so that a restart ends no clock.
@@ -41,6 +53,12 @@ pub struct ClockTracker {
     next_id: ClockId,
     current: Option<CurrentClock>,
     hub_samples: HubSamples,
+    /// Only a device has one.
+    #[serde(default)]
+    min_time: Option<MinTime>,
+    /// See [`Self::suspend_correction`].
+    #[serde(skip)]
+    is_correction_suspended: bool,
 }
 
 impl ClockTracker {
@@ -48,34 +66,50 @@ impl ClockTracker {
     pub fn start_process(&mut self, boot_id: Option<String>, random_id: ClockId) {
         if boot_id.is_none() || boot_id != self.boot_id {
             self.current = None;
+            self.min_time.iter_mut().for_each(MinTime::record_reboot);
         }
         (self.boot_id, self.next_id) = (boot_id, random_id);
     }
 
-    /// Returns the state for entries that are stamped with `system.wall_clock_ms`. A step starts a new clock.
+    /// Makes the rest of this process stamp entries with the uncorrected wall clock.
+    pub fn suspend_correction(&mut self) {
+        self.is_correction_suspended = true;
+        (self.current)
+            .take_if(|current| current.correction_ms != 0 || current.next_correction_ms.is_some());
+    }
+
+    /// Returns the state for entries that are stamped with `system.wall_clock_ms` plus the state's correction. A step
+    /// starts a new clock.
     pub fn read_clock(&mut self, system: SystemReading) -> ClockState {
         let origin_ms = system.compute_origin_ms();
         (self.current).take_if(|current| current.origin_ms.abs_diff(origin_ms) > MAX_STEP_MS);
+        if let Some(min_time) = &mut self.min_time {
+            min_time.record_reading(system.boot_clock_ms);
+        }
         let current = self.current.get_or_insert_with(|| {
-            let hash = Hash::compute("kumo clock id 1", &[&self.next_id.0]);
-            let next_id = ClockId(std::array::from_fn(|index| hash.0[index]));
+            let min_time = (self.min_time.as_ref()).filter(|_| !self.is_correction_suspended);
+            let correction_ms = min_time
+                .map(|time| time.compute_time_ms().saturating_sub(system.wall_clock_ms))
+                .filter(|&correction_ms| correction_ms > MAX_UNCORRECTED_MS as i64);
             CurrentClock {
-                id: std::mem::replace(&mut self.next_id, next_id),
+                id: take_id(&mut self.next_id),
                 origin_ms,
+                correction_ms: correction_ms.unwrap_or(0),
                 ..CurrentClock::default()
             }
         });
         ClockState {
             reading: ClockReading {
                 clock: current.id,
-                time_ms: current.origin_ms.saturating_add(system.boot_clock_ms),
+                time_ms: (current.origin_ms.saturating_add(system.boot_clock_ms))
+                    .saturating_add(current.correction_ms),
             },
             sample: current.sample,
-            is_confirmed: self
-                .hub_samples
-                .agrees_with_peer(current.id)
-                .or(current.sample.map(|sample| sample.shows_agreement()))
-                .unwrap_or(false),
+            is_confirmed: current.correction_ms == 0
+                && (self.hub_samples.agrees_with_peer(current.id))
+                    .or(current.sample.map(|sample| sample.shows_agreement()))
+                    .unwrap_or(false),
+            correction_ms: current.correction_ms,
         }
     }
 
@@ -122,11 +156,71 @@ impl ClockTracker {
                 current.sample = Some(sample);
             }
         }
+        self.choose_correction(sample);
+        self.apply_correction();
+    }
+
+    /// Whether `sample`, of the present clock, shows that the uncorrected wall clock or the hub's is wrong.
+    pub fn shows_wrong_clock(&self, sample: &ClockSample) -> bool {
+        let correction_ms = (self.current.as_ref()).map_or(0, |current| current.correction_ms);
+        let error_ms = sample.compute_offset_ms().saturating_add(correction_ms);
+        error_ms.unsigned_abs() > MAX_UNCORRECTED_MS + u64::from(sample.error_ms)
+    }
+
+    /// Takes the hub's time from `sample` if the wall clock is the one that is wrong.
+    fn choose_correction(&mut self, sample: ClockSample) {
+        let shows_wrong_clock = self.shows_wrong_clock(&sample);
+        let Some(current) = (self.current.as_mut())
+            .filter(|current| !current.is_contradicted && !self.is_correction_suspended)
+        else {
+            return;
+        };
+        let error_ms = (sample.compute_offset_ms()).saturating_add(current.correction_ms);
+        if error_ms.unsigned_abs() <= MAX_STEP_MS {
+            let wall_clock_ms = sample.local_ms.saturating_sub(current.correction_ms);
+            let boot_clock_ms = wall_clock_ms.saturating_sub(current.origin_ms);
+            (self.min_time, current.has_agreed) =
+                (Some(MinTime::new(wall_clock_ms, boot_clock_ms)), true);
+        }
+        let is_hub_behind = self.min_time.as_ref().is_some_and(|time| {
+            time.compute_time_ms().saturating_sub(sample.hub.time_ms) > MAX_UNCORRECTED_MS as i64
+        });
+        let needs_change = match shows_wrong_clock {
+            false => current.correction_ms != 0,
+            true if current.has_agreed || is_hub_behind => false,
+            true => {
+                sample.compute_offset_ms().unsigned_abs() > MAX_STEP_MS + u64::from(sample.error_ms)
+            }
+        };
+        current.next_correction_ms =
+            needs_change.then_some(if shows_wrong_clock { error_ms } else { 0 });
+    }
+
+    /// Starts the clock with the next correction, unless entries of the present one lack evidence.
+    fn apply_correction(&mut self) {
+        if let Some(current) = &mut self.current
+            && !current.needs_evidence_entry
+            && let Some(correction_ms) = current.next_correction_ms
+        {
+            let step_ms = correction_ms.saturating_sub(current.correction_ms);
+            *current = CurrentClock {
+                id: take_id(&mut self.next_id),
+                origin_ms: current.origin_ms,
+                sample: current.sample.map(|sample| ClockSample {
+                    local_ms: sample.local_ms.saturating_add(step_ms),
+                    ..sample
+                }),
+                correction_ms,
+                has_agreed: current.has_agreed,
+                ..CurrentClock::default()
+            };
+        }
     }
 
     /// Records a hub's `sample` of another hub, which it took with `clock`. After a contradiction, either
     /// clock may be the faulty one, so this hub starts a new clock and discards its samples.
     pub fn record_hub_sample(&mut self, clock: ClockId, sample: ClockSample) {
+        self.min_time = None;
         if self.hub_samples.is_contradicted_by(clock, &sample) {
             (self.current, self.hub_samples) = (None, HubSamples::default());
         } else {
@@ -147,6 +241,7 @@ impl ClockTracker {
         {
             current.needs_evidence_entry = false;
             self.current.take_if(|current| current.is_contradicted);
+            self.apply_correction();
         }
     }
 
@@ -154,4 +249,10 @@ impl ClockTracker {
     pub fn hub_samples(&self) -> &HubSamples {
         &self.hub_samples
     }
+}
+
+/// Returns `next_id`, and replaces it with another random id.
+fn take_id(next_id: &mut ClockId) -> ClockId {
+    let hash = Hash::compute("kumo clock id 1", &[&next_id.0]);
+    std::mem::replace(next_id, ClockId(std::array::from_fn(|index| hash.0[index])))
 }

@@ -47,7 +47,7 @@ pub struct ReportLine {
     pub unit: Option<String>,
     /// The present stock of the lots that are neither expired nor held.
     pub usable: u64,
-    /// The whole days that `usable` lasts at the period's rate of `issued`. It is null if nothing was issued.
+    /// The whole days that `usable` lasts at the rate of `issued` since the item was first in stock in the period. It is null if nothing was issued.
     pub days_of_cover: Option<u64>,
 }
 
@@ -70,14 +70,17 @@ pub fn sum_usable_stock(
     Ok(quantities)
 }
 
-/// Completes the `totals` of a period whose `elapsed` part is given. A part below one day counts as one.
+/// Completes the `totals` of a period whose `elapsed` part is given. For an item without opening stock, that part starts
+/// at its first change. A part below one day counts as one.
 pub fn build_line(
     rows: &dyn Rows,
     totals: PeriodItem,
     usable: u64,
     elapsed: &Range<Timestamp>,
 ) -> Result<ReportLine, ViewError> {
-    let seconds = (elapsed.end.as_second() - elapsed.start.as_second()).max(SECONDS_PER_DAY);
+    let start = (totals.first_change_ms.filter(|_| totals.opening <= 0))
+        .map_or(elapsed.start.as_second(), |time_ms| time_ms / 1000);
+    let seconds = (elapsed.end.as_second().saturating_sub(start)).max(SECONDS_PER_DAY);
     let days_of_cover = (totals.issued > 0).then(|| {
         let cover_seconds = i128::from(usable) * i128::from(seconds) / i128::from(totals.issued);
         (cover_seconds / i128::from(SECONDS_PER_DAY)).min(kumo_ledger::MAX_QUANTITY.into()) as u64

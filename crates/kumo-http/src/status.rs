@@ -243,9 +243,19 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
     ))
 }
 
-/// Cards and reports date an entry by the wall clock of its writer.
+/// Cards and reports date an entry by the corrected wall clock of its writer.
 fn describe_wrong_clock(node: &Node) -> Option<String> {
-    let offset_seconds = node.read_clock_state().get_hub_offset_ms() / 1000;
+    let state = node.read_clock_state();
+    let (offset_seconds, consequence) = match state.correction_ms {
+        0 => (
+            state.get_hub_offset_ms() / 1000,
+            "its hub's, so cards and reports show the entries of one of them at the wrong time",
+        ),
+        correction_ms => (
+            correction_ms / 1000,
+            "the time that it has from a hub, which its entries get instead",
+        ),
+    };
     let direction = if offset_seconds > 0 {
         "behind"
     } else {
@@ -253,7 +263,7 @@ fn describe_wrong_clock(node: &Node) -> Option<String> {
     };
     (offset_seconds.unsigned_abs() > kumo_ledger::MAX_CLOCK_DIFFERENCE_SECONDS).then(|| {
         let duration = jiff::SignedDuration::from_secs(offset_seconds.abs());
-        format!("this device's clock is {duration:#} {direction} its hub's, so cards and reports show its entries at the wrong time; set the clock")
+        format!("this device's clock is {duration:#} {direction} {consequence}; set the clock")
     })
 }
 

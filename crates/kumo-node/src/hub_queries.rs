@@ -1,9 +1,9 @@
 //! Requests to other members, such as the reads that a device delegates because only hubs keep all history.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kumo_log::codec;
+use kumo_log::{PublicKey, codec};
 use kumo_replica::{ApplicationQuery, Destination, PingRequest, Reply, Request, RpcRequest};
 
 use crate::{Node, NodeError, node::WeakNode};
@@ -51,6 +51,31 @@ impl Node {
         timeout: Duration,
     ) -> Result<Option<Bytes>, NodeError> {
         self.call_hub(&ApplicationQuery(query), timeout).await
+    }
+
+    /// Sends `query` to one of the hubs `keys` after another, until one answers or `deadline` has passed. A hub fails a
+    /// query for which it lacks the history.
+    pub(crate) async fn query_hubs(
+        &self,
+        keys: &[PublicKey],
+        query: Bytes,
+        deadline: Instant,
+    ) -> Result<Option<Bytes>, NodeError> {
+        let query = ApplicationQuery(query);
+        for &key in keys.iter().filter(|&&key| key != self.public_key()) {
+            let destination = Destination::Member(key);
+            // A hub that is down must not take the time of the others.
+            let Some(timeout) = deadline.checked_duration_since(Instant::now()) else {
+                break;
+            };
+            let ping = self.call_member(destination.clone(), &PingRequest, timeout / 8);
+            if ping.await?.is_some()
+                && let Some(answer) = self.call_member(destination, &query, timeout).await?
+            {
+                return Ok(Some(answer));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the nearest hub's present checkpoint count, even while it is busy with queries. It returns `None`

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kumo_replica::RequestError;
@@ -51,7 +51,8 @@ impl Drop for CancellationGuard {
 }
 
 impl Node {
-    /// Runs `search` on the view of `reader`. If this node has pruned what that needs, it asks the nearest hub.
+    /// Runs `search` on the view of `reader`. If this node has pruned what that needs, it asks the nearest hub, and
+    /// the others if that one fails the query.
     pub async fn search_history<S: HistorySearch>(
         &self,
         reader: &ViewReader,
@@ -114,15 +115,22 @@ impl Node {
         } else {
             ANSWER_TIMEOUT
         };
-        match self.query_hub(request, timeout).await? {
+        let deadline = Instant::now() + timeout;
+        let mut answer = self.query_hub(request.clone(), timeout).await?;
+        let is_hub_reachable = answer.is_none()
+            && local_answer.is_err()
+            && self.ping_hub(PING_TIMEOUT).await?.is_some();
+        if is_hub_reachable {
+            let keys = reader.chain().confirmers().keys.clone();
+            answer = self.query_hubs(&keys, request, deadline).await?;
+        }
+        match answer {
             Some(answer) => {
                 let answer = self.scan_history(reader, move |_| decompress_answer(&answer));
                 // An answer that exceeds the limit is unusable.
                 answer.await.or(local_answer)
             }
-            None if local_answer.is_err() && self.ping_hub(PING_TIMEOUT).await?.is_some() => {
-                Err(NodeError::HubBusy)
-            }
+            None if is_hub_reachable => Err(NodeError::HubBusy),
             None => local_answer,
         }
     }

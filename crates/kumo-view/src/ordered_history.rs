@@ -108,9 +108,16 @@ pub trait OrderedHistory {
     /// Returns the timestamp of the entry `id`, if the order has it. It fails with [`ViewError::Pruned`] if the node
     /// does not store that entry.
     fn find_timestamp_ms(&self, id: EntryId) -> Result<Option<i64>, ViewError>;
+
+    /// Returns the value of the row `key` after the last entry.
+    fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError>;
 }
 
 impl OrderedHistory for ViewReader {
+    fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        crate::Rows::get(self, key)
+    }
+
     fn length(&self) -> u64 {
         self.length()
     }

@@ -1,9 +1,15 @@
-# rollout4: a wrong clock moved issues out of a report
+# rollout4: A wrong clock moved a tablet's issues out of the report
 
 A model tester found it on 2dee6307.
 
-- **How it showed.** `opening` -30 and `issued` 0, with no warning.
-- **Cause.** Postings have the writer's raw timestamp.
-- **Fix.** The device's status has a notice if its clock is more than 3 minutes from its hub's.
-- **Tests.** `report_gaps.rs`: `the_status_names_a_wrong_clock`. `a_report_has_the_issues_of_a_device_with_a_wrong_clock` is expected to fail.
-- **Cost and limits.** Open: cards and reports still use the wrong time, and neither the hub nor the report names the clock. Correcting the times needs clock evidence in site indexes, in unconfirmed tails and for the targets of decisions; it was not attempted.
+- **How it showed.** `opening` -30 and `issued` 0.
+- **Cause.** Entries had the raw wall clock, although the device had measured its error.
+- **Fix.** A device [corrects](../../../docs/formats/clocks.md#correction) its clock: by a hub's sample, or offline by a lower bound that it
+  keeps across reboots. The correction is a new clock id, so evidence keeps its format. Correcting the postings instead would have needed
+  clock evidence in site indexes, in unconfirmed tails and for the targets of decisions. A notice alone was the first attempt, and left the
+  report wrong.
+- **Tests.** `wrong_clocks.rs` in the interface tests, and two tests in `kumo-clock`. The first replaces an expected failure.
+- **Cost and limits.** A clock that jumps ahead while offline cannot be told from a tablet that was switched off for that long, so those
+  entries keep its time. After a reset, entries are early by the time that the tablet was off. A hub never corrects its own clock: hubs that
+  adopt each other's time would return to a wrong one after every repair. With one hub, a device that has just rebooted follows a hub that
+  is ahead.

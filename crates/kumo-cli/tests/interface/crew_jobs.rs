@@ -412,7 +412,7 @@ fn a_report_separates_opening_stock_and_disposals_and_covers_only_usable_lots() 
     assert_eq!(
         hub.run_json(&["site-report", "--site", "depot"])["items"],
         json!([{"site": "depot", "item": "rice", "name": null, "unit": null, "opening": 0, "imported": 393, "received": 0, "issued": 30,
-            "lost": 0, "disposed": 7, "adjusted": -3, "closing": 353, "usable": 60, "days_of_cover": 60}])
+            "lost": 0, "disposed": 7, "adjusted": -3, "closing": 353, "usable": 60, "days_of_cover": 2}])
     );
 }
 
@@ -481,6 +481,7 @@ fn a_site_report_has_days_of_cover_and_names_offline_writers() {
         build_issue("depot", "<b>oil", 300),
         json!({"type": "member.set_sites", "member": other_name, "sites": ["camp"]}),
     ]);
+    crate::reconciliation::advance_clocks(&[&hub], 16 * 86_400);
     let read_report = || hub.run_json(&["site-report", "--site", "depot"]);
     wait_until("the hub names the offline writer of the site", || {
         list_fields(
@@ -491,17 +492,17 @@ fn a_site_report_has_days_of_cover_and_names_offline_writers() {
     let report = read_report();
     assert_eq!(
         list_fields(report["items"].as_array().unwrap(), "days_of_cover"),
-        json!([20, null, null])
+        json!([10, null, null])
     );
     assert!(
         report["chart"]
             .as_str()
             .unwrap()
-            .contains("&lt;b&gt;oil: 20")
+            .contains("&lt;b&gt;oil: 10")
     );
     assert!(
         hub.run_text(&["site-report", "--site", "depot", "--csv"], b"")
-            .contains(",0,0,500,300,0,0,0,200,200,20\n")
+            .contains(",0,0,500,300,0,0,0,200,200,10\n")
     );
 }
 

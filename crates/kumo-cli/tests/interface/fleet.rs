@@ -173,6 +173,25 @@ fn reports_of_non_members_about_hubs_and_above_the_limits_are_not_kept() {
 }
 
 #[test]
+fn a_report_names_a_writer_whose_link_has_carried_no_report() {
+    let hub = TestNode::start_founder();
+    let [tablet, other] = ["tablet", "other"].map(|name| enrol_identity(&hub, name));
+    let path = format!("/v1/reports/site?site=camp&to={}", jiff::Timestamp::now());
+    let (_member, other_member) = (
+        MockPeer::connect(&tablet, &hub),
+        MockPeer::connect(&other, &hub),
+    );
+    // The hub has processed both links once it lists the later one.
+    other_member.send_message(encode_reports(&[other.public_key()], "camp", 0));
+    wait_for_item(&hub, "other", json!({"connected": true}));
+    let writers = hub.get(&path).expect_ok()["unsynchronized_writers"].take();
+    assert_eq!(
+        crate::audit::list_fields(writers.as_array().unwrap(), "name"),
+        json!(["tablet"])
+    );
+}
+
+#[test]
 fn a_report_names_a_connected_writer_whose_announced_entries_are_missing() {
     let hub = TestNode::start_founder();
     let tablet = enrol_identity(&hub, "tablet");

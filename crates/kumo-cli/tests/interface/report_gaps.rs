@@ -95,20 +95,3 @@ fn a_hub_deletes_the_index_of_entries_that_its_history_lacks() {
         json!([])
     );
 }
-
-/// An open bug: reports date an entry by its writer's wall clock, although a hub has measured that clock's error.
-#[test]
-#[should_panic(expected = "the report omits the issue")]
-fn a_report_has_the_issues_of_a_device_with_a_wrong_clock() {
-    let hub = TestNode::start_founder();
-    hub.write_confirmed(&[build_receive("camp", "rice", 100)]);
-    let tablet = hub.start_member("tablet", &["writer"]);
-    let change = json!({"offset_seconds": -365 * 86_400});
-    send_request(tablet.build_request(Method::PUT, "/v1/clock").json(&change)).expect_ok();
-    crate::reconciliation::wait_for_clock_sample(&tablet);
-    tablet.wait_for_same_view(&hub);
-    tablet.write_confirmed(&[build_issue("camp", "rice", 30)]);
-    hub.wait_for_same_view(&tablet);
-    let issued = &hub.get_items("/v1/reports/site?site=camp")[0]["issued"];
-    assert_eq!(issued, 30, "the report omits the issue");
-}

@@ -186,6 +186,22 @@ fn a_device_keeps_90_days_of_its_site_after_joining_and_after_a_fast_forward() {
     assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
 }
 
+#[test]
+fn a_wrong_clock_expires_no_card() {
+    let (hub, mut tablet, _) = start_nodes_with_carried_counts();
+    tablet.reconnect(&hub);
+    shift_clock(&tablet, 365);
+    hub.write_confirmed(&vec![build_receive("b", "salt", 1); 8100]);
+    tablet.write_confirmed(&[build_receive("b", "salt", 1)]);
+    let receipts = hub.write_confirmed(&vec![build_receive("b", "salt", 1); 100]);
+    wait_until("the site index has a further run", || {
+        (list_runs(&tablet).iter()).any(|(end, _)| Some(*end) >= receipts[0]["position"].as_u64())
+    });
+    tablet.disconnect();
+    let path = format_report_path(30);
+    assert_eq!(read_items(&tablet, &path), read_items(&hub, &path));
+}
+
 /// Returns the type, change and balances of each line of the card of `item` from `first_position` on.
 fn list_changes(node: &TestNode, item: &str, first_position: u64) -> Vec<Value> {
     (read_card(node, item).iter())

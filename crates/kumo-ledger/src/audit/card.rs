@@ -136,7 +136,7 @@ impl CardSearch {
         let mut card = PartialCard {
             page: CardPage::new(first_index, self.skipped_count, self.limit),
             has_carried_balances: start_ms.is_some(),
-            row_histories: Some(index.export_row_histories(&keys)?),
+            row_histories: Some(index.export_row_histories(&keys, needs_all_counts(reader))?),
             ..PartialCard::default()
         };
         if let Some(start_ms) = start_ms {
@@ -151,8 +151,13 @@ impl CardSearch {
                     .push_line("", 0, || build_carried_line(0, start_ms - 1000));
             }
         }
-        card.add_postings(&mut cursors, &keys.start, reader)
-            .map(|()| card)
+        card.add_postings(&mut cursors, &keys.start, reader)?;
+        if !needs_all_counts(reader) {
+            for counts in card.counts.values_mut() {
+                counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS));
+            }
+        }
+        Ok(card)
     }
 
     /// Reads the card from an index that has every entry of `reader`.
@@ -197,6 +202,12 @@ impl CardSearch {
         }
         Ok(())
     }
+}
+
+/// Whether the confirmed part of a search in `reader` keeps the time of every count, for the unconfirmed entries. A hub
+/// answers a device from its confirmed view, so the size of that answer does not grow with the number of counts.
+pub(super) fn needs_all_counts(reader: &ViewReader) -> bool {
+    reader.confirmed_length() < reader.length()
 }
 
 /// Returns the balance of each stock row in `keys`.
@@ -293,7 +304,6 @@ impl PartialCard {
         // The line of a carried count is that of its carried balance.
         if posting.is_amendable_count() {
             let counts = self.counts.entry(lot.to_string()).or_default();
-            counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS - 1));
             counts.push((time, self.page.get_last_index()));
         }
         if posting.variance() != 0 {

@@ -22,7 +22,7 @@ pub(super) fn update_site_indexes(
         SiteIndex::remove_other_indexes(&indexes, context.data_directory);
     }
     for index in indexes {
-        match index.update_index(owner.now_ms, answer)? {
+        match index.update_index(owner, answer)? {
             LocalIndexStep::Complete => {}
             step => return Ok(step),
         }

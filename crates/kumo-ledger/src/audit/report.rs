@@ -7,7 +7,7 @@ use kumo_view::{HistorySearch, SearchContext, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::card::read_balances;
+use super::card::{needs_all_counts, read_balances};
 use super::page::MAX_PAGE_LIMIT;
 use super::service::{Query, decode_answer, encode_message, select_postings};
 use crate::postings::{PostingIndex, SiteIndex, Totals, encode_key_range, get_item_key};
@@ -43,6 +43,9 @@ pub struct PeriodItem {
     /// The part of `adjusted` that no entry explains. It shows a defect of the hub or its data.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unexplained: Option<i64>,
+    /// The time of the period's first change, in milliseconds since 1970, if it is known.
+    #[serde(skip)]
+    pub first_change_ms: Option<i64>,
 }
 
 /// Lists by site and item what changed between two times.
@@ -78,6 +81,9 @@ struct ItemTotals {
     /// Includes the changes after the period.
     balance: i64,
     unexplained: Option<i64>,
+    /// The answer of a hub of release 0.3.0 lacks it.
+    #[serde(default)]
+    first_change_ms: Option<i64>,
 }
 
 impl PeriodSearch {
@@ -111,7 +117,7 @@ impl PeriodSearch {
         context: SearchContext<'_>,
     ) -> Result<PartialReport, ViewError> {
         select_postings(context, self.keys.clone(), end)
-            .read_index(|index| self.read_postings(index))
+            .read_index(|index| self.read_postings(index, context.reader))
     }
 
     /// Like [`Self::search_confirmed`], if the device keeps an index of the site.
@@ -130,12 +136,16 @@ impl PeriodSearch {
                         super::card_page::format_time(start_ms)
                     )))
                 }
-                _ => self.read_postings(index),
+                _ => self.read_postings(index, context.reader),
             }),
         )
     }
 
-    fn read_postings(&self, index: &PostingIndex<'_>) -> Result<PartialReport, ViewError> {
+    fn read_postings(
+        &self,
+        index: &PostingIndex<'_>,
+        reader: &ViewReader,
+    ) -> Result<PartialReport, ViewError> {
         let mut report = PartialReport {
             search: self.clone(),
             ..PartialReport::default()
@@ -143,7 +153,7 @@ impl PeriodSearch {
         report.add_postings(index)?;
         report.row_histories = self
             .has_tail
-            .then(|| index.export_row_histories(&report.search.keys))
+            .then(|| index.export_row_histories(&report.search.keys, needs_all_counts(reader)))
             .transpose()?;
         let byte_count = report.row_histories.as_ref().map_or(0, String::len);
         if byte_count > MAX_ROW_HISTORY_BYTES && report.items.len() > 1 {
@@ -152,7 +162,7 @@ impl PeriodSearch {
                 limit,
                 ..self.clone()
             }
-            .read_postings(index);
+            .read_postings(index, reader);
         }
         report.sent_items.extend(std::mem::take(&mut report.items));
         Ok(report)
@@ -229,6 +239,10 @@ impl PartialReport {
                     if *time_ms < times_ms.start {
                         totals.opening = totals.opening.saturating_add(part.net_change());
                     } else if *time_ms < times_ms.end {
+                        if totals.first_change_ms.is_some() || totals.period == Totals::default() {
+                            let first_ms = totals.first_change_ms.get_or_insert(*time_ms);
+                            *first_ms = *time_ms.min(first_ms);
+                        }
                         totals.period.add_totals(part);
                     }
                 }
@@ -285,6 +299,7 @@ impl ItemTotals {
             adjusted,
             closing: self.opening.saturating_add(self.period.net_change()),
             unexplained: self.unexplained,
+            first_change_ms: self.first_change_ms,
         })
     }
 }

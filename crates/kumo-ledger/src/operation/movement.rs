@@ -286,12 +286,10 @@ impl<'a> Movement<'a> {
         })
     }
 
-    /// What `line` adds to the losses of the row that it posts to.
+    /// What `line` adds to the losses of its shipment's destination.
     pub(crate) fn compute_loss(&self, line: &Line<'_>, rules_version: u32) -> i64 {
         match self.kind {
-            MovementKind::Receipt(shipment) if self.destination == Some(shipment.to) => {
-                line.compute_loss(rules_version)
-            }
+            MovementKind::Receipt(_) => line.compute_loss(rules_version),
             _ => 0,
         }
     }

@@ -52,6 +52,7 @@ impl PostingIndex<'_> {
     pub(super) fn write_next_run(&self, output: &mut dyn Write) -> Result<Range<u64>, ViewError> {
         let (start, base) = (self.indexed_length(), self.create_row_reader(None));
         let (mut rows, mut batch) = (ReplayRows::new(&base, &self.keys), Batch::default());
+        rows.keeps_all_count_times = self.base.is_some();
         let max_end = self.end.min(start + self.lengths.max_batch);
         // One more entry shows whether the batch ends at the raise.
         let mut positions = start..self.history.length().min(max_end + 1);

@@ -14,6 +14,8 @@ use super::{PostingIndex, RunLengths, encode_key_range};
 pub(super) const DIRECTORY_NAME: &str = "posting-index";
 /// The directory of the index that earlier releases kept.
 const EARLIER_DIRECTORY_NAME: &str = "card-index";
+/// An empty file, which shows that the runs have the postings of this release. Those of 0.3.0 omit some.
+const REVISION_FILE_NAME: &str = "posting-index-revision-2";
 pub(super) const EXTENSION: &str = ".v1";
 /// A merge can delete a file between the listing and the attempt to open it.
 const MAX_LISTING_COUNT: usize = 3;
@@ -36,11 +38,16 @@ pub fn extend_index(
     )
 }
 
-/// Deletes each run in `data_directory` that has a position from `length` on.
+/// Deletes each run in `data_directory` that has a position from `length` on, or all if they are of another revision.
 pub fn truncate_index(length: u64, data_directory: &Path) -> io::Result<()> {
+    let revision_path = data_directory.join(REVISION_FILE_NAME);
+    let length = if revision_path.exists() { length } else { 0 };
     iter_paths(&data_directory.join(DIRECTORY_NAME))
         .filter(|path| parse_positions(path).is_some_and(|positions| positions.end > length))
-        .try_for_each(fs::remove_file)
+        .try_for_each(fs::remove_file)?;
+    // On a full disk, the next start deletes the runs again.
+    let _ = File::create(revision_path);
+    Ok(())
 }
 
 /// Like [`extend_index`], for an index that has only the postings of the stock `keys`.

@@ -6,9 +6,10 @@ use kumo_view::{Conflict, Context, OrderedEntry, OutcomeCode, Transaction, ViewE
 
 use super::posting::{DecisionDetails, IMPORT_REASON};
 use super::replay::{ExecutedEntry, Replay};
-use super::{Posting, PostingFlags};
+use super::{LOSS_TAG, MAX_RECENT_COUNTS, Posting, PostingFlags};
 use crate::operation::{
-    Action, Decision, DecisionKind, Operation, Target, decode_operations, visit_entry,
+    Action, Decision, DecisionKind, Movement, MovementKind, Operation, Target, decode_operations,
+    visit_entry,
 };
 use crate::rows::{RecountCauses, StockKey, Table, decode_key};
 use crate::{StockEffect, tag};
@@ -221,10 +222,23 @@ impl Replay<'_> {
     fn add_change(
         &mut self,
         operation: &Operation<'_>,
-        posting: Posting<'_>,
+        mut posting: Posting<'_>,
         change: Change<'_>,
         conflict_id: Option<EntryId>,
     ) -> Result<(), ViewError> {
+        if let Action::Move(Movement {
+            kind: MovementKind::Receipt(shipment),
+            ..
+        }) = operation.action
+            && shipment.to != change.0.site
+        {
+            let stock = StockKey {
+                site: shipment.to,
+                ..change.0
+            };
+            let loss = std::mem::take(&mut posting.loss) + self.take_loss(stock);
+            self.add_loss(operation, Posting { loss, ..posting }, stock, conflict_id)?;
+        }
         let mut key = std::mem::take(&mut self.key_buffer);
         key.clear();
         Table::Stock.write_key(&mut key, &change.0.names());
@@ -235,6 +249,27 @@ impl Replay<'_> {
             self.push_posting(&key, &posting);
         }
         self.key_buffer = key;
+        Ok(())
+    }
+
+    /// Adds the loss of a receipt at another site to `stock`, the row of its shipment's destination.
+    fn add_loss(
+        &mut self,
+        operation: &Operation<'_>,
+        posting: Posting<'_>,
+        stock: StockKey<'_>,
+        conflict_id: Option<EntryId>,
+    ) -> Result<(), ViewError> {
+        let key = Table::Stock.encode_key(&stock.names());
+        if posting.loss == 0 || !self.rows.is_selected(&key) {
+            return Ok(());
+        }
+        let mut posting = describe_change(posting, operation, (stock, 0, 0), self.header.timestamp);
+        self.assign_times(&key, &mut posting, conflict_id)?;
+        if !posting.flags.contains(PostingFlags::NO_EFFECT) {
+            (posting.type_tag, posting.flags) = (LOSS_TAG, PostingFlags::NO_EFFECT);
+            self.push_posting(&key, &posting);
+        }
         Ok(())
     }
 
@@ -273,12 +308,14 @@ impl Replay<'_> {
         if has_effect && posting.type_tag == tag::STOCK_COUNT {
             self.rows
                 .update_history(key, position, |history| history.count_times.push(time))?;
+            self.record_count_time(key, time);
         } else if has_effect && posting.variance() != 0 {
-            let count_time = self.rows.update_history(key, position, |history| {
-                posting
-                    .find_count(time, &history.count_times, |&time| time)
-                    .copied()
-            })?;
+            let mut times =
+                (self.rows).update_history(key, position, |history| history.count_times.clone())?;
+            if times.len() >= MAX_RECENT_COUNTS && times.iter().all(|&other| other >= time) {
+                times.extend(self.list_count_times(key, posting.lot)?);
+            }
+            let count_time = posting.find_count(time, &times, |&time| time).copied();
             posting.check_count_is_known(
                 time,
                 count_time,

@@ -5,6 +5,7 @@
 
 mod batch;
 mod directory;
+mod diverted_receipts;
 mod extraction;
 mod merge;
 mod posting;
@@ -27,7 +28,7 @@ pub(crate) use self::extraction::read_batch_annotations;
 pub(crate) use self::posting::IMPORT_REASON;
 pub(crate) use self::posting::MAX_RECENT_COUNTS;
 pub use self::posting::Totals;
-pub(crate) use self::posting::{Header, Posting, PostingFlags, Source};
+pub(crate) use self::posting::{Header, LOSS_TAG, Posting, PostingFlags, Source};
 pub(crate) use self::reader::{ItemReader, SourceReader};
 use self::run::{Run, RunWriter, convert_io_error};
 pub(crate) use self::site::{

@@ -11,8 +11,12 @@ use serde::{Deserialize, Serialize};
 use super::CARRIED_COUNT_TAG;
 use crate::tag;
 
-/// A late movement is attributed to one of this many counts of its lot.
+/// The number of a lot's last counts whose times are kept apart from its postings.
 pub(crate) const MAX_RECENT_COUNTS: usize = 16;
+
+/// The `type_tag` of a posting with only the loss of a shipment that was received at another site than its destination.
+/// It has [`PostingFlags::NO_EFFECT`], so cards and release 0.3.0 skip it.
+pub(crate) const LOSS_TAG: u8 = u8::MAX - 3;
 
 /// The `reason` of a count that imports opening stock.
 pub(crate) const IMPORT_REASON: &[u8] = b"opening stock";
@@ -293,7 +297,7 @@ impl Totals {
             ..Self::default()
         };
         let part_count = match posting.flags.contains(PostingFlags::NO_EFFECT) {
-            true => 0,
+            true => usize::from(posting.type_tag == LOSS_TAG),
             false => 1 + usize::from(variance.adjusted != 0),
         };
         [

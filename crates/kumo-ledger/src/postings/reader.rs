@@ -1,15 +1,19 @@
 //! Reads postings, totals, sources and the replay's rows across runs.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kumo_log::{DecodeError, codec};
 use kumo_view::{RowVisitor, Rows, ViewError};
 
 use super::posting::{ItemSummary, iter_chunk};
-use super::replay_rows::{LOG_TABLE, ROW_HISTORY_TABLE};
+use super::replay_rows::{LOG_TABLE, ROW_HISTORY_TABLE, RowHistory};
 use super::run::{Cursor, RecordVisitor, Run, visit_merged_records};
-use super::{Header, Posting, PostingIndex, Section, Source, Totals};
+use super::{
+    Header, MAX_RECENT_COUNTS, Posting, PostingIndex, Section, Source, Totals, get_item_key,
+};
+use crate::rows::decode_key;
 
 /// Returns false to end the visit.
 type PostingVisitor<'a> = dyn FnMut(&Header, &Posting<'_>) -> Result<bool, ViewError> + 'a;
@@ -132,16 +136,35 @@ impl PostingIndex<'_> {
         Ok(parts)
     }
 
-    /// Returns what a replay of later entries needs besides the view's rows.
-    pub(crate) fn export_row_histories(&self, keys: &Range<Vec<u8>>) -> Result<String, ViewError> {
+    /// Returns what a replay of later entries needs besides the view's rows. Without `has_all_counts`, it has only the
+    /// times of each row's last counts.
+    pub(crate) fn export_row_histories(
+        &self,
+        keys: &Range<Vec<u8>>,
+        has_all_counts: bool,
+    ) -> Result<String, ViewError> {
         let [start, end] =
             [&keys.start, &keys.end].map(|key| [&[ROW_HISTORY_TABLE], &key[..]].concat());
-        let mut rows = Vec::new();
+        let (mut rows, mut items) = (Vec::new(), self.create_item_reader());
+        let (mut item_key, mut lots) = (Vec::new(), BTreeMap::new());
         visit_newest_rows(
             self.iter_row_runs(),
             &Section::Rows.encode_range(&(start..end)),
             &mut |key, value| {
-                rows.push((key[1..].to_vec(), value.to_vec()));
+                let mut value = value.to_vec();
+                if has_all_counts
+                    && let Some(mut history) = value.get(1..).map(RowHistory::decode).transpose()?
+                    && history.count_times.len() >= MAX_RECENT_COUNTS
+                {
+                    if item_key != get_item_key(&key[2..]) {
+                        item_key = get_item_key(&key[2..]).to_vec();
+                        lots = items.read_count_times(&item_key)?;
+                    }
+                    let [_, _, lot] = decode_key(&key[2..])?;
+                    (history.count_times).extend(lots.remove(lot.as_bytes()).unwrap_or_default());
+                    value = [&[1], &codec::encode(&history)[..]].concat();
+                }
+                rows.push((key[1..].to_vec(), value));
                 Ok(true)
             },
         )?;
@@ -189,6 +212,22 @@ impl ItemReader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns by lot the time of each count of `item_key`, in Unix seconds.
+    pub fn read_count_times(
+        &mut self,
+        item_key: &[u8],
+    ) -> Result<BTreeMap<Vec<u8>, Vec<i64>>, ViewError> {
+        let mut lots = BTreeMap::<_, Vec<_>>::new();
+        self.visit_postings(item_key, |header, posting| {
+            if posting.is_amendable_count() {
+                let time = header.timestamp.saturating_add(posting.time_offset);
+                lots.entry(posting.lot.to_vec()).or_default().push(time);
+            }
+            Ok(())
+        })?;
+        Ok(lots)
     }
 
     /// Visits the postings of `item_key` from the last to the first.

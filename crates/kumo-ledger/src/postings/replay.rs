@@ -2,7 +2,8 @@
 //!
 //! A movement's postings follow from its bytes. What a count, a reconcile or a decision changes depends on the rows.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -45,6 +46,10 @@ pub(super) struct Replay<'a> {
     operations: Vec<Operation<'a>>,
     sources: Vec<(u64, Source)>,
     timestamps_ms: OnceCell<HashMap<EntryId, i64>>,
+    /// The row and the time of each count of the batch.
+    count_times: Vec<(u32, i64)>,
+    /// By row, the result of [`Self::list_count_times`], and how many of `count_times` that has considered.
+    listed_count_times: HashMap<u32, (Vec<i64>, usize)>,
 }
 
 /// An entry after its execution.
@@ -72,6 +77,8 @@ impl<'a> Replay<'a> {
             operations: Vec::new(),
             sources: Vec::new(),
             timestamps_ms: OnceCell::new(),
+            count_times: Vec::new(),
+            listed_count_times: HashMap::default(),
         }
     }
 
@@ -168,13 +175,21 @@ impl<'a> Replay<'a> {
         }
         let (conflict_rows, mut effects) = (self.copy_conflict_rows(&operations), Vec::new());
         if entry.outcome.is_applied() {
+            let (index, failure) = (self.index, Cell::new(None));
+            let is_receipt_posted = |id, operation_index, operation: &Operation<'_>| {
+                (index.is_diverted_receipt_posted(id, operation_index, operation))
+                    .map_err(|error| failure.set(Some(error)))
+                    .unwrap_or(false)
+            };
             let mut executor = Executor::new(entry.operation, context, &mut self.rows);
+            executor.is_receipt_posted = Some(&is_receipt_posted);
             let has_only_movements = operations
                 .iter()
                 .all(|operation| matches!(operation.action, Action::Move(_)));
             executor.effects = (!has_only_movements).then_some(&mut effects);
             // A check may fail on a row that the replay does not keep.
             let _ = executor.apply_entry();
+            failure.take().map_or(Ok(()), Err)?;
         }
         self.add_postings(
             &ExecutedEntry {
@@ -286,6 +301,29 @@ impl<'a> Replay<'a> {
                 .map(Some),
             result => Ok(result?.map(|timestamp_ms| timestamp_ms.div_euclid(1000))),
         }
+    }
+
+    pub fn record_count_time(&mut self, stock_key: &[u8], time: i64) {
+        let row = self.rows.find_index(stock_key);
+        self.count_times.push((row, time));
+    }
+
+    /// Returns the time of each count of `stock_key` that has a posting, in this batch or before it.
+    pub fn list_count_times(&mut self, stock_key: &[u8], lot: &[u8]) -> Result<&[i64], ViewError> {
+        let row = self.rows.find_index(stock_key);
+        let (times, count) = match self.listed_count_times.entry(row) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mut items = self.index.create_item_reader();
+                let mut lots = items.read_count_times(get_item_key(stock_key))?;
+                entry.insert((lots.remove(lot).unwrap_or_default(), 0))
+            }
+        };
+        let later_times = &self.count_times[std::mem::replace(count, self.count_times.len())..];
+        times.extend(
+            (later_times.iter()).filter_map(|&(other, time)| (other == row).then_some(time)),
+        );
+        Ok(times)
     }
 
     pub fn push_posting(&mut self, stock_key: &[u8], posting: &Posting<'_>) {

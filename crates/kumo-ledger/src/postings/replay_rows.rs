@@ -10,16 +10,16 @@ use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Section;
 use super::batch::is_site_selected;
 use super::run::RunWriter;
+use super::{MAX_RECENT_COUNTS, Section};
 use crate::rows::{Table, TransitRow};
 
 /// By stock key: a [`RowHistory`].
 pub(super) const ROW_HISTORY_TABLE: u8 = 1;
 /// By log id: the position of its last [`Source`](super::Source).
 pub(super) const LOG_TABLE: u8 = 2;
-/// The most counts, and the most conflicts, in a [`RowHistory`].
+/// The most conflicts in a [`RowHistory`].
 const MAX_HISTORY_LENGTH: usize = 16;
 /// The index of the row that stands for every key on which no posting depends. It never has a value.
 const IGNORED_ROW: usize = 0;
@@ -77,6 +77,8 @@ pub(super) struct ReplayRows<'a> {
     base: &'a dyn Rows,
     selected_keys: &'a Range<Vec<u8>>,
     pub has_earlier_rules: bool,
+    /// Set for a replay that cannot read the postings before its start.
+    pub keeps_all_count_times: bool,
     rows: Vec<Row>,
     /// The hash and the index of each row.
     indexes: HashTable<(u32, u32)>,
@@ -96,6 +98,7 @@ impl<'a> ReplayRows<'a> {
             base,
             selected_keys,
             has_earlier_rules: false,
+            keeps_all_count_times: false,
             rows: vec![Row {
                 is_loaded: true,
                 ..Row::default()
@@ -273,9 +276,10 @@ impl<'a> ReplayRows<'a> {
             .unwrap_or_default();
         let result = update(&mut history);
         history.position = position;
-        history
-            .count_times
-            .drain(..history.count_times.len().saturating_sub(MAX_HISTORY_LENGTH));
+        if !self.keeps_all_count_times {
+            (history.count_times)
+                .drain(..history.count_times.len().saturating_sub(MAX_RECENT_COUNTS));
+        }
         history
             .conflicts
             .drain(..history.conflicts.len().saturating_sub(MAX_HISTORY_LENGTH));

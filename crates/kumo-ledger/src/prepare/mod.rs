@@ -16,7 +16,9 @@ use kumo_log::field::write_integer;
 use kumo_view::{Context, Preparation, Transaction, ViewError, WriterView};
 
 pub(crate) use self::escrow::{names_foreign_protected_stock, takes_protected_stock};
-use crate::operation::{Action, Instance, MovementKind, Observed, Operation, visit_entry};
+use crate::operation::{
+    Action, Instance, MovementKind, Observed, Operation, TaskChange, visit_entry,
+};
 use crate::rows::{Reservation, StockKey, Table, Task};
 use crate::rules::Executor;
 use crate::tag;
@@ -141,7 +143,7 @@ impl Preparer<'_> {
                 observed.counter =
                     (self.executor.find_pending_protection(*stock)).filter(|_| is_accepted);
             }
-            Action::ChangeTask(name, _) => self.observe_task(name, observed),
+            Action::ChangeTask(name, change) => self.observe_task(name, *change, observed),
             Action::ReleaseReservation(name) => {
                 self.observe_release(name, planned_quantity, observed);
                 self.observe_reservation(name, observed);
@@ -161,9 +163,16 @@ impl Preparer<'_> {
             .unwrap_or(0)
     }
 
-    fn observe_task(&mut self, name: &[u8], observed: &mut Observed) {
-        let slot = self.executor.resolve_row(Table::Task, &[name]);
+    fn observe_task(&mut self, name: &[u8], change: TaskChange<'_>, observed: &mut Observed) {
+        let (slot, writer) = (
+            self.executor.resolve_row(Table::Task, &[name]),
+            self.executor.writer(),
+        );
+        let may_use_role =
+            self.executor.context.writer.is_admin && !matches!(change, TaskChange::Claim);
+        observed.counter = (may_use_role && self.executor.has_rules_6()).then_some(0);
         if let Some(Ok(task)) = self.executor.transaction.get(slot).map(Task::decode) {
+            observed.counter.take_if(|_| task.owner != Some(writer));
             observed
                 .client_instance
                 .take_if(|instance| *instance == task.compute_instance());

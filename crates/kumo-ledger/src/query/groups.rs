@@ -1,5 +1,6 @@
 //! Groups of conflicts, and the operations that close a whole group.
 
+mod batches;
 pub(super) mod split_deliveries;
 
 use std::collections::BTreeSet;
@@ -10,18 +11,16 @@ use kumo_ledger_frozen::query::page::count_json_bytes;
 use kumo_log::EntryId;
 use kumo_view::{Conflict, Reason, ViewError, ViewReader};
 
+use self::batches::divide_decisions;
 use super::conflicts::{ConflictFilter, describe_conflict, list_resource_keys, select_conflicts};
 use super::preview::{preview_correction, simulate_correction};
 use super::{
     ConflictGroupItem, ConflictItem, GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT,
     MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError, frozen, has_earlier_rules,
 };
+use crate::Ledger;
 use crate::operation::decode_operations;
 use crate::reason::{CONDITION_FAILED, SITE_NOT_ALLOWED};
-use crate::{Ledger, MAX_LIST_LENGTH};
-
-/// A decision embeds its target, so a batch of decisions ends before its targets exceed this size.
-const MAX_BATCH_TARGET_BYTES: usize = 256 << 10;
 
 /// An action on the group of one conflict.
 #[derive(Clone, Copy, Debug)]
@@ -133,26 +132,7 @@ pub fn build_group_operations(
         }
         crate::parse_operation(amendment.to_string().as_bytes())
     });
-    let (mut batches, mut operation_count, mut byte_count) = (Vec::<Vec<EntryId>>::new(), 0, 0);
-    for record in records {
-        let own_count =
-            decode_operations(&record.operation).map_or(1, |operations| operations.len());
-        (operation_count, byte_count) = (
-            operation_count + own_count,
-            byte_count + record.operation.len(),
-        );
-        match batches.last_mut() {
-            Some(batch)
-                if operation_count <= MAX_LIST_LENGTH && byte_count <= MAX_BATCH_TARGET_BYTES =>
-            {
-                batch.push(record.id)
-            }
-            _ => {
-                batches.push(vec![record.id]);
-                (operation_count, byte_count) = (own_count, record.operation.len());
-            }
-        }
-    }
+    let batches = divide_decisions(reader, &records)?;
     let operations = batches
         .iter()
         .map(|ids| frozen::encode_decisions(operation_type, ids, note, operator));

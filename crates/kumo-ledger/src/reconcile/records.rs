@@ -11,7 +11,7 @@ use kumo_log::{EntryId, PublicKey};
 use kumo_view::{Outcome, Reason};
 
 use super::replay::{Change, Count, CountTime, Origin};
-use crate::postings::{Header, IMPORT_REASON, Posting, PostingFlags, Source};
+use crate::postings::{Header, IMPORT_REASON, LOSS_TAG, Posting, PostingFlags, Source};
 use crate::rows::RECORDING_MARGIN_SECONDS;
 use crate::{Ledger, reason, tag};
 
@@ -110,6 +110,9 @@ impl RowRecords {
     }
 
     pub fn add_posting(&mut self, header: &Header, posting: &Posting<'_>, source: &Source) {
+        if posting.type_tag == LOSS_TAG {
+            return;
+        }
         let is_reconcile = posting.type_tag == tag::STOCK_RECONCILE;
         self.last_writer
             .get_or_insert((source.writer, is_reconcile));

@@ -203,6 +203,10 @@ impl Executor<'_> {
                 .is_ok();
             let repost = Repost {
                 sign: if is_omitted { 0 } else { repost.sign },
+                needs_transit: repost.needs_transit
+                    && repost.sign > 0
+                    && !(self.is_receipt_posted)
+                        .is_some_and(|is_posted| is_posted(decision.id, target_index, operation)),
                 has_ended_offer: matches!(operation.action, Action::EndHandoff(end) if offer_names.contains(end.name)),
                 target_index,
                 ..repost

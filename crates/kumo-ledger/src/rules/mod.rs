@@ -69,12 +69,17 @@ pub struct StockEffect {
     pub is_negation: bool,
 }
 
+type ReceiptLookup<'a> = dyn Fn(kumo_log::EntryId, usize, &Operation<'_>) -> bool + 'a;
+
 /// Executes the operations of one entry.
 pub struct Executor<'a> {
     pub(crate) context: &'a Context<'a>,
     pub(crate) transaction: &'a mut dyn Transaction,
     /// If set, each change of a stock balance is appended to it.
     pub effects: Option<&'a mut Vec<StockEffect>>,
+    /// Set by a caller that lacks the transit of some sites. Given a corrected conflict, and one of its operations with its
+    /// index, it returns whether that is a receipt which the correction is known to post.
+    pub(crate) is_receipt_posted: Option<&'a ReceiptLookup<'a>>,
     pub(crate) period: i64,
     bytes: &'a [u8],
     mode: Mode,
@@ -114,6 +119,7 @@ impl<'a> Executor<'a> {
             context,
             transaction,
             effects: None,
+            is_receipt_posted: None,
             period: context.period(),
             bytes,
             mode: Mode::Apply,

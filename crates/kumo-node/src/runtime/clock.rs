@@ -72,9 +72,12 @@ impl Clock {
         self.state.lock().offset_ms
     }
 
-    /// Shifts the wall clock, and no other.
+    /// Shifts the wall clock, and no other. New entries get that time, so the tracker must not correct it.
     pub fn set_offset_ms(&self, offset_ms: i64) {
-        self.state.lock().offset_ms = offset_ms;
+        let mut state = self.state.lock();
+        state.offset_ms = offset_ms;
+        state.stored.tracker.suspend_correction();
+        drop(state);
         self.changed.notify_one();
     }
 
@@ -104,7 +107,7 @@ impl Clock {
         self.read_system_clocks().1
     }
 
-    /// Returns the wall clock, and the state that verifies it.
+    /// Returns the corrected wall clock, and the state that verifies it.
     pub fn read_system_clocks(&self) -> (i64, ClockState) {
         let mut state = self.state.lock();
         let system_ms = match SystemTime::now().duration_since(UNIX_EPOCH) {
@@ -123,7 +126,7 @@ impl Clock {
         if state.clock.replace(clock.reading.clock) != Some(clock.reading.clock) {
             self.changed.notify_one();
         }
-        (wall_clock_ms, clock)
+        (wall_clock_ms.saturating_add(clock.correction_ms), clock)
     }
 
     /// Records that operations were saved. `state` was read before they were stamped.
@@ -140,6 +143,8 @@ impl Clock {
     /// Writes the file if its content has changed.
     pub fn save_file(&self) {
         let mut saved = self.saved.lock();
+        // The tracker stores the running time up to its last reading.
+        self.read_state();
         let stored = self.state.lock().stored.clone();
         if stored != *saved {
             match self.replace_file(&ClockFile::Version1(stored.clone())) {

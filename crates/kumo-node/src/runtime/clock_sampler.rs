@@ -14,6 +14,10 @@ use super::reconciliation::BackgroundClient;
 
 const DEVICE_INTERVAL: Duration = Duration::from_secs(3600);
 const HUB_INTERVAL: Duration = Duration::from_secs(60);
+/// The running time that a power cut may remove from the tracker's lower bound of the time.
+const SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// The number of hubs that a device asks if its wall clock differs from the nearest one's.
+const MAX_COMPARED_HUB_COUNT: usize = 5;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const DEVICE_TIMEOUT: Duration = Duration::from_secs(20);
 /// An unreachable hub delays each reconciliation by this.
@@ -54,24 +58,49 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
         }
         clock.save_file();
         tokio::select! {
-            () = sleep_until(due_at) => {}
+            () = sleep_until(due_at.min(Instant::now() + SAVE_INTERVAL)) => {}
             () = clock.changed.notified() => {}
             _ = routes.changed() => {}
         }
     }
 }
 
-async fn sample_nearest_hub(client: &BackgroundClient) -> bool {
-    let Some((clock, sample)) =
+async fn sample_nearest_hub(client: &Arc<BackgroundClient>) -> bool {
+    let Some((clock, mut sample)) =
         take_sample(client, Destination::NearestConfirmer, DEVICE_TIMEOUT).await
     else {
         return false;
     };
+    let shows_wrong_clock = |sample: &ClockSample| {
+        (client.shared.clock).with_tracker(|tracker| tracker.shows_wrong_clock(sample))
+    };
+    if shows_wrong_clock(&sample) {
+        // The nearest hub's clock may be the wrong one.
+        let mut samples = sample_several_hubs(client, clock).await;
+        samples.sort_by_key(ClockSample::compute_offset_ms);
+        let median = samples.get(samples.len() / 2).filter(|_| samples.len() > 2);
+        let agreeing = samples.iter().find(|sample| !shows_wrong_clock(sample));
+        sample = agreeing.or(median).copied().unwrap_or(sample);
+    }
     client
         .shared
         .clock
         .with_tracker(|tracker| tracker.record_sample(clock, sample));
     true
+}
+
+/// Returns the samples that `clock` takes of up to [`MAX_COMPARED_HUB_COUNT`] hubs.
+async fn sample_several_hubs(client: &Arc<BackgroundClient>, clock: ClockId) -> Vec<ClockSample> {
+    let reader = client.shared.view.read(ViewKind::Latest);
+    let keys = reader.map_or(Vec::new(), |reader| {
+        reader.chain().confirmers().keys.clone()
+    });
+    let tasks = keys.into_iter().take(MAX_COMPARED_HUB_COUNT).map(|key| {
+        let client = Arc::clone(client);
+        async move { take_sample(&client, Destination::Member(key), HUB_TIMEOUT).await }
+    });
+    let results = JoinSet::from_iter(tasks).join_all().await.into_iter();
+    Vec::from_iter((results.flatten()).filter_map(|(id, sample)| (id == clock).then_some(sample)))
 }
 
 /// Returns whether every other hub has answered.

@@ -249,11 +249,16 @@ impl FleetMonitor {
             }
             self.has_contact_changed = true;
             if let Some(peer) = live_peer {
-                state.members.insert(peer.key, true);
                 state.sender.change_count = None;
-                self.table.update_record(peer.key, |record| {
-                    record.record_contact(now_ms, false);
-                });
+                // A device's contact starts with its first report, since only that names the entries that it has yet to send.
+                if matches!(peer.kind, LinkKind::Upstream | LinkKind::Mesh)
+                    || state.members.contains_key(&peer.key)
+                {
+                    state.members.insert(peer.key, true);
+                    self.table.update_record(peer.key, |record| {
+                        record.record_contact(now_ms, false);
+                    });
+                }
             } else {
                 for key in state.iter_connected() {
                     self.table.update_record(key, |record| {

@@ -51,12 +51,13 @@ impl FleetMonitor {
                     });
                     self.send_changes(&mut context.peers, &context.env, link, states);
                 }
-                Some(LinkKind::Lateral) => self.send_changes(
-                    &mut context.peers,
-                    &context.env,
-                    link,
-                    &self.collect_own_state(&context.env),
-                ),
+                Some(LinkKind::Lateral) => {
+                    let mut states = self.collect_own_state(&context.env);
+                    // An uplink starts as a lateral link, and may fail before its first report as an uplink.
+                    states.entry(context.env.key()).or_default().backlog =
+                        list_own_backlog(context);
+                    self.send_changes(&mut context.peers, &context.env, link, &states)
+                }
                 _ => {
                     self.send_changes(&mut context.peers, &context.env, link, &MemberStates::new())
                 }
@@ -194,4 +195,18 @@ impl FleetMonitor {
             FleetMessage::Members(chunk.to_vec()).send_to(peers, link);
         }
     }
+}
+
+/// Returns the ends of this node's unconfirmed logs, if they have enough entries for a merge.
+fn list_own_backlog(context: &Context) -> Vec<Head> {
+    let (mut heads, mut entry_count) = (Vec::new(), 0);
+    for (log, header, lengths) in context.storage.graph().iter_logs() {
+        if header.writer == context.env.key() && lengths.stored > lengths.confirmed {
+            entry_count += lengths.stored - lengths.confirmed;
+            let length = lengths.stored;
+            merge_head(&mut heads, Head { log, length });
+        }
+    }
+    heads.retain(|_| entry_count >= MIN_MERGE_ENTRIES);
+    heads
 }

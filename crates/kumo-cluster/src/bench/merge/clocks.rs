@@ -151,6 +151,7 @@ impl SimulatedClocks {
                     reading,
                     sample,
                     is_confirmed: true,
+                    correction_ms: 0,
                 });
             }
             tokio::time::sleep(SAMPLE_POLL_INTERVAL).await;

@@ -6,7 +6,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use kumo_view::{LocalIndexStep, SearchContext, ViewError};
+use kumo_view::{LocalIndexOwner, LocalIndexStep, SearchContext, ViewError};
 use serde::{Deserialize, Serialize};
 
 use super::extract::{Coverage, Extract};
@@ -87,17 +87,21 @@ impl<'a> Download<'a> {
     /// Stores `answer` if it has the next page, or else asks for that page. A failure discards the download.
     pub fn continue_download(
         &self,
-        now_ms: i64,
+        owner: &LocalIndexOwner<'_>,
         answer: Option<&[u8]>,
     ) -> Result<LocalIndexStep, ViewError> {
-        self.run_step(now_ms, answer).inspect_err(|_| {
+        self.run_step(owner, answer).inspect_err(|_| {
             if !self.index.context.is_cancelled() {
                 let _ = fs::remove_dir_all(&self.directory);
             }
         })
     }
 
-    fn run_step(&self, now_ms: i64, answer: Option<&[u8]>) -> Result<LocalIndexStep, ViewError> {
+    fn run_step(
+        &self,
+        owner: &LocalIndexOwner<'_>,
+        answer: Option<&[u8]>,
+    ) -> Result<LocalIndexStep, ViewError> {
         let last_page = self.open_page(self.page_count - 1)?;
         let query = ExtractQuery {
             site: self.index.site.to_owned(),
@@ -110,7 +114,7 @@ impl<'a> Download<'a> {
         }
         if let Some(start_ms) =
             self.index
-                .find_reduced_start(&self.directory, &query.coverage, now_ms)?
+                .find_reduced_start(&self.directory, &query.coverage, owner)?
         {
             return Self::start_download(self.index, 0, Coverage::new(start_ms));
         }

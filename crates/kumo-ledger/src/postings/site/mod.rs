@@ -11,7 +11,7 @@ use std::fs;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 
-use kumo_view::{LocalIndexStep, OrderedHistory, Rows, SearchContext, ViewError};
+use kumo_view::{LocalIndexOwner, LocalIndexStep, OrderedHistory, Rows, SearchContext, ViewError};
 
 use self::download::Download;
 pub(crate) use self::download::ExtractQuery;
@@ -109,18 +109,24 @@ impl<'a> SiteIndex<'a> {
     /// Does one step towards an index of the confirmed view. `answer` is a hub's answer to the last step's query.
     pub fn update_index(
         &self,
-        now_ms: i64,
+        owner: &LocalIndexOwner<'_>,
         answer: Option<&[u8]>,
     ) -> Result<LocalIndexStep, ViewError> {
         fs::create_dir_all(&self.directory).map_err(convert_io_error)?;
         if let Some(download) = Download::open(self) {
-            return download.continue_download(now_ms, answer);
+            return download.continue_download(owner, answer);
         }
-        let result = self.index_local_history(now_ms);
+        if let Some(coverage) = Coverage::read_from(open_runs(&self.directory).first())?
+            && self.is_in_future(&coverage, owner)?
+        {
+            let start_ms = self.compute_retention(owner)?.start;
+            return Download::start_download(self, 0, Coverage::new(start_ms));
+        }
+        let result = self.index_local_history(owner);
         if let Err(ViewError::Pruned(_)) = result {
             let (runs, start_ms) = (
                 open_runs(&self.directory),
-                self.compute_retention(now_ms)?.start,
+                self.compute_retention(owner)?.start,
             );
             let (start, coverage) = match Coverage::read_from(runs.first())? {
                 Some(coverage) if coverage.start_ms + RETENTION_MS > start_ms => {
@@ -133,7 +139,10 @@ impl<'a> SiteIndex<'a> {
         result
     }
 
-    fn index_local_history(&self, now_ms: i64) -> Result<LocalIndexStep, ViewError> {
+    fn index_local_history(
+        &self,
+        owner: &LocalIndexOwner<'_>,
+    ) -> Result<LocalIndexStep, ViewError> {
         let min_stored = get_run_lengths().min_stored;
         let has_appended = self.append_run(min_stored)?;
         if !has_appended
@@ -149,11 +158,11 @@ impl<'a> SiteIndex<'a> {
         if get_length(&runs) + min_stored > self.context.reader.length() {
             let (stored, retention) = (
                 Coverage::read_from(runs.first())?,
-                self.compute_retention(now_ms)?,
+                self.compute_retention(owner)?,
             );
             let start_ms = match &stored {
                 Some(stored) if stored.start_ms + COMPACTION_INTERVAL_MS > retention.start => {
-                    self.find_reduced_start(&self.directory.join(DIRECTORY_NAME), stored, now_ms)?
+                    self.find_reduced_start(&self.directory.join(DIRECTORY_NAME), stored, owner)?
                 }
                 _ => Some(retention.start),
             };
@@ -210,28 +219,43 @@ impl<'a> SiteIndex<'a> {
         )
     }
 
-    /// Returns the times that the index should cover, from the start of a UTC day. They end at the median of the wall
-    /// clock `now_ms` and the clocks of the last writers, so that one wrong clock expires nothing.
-    fn compute_retention(&self, now_ms: i64) -> Result<Range<i64>, ViewError> {
-        let (length, mut clocks_ms) = (
-            self.context.reader.length(),
-            BTreeMap::from([(None, now_ms)]),
-        );
+    /// Returns the times that the index should cover, from the start of a UTC day. They end at the earlier of the
+    /// [present times](Self::estimate_present_times), so that one wrong clock expires nothing.
+    fn compute_retention(&self, owner: &LocalIndexOwner<'_>) -> Result<Range<i64>, ViewError> {
+        let [own_ms, other_ms] = self.estimate_present_times(owner)?;
+        let end_ms = own_ms.min(other_ms).max(0);
+        // One more day covers the 90 days of every time zone.
+        Ok(round_down_to_day(end_ms - RETENTION_MS - DAY_MS).max(DAY_MS)..end_ms)
+    }
+
+    /// Whether wrong clocks have made `coverage` start in the future, so that only a download restores its postings.
+    fn is_in_future(
+        &self,
+        coverage: &Coverage,
+        owner: &LocalIndexOwner<'_>,
+    ) -> Result<bool, ViewError> {
+        Ok(coverage.start_ms > owner.now_ms
+            && coverage.start_ms > self.estimate_present_times(owner)?[1])
+    }
+
+    /// Returns the device's time, and the median of the other last writers' times. Without those, both are the device's.
+    fn estimate_present_times(&self, owner: &LocalIndexOwner<'_>) -> Result<[i64; 2], ViewError> {
+        let (length, mut clocks_ms) = (self.context.reader.length(), BTreeMap::new());
         let result = self.context.reader.visit_entries(
             length.saturating_sub(CLOCK_SAMPLE_COUNT)..length,
             &mut |entry| {
-                clocks_ms.insert(Some(entry.writer), entry.timestamp_ms);
+                clocks_ms.insert(entry.writer, entry.timestamp_ms);
                 Ok(())
             },
         );
         if !matches!(result, Err(ViewError::Pruned(_))) {
             result?;
         }
+        clocks_ms.remove(&owner.key);
         let mut times_ms = Vec::from_iter(clocks_ms.into_values());
         times_ms.sort_unstable();
-        let end_ms = times_ms[(times_ms.len() - 1) / 2].max(0);
-        // One more day covers the 90 days of every time zone.
-        Ok(round_down_to_day(end_ms - RETENTION_MS - DAY_MS).max(DAY_MS)..end_ms)
+        let median_ms = times_ms.get(times_ms.len() / 2);
+        Ok([owner.now_ms, median_ms.copied().unwrap_or(owner.now_ms)])
     }
 
     /// Returns the middle of `coverage`, if the files in `directory` exceed [`MAX_INDEX_BYTES`] and cover several days.
@@ -239,7 +263,7 @@ impl<'a> SiteIndex<'a> {
         &self,
         directory: &Path,
         coverage: &Coverage,
-        now_ms: i64,
+        owner: &LocalIndexOwner<'_>,
     ) -> Result<Option<i64>, ViewError> {
         let byte_counts = iter_paths(directory)
             .flat_map(fs::metadata)
@@ -250,7 +274,7 @@ impl<'a> SiteIndex<'a> {
         let middle_ms = round_down_to_day(
             coverage
                 .start_ms
-                .midpoint(self.compute_retention(now_ms)?.end),
+                .midpoint(self.compute_retention(owner)?.end),
         );
         Ok((middle_ms > coverage.start_ms).then_some(middle_ms))
     }

@@ -69,6 +69,10 @@ impl OrderedHistory for HubHistory<'_> {
         )
     }
 
+    fn read_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        kumo_view::Rows::get(&self.fleet.checkpoints[self.checkpoint_count].view, key)
+    }
+
     fn find_timestamp_ms(&self, id: EntryId) -> Result<Option<i64>, ViewError> {
         Ok((!self.fleet.is_lost(id))
             .then(|| self.fleet.get_entry(id).slice.entries.get(0).timestamp_ms))

@@ -1,0 +1,102 @@
+//! A device whose wall clock is wrong dates its entries by the time that it has from the hubs.
+
+use serde_json::Value;
+
+use crate::reconciliation::{advance_clocks, wait_for_clock_sample};
+use crate::support::{TestNode, build_issue, build_receive, wait_until};
+
+const DAY_SECONDS: i64 = 86_400;
+
+fn restart_with_clock_error(node: &mut TestNode, day_count: i64, arguments: &[&str]) {
+    assert!(node.terminate());
+    let offset = format!("--clock-offset-seconds={}", day_count * DAY_SECONDS);
+    node.start(&[arguments, &[&offset]].concat());
+    node.wait_until_ready();
+}
+
+fn read_notices(node: &TestNode) -> String {
+    node.get("/v1/status").body["notices"].to_string()
+}
+
+/// Returns the days from the present to the last line of the card.
+fn get_last_line_day(node: &TestNode) -> i64 {
+    let card = node.get_items("/v1/stock-card?site=camp&item=rice");
+    let line = card.as_array().unwrap().last().unwrap();
+    let time: jiff::Timestamp = line["time"].as_str().unwrap().parse().unwrap();
+    (time.as_second() - jiff::Timestamp::now().as_second() + DAY_SECONDS / 2)
+        .div_euclid(DAY_SECONDS)
+}
+
+fn start_hub_and_tablet() -> (TestNode, TestNode) {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("camp", "rice", 100)]);
+    let tablet = hub.start_member("tablet", &["writer"]);
+    wait_for_clock_sample(&tablet);
+    (hub, tablet)
+}
+
+#[test]
+fn a_report_has_the_issues_of_a_device_with_a_wrong_clock() {
+    for day_count in [-365, 365] {
+        let (hub, mut tablet) = start_hub_and_tablet();
+        restart_with_clock_error(&mut tablet, day_count, &["--peer", &hub.listen_address]);
+        wait_until("the tablet has corrected its clock", || {
+            read_notices(&tablet).contains("which its entries get instead")
+        });
+        tablet.write_confirmed(&[build_issue("camp", "rice", 30)]);
+        hub.wait_for_same_view(&tablet);
+        assert_eq!(hub.get_items("/v1/reports/site?site=camp")[0]["issued"], 30);
+        assert_eq!(get_last_line_day(&hub), 0);
+    }
+}
+
+#[test]
+fn an_offline_device_continues_from_its_last_time_after_its_clock_is_reset() {
+    let (_hub, mut tablet) = start_hub_and_tablet();
+    tablet.disconnect();
+    advance_clocks(&[&tablet], 4 * DAY_SECONDS);
+    restart_with_clock_error(&mut tablet, -1000, &[]);
+    tablet.write(build_issue("camp", "rice", 30));
+    assert_eq!(get_last_line_day(&tablet), 4);
+    let seconds = tablet.get("/v1/status").body["seconds_since_hub_contact"].as_f64();
+    assert_eq!((seconds.unwrap() / DAY_SECONDS as f64).round(), 4.0);
+
+    restart_with_clock_error(&mut tablet, 0, &[]);
+    assert!(!read_notices(&tablet).contains("clock"));
+}
+
+#[test]
+fn a_device_keeps_its_right_clock_if_its_hub_is_wrong() {
+    for day_count in [-365, 365] {
+        let (mut hub, mut tablet) = start_hub_and_tablet();
+        tablet.disconnect();
+        restart_with_clock_error(&mut hub, day_count, &[]);
+        tablet.reconnect(&hub);
+        wait_until("the tablet has sampled the wrong clock", || {
+            read_notices(&tablet).contains("its hub's")
+        });
+        tablet.write_confirmed(&[build_issue("camp", "rice", 30)]);
+        assert_eq!(get_last_line_day(&tablet), 0);
+    }
+}
+
+#[test]
+fn a_new_device_behind_a_wrong_hub_takes_the_time_of_the_other_hubs() {
+    let founder = TestNode::start_founder();
+    founder.write_confirmed(&[build_receive("camp", "rice", 100)]);
+    let mut hubs = crate::lost_disks::add_two_hubs(&founder);
+    restart_with_clock_error(&mut hubs[0], 365, &["--peer", &founder.listen_address]);
+    let mut tablet = founder.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    for day_count in [1000, 0] {
+        let peer = ["--peer", &hubs[0].listen_address];
+        restart_with_clock_error(&mut tablet, day_count, &peer);
+        wait_for_clock_sample(&tablet);
+        tablet.write_confirmed(&[build_issue("camp", "rice", 1)]);
+        assert_eq!(get_last_line_day(&tablet), 0);
+    }
+    assert_eq!(
+        tablet.get("/v1/status").body["notices"],
+        Value::Array(Vec::new())
+    );
+}
