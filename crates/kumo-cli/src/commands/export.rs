@@ -5,8 +5,9 @@
 mod changes;
 mod row;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -36,6 +37,21 @@ const SCHEMA: &str = "
     CREATE INDEX stock_by_card ON stock (site, item);
     CREATE TABLE items (item TEXT PRIMARY KEY, name TEXT, unit TEXT, barcode TEXT, protected INTEGER);
     CREATE TABLE export_state (database_id TEXT, confirmed_length INTEGER, last_entry_id TEXT);";
+/// The columns of [`SCHEMA`] by table. A user may add others to the file.
+static OWN_COLUMNS: LazyLock<BTreeMap<&str, Vec<String>>> = LazyLock::new(|| {
+    let list_columns = |table| -> rusqlite::Result<(_, Vec<_>)> {
+        let database = Connection::open_in_memory()?;
+        database.execute_batch(SCHEMA)?;
+        let selection = database.prepare(&format!("SELECT * FROM {table}"))?;
+        let columns = selection.column_names().into_iter().map(str::to_owned);
+        Ok((table, columns.collect()))
+    };
+    (["movements", "stock", "items"]
+        .map(list_columns)
+        .into_iter())
+    .collect::<Result<_, _>>()
+    .expect("SCHEMA has these tables")
+});
 const CONCURRENT_REQUEST_COUNT: usize = 4;
 /// The request for the next page proceeds after this many insertions.
 const INSERTION_STEP_ROW_COUNT: usize = 250;
@@ -214,22 +230,24 @@ async fn copy_list(view: &ConfirmedView<'_>, database: &Connection, table: &str)
     .await
 }
 
-/// Gives each column of `table` the field of the same name.
+/// Gives each of the export's own columns of `table` the field of the same name.
 fn insert_rows(database: &Connection, table: &str, rows: &[Row]) -> Result<()> {
     // SQLite rolls back by itself on a full disk, while another table's copy may still run.
     ensure!(
         !database.is_autocommit(),
         "cannot write the file; is its disk full?"
     );
-    // A cached statement would lack a column that the user has added since.
+    // A cached statement would have a column that the user has dropped since.
     let selection = database.prepare(&format!("SELECT * FROM {table}"))?;
-    let columns = Vec::from_iter(selection.column_names());
+    let mut columns = OWN_COLUMNS[table].clone();
+    columns.retain(|column| selection.column_index(column).is_ok());
     let mut insertion = database.prepare_cached(&format!(
-        "INSERT INTO {table} VALUES ({})",
+        "INSERT INTO {table} ({}) VALUES ({})",
+        columns.join(","),
         vec!["?"; columns.len()].join(",")
     ))?;
     for row in rows {
-        let convert_field = |column: &&str| match row.get_field(column) {
+        let convert_field = |column: &String| match row.get_field(column) {
             Value::String(text) => ValueRef::Text(text.as_bytes()),
             Value::Bool(is_true) => ValueRef::Integer((*is_true).into()),
             value => value.as_i64().map_or(ValueRef::Null, ValueRef::Integer),

@@ -160,3 +160,25 @@ fn stored_values_do_not_affect_an_update() {
         [[SqlValue::Integer(2), SqlValue::Integer(70)]]
     );
 }
+
+#[test]
+fn columns_that_the_user_has_added_get_their_defaults() {
+    let hub = TestNode::start_founder();
+    let path = hub.get_path("updated.db");
+    let export = || hub.run_json(&["export", "sqlite", path.to_str().unwrap()]);
+    hub.write_confirmed(&[build_receive("north", "rice", 40)]);
+    export();
+    let additions = "ALTER TABLE stock ADD COLUMN available AS (quantity - reserved);
+        ALTER TABLE stock ADD COLUMN is_checked NOT NULL DEFAULT 7;
+        ALTER TABLE stock ADD COLUMN name AS (upper(item));";
+    (rusqlite::Connection::open(&path)
+        .unwrap()
+        .execute_batch(additions))
+    .unwrap();
+    hub.write_confirmed(&[build_issue("north", "rice", 10)]);
+    export();
+    assert_eq!(
+        query_rows(&path, "SELECT available, is_checked FROM stock"),
+        [[SqlValue::Integer(30), SqlValue::Integer(7)]]
+    );
+}

@@ -33,6 +33,7 @@ mod mock_peer;
 mod names;
 mod operations;
 mod outdated_backlog;
+mod packing_lists;
 mod policies;
 mod preview_tombstones;
 mod protected_stock;

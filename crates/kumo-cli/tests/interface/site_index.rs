@@ -192,7 +192,7 @@ fn a_wrong_clock_expires_no_card() {
     tablet.reconnect(&hub);
     shift_clock(&tablet, 365);
     hub.write_confirmed(&vec![build_receive("b", "salt", 1); 8100]);
-    tablet.write_confirmed(&[build_receive("b", "salt", 1)]);
+    tablet.write_confirmed(&[json!({"type": "kv.put", "key": "k", "value": 1})]);
     let receipts = hub.write_confirmed(&vec![build_receive("b", "salt", 1); 100]);
     wait_until("the site index has a further run", || {
         (list_runs(&tablet).iter()).any(|(end, _)| Some(*end) >= receipts[0]["position"].as_u64())

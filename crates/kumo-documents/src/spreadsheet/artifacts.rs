@@ -9,6 +9,7 @@ const TOTAL_WORDS: &str = "total totals subtotal sum totaux somme suma soma tota
     zwischensumme gesamtsumme ergebnis gesamtergebnis المجموع الإجمالي итого всего 合計 小計 総計 合计 小计 总计";
 /// The other words of such labels.
 const TOTAL_QUALIFIERS: &str = "grand sub sous général general geral";
+const DITTO_MARKS: [&str; 6] = ["\"", "\"\"", "〃", "”", "„", "-\"-"];
 
 /// Whether the import refuses `text` as a name, unless an apostrophe precedes it.
 pub fn is_artifact(text: &str) -> bool {
@@ -56,17 +57,31 @@ fn describe_artifact(text: &str) -> Option<&'static str> {
         .strip_prefix('#')
         .is_some_and(|code| code.ends_with(['!', '?', '#']) || contains_word("n/a n/d nv", code))
         || (text.strip_prefix("Err:")).is_some_and(|code| code.parse::<u16>().is_ok());
-    let is_rounded = text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
+    let is_rounded =
+        text.to_uppercase().contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
     let is_label_word =
         |word| contains_word(TOTAL_WORDS, word) || contains_word(TOTAL_QUALIFIERS, word);
     if is_error_value {
         Some("a spreadsheet's error value")
     } else if is_rounded {
         Some("a long number that a spreadsheet has rounded")
+    } else if DITTO_MARKS.contains(&text) {
+        Some("a ditto mark")
+    } else if is_page_footer(text) {
+        Some("a page's footer")
     } else {
         (split_words(text).all(is_label_word) && has_total_word(text))
             .then_some("the label of a total")
     }
+}
+
+/// Whether `text` has the form `Page 1 of 2`.
+fn is_page_footer(text: &str) -> bool {
+    let mut words = text.split_whitespace();
+    matches!(std::array::from_fn(|_| words.next()), [Some(label), Some(number), Some(word), Some(count), None]
+        if contains_word("page página seite", label)
+            && contains_word("of de sur von /", word)
+            && [number, count].iter().all(|text| text.parse::<u16>().is_ok()))
 }
 
 fn split_words(text: &str) -> impl Iterator<Item = &str> {

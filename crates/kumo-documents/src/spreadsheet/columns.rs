@@ -35,6 +35,32 @@ const SITE_LIST_ALIASES: [(&str, &str); 2] = [
     ("name", "sitename locationname facilityname"),
 ];
 
+/// For some columns, the words of which a further alias has at least one, and its other possible words.
+const COMPOUND_ALIASES: [(&str, &str, &str); 3] = [
+    ("lot", "lot batch", "serial number no nr id code"),
+    (
+        "counted",
+        "count counted physical actual",
+        "qty quantity stock",
+    ),
+    ("expires_on", "expiry expiration exp", "date of"),
+];
+
+fn is_compound_alias(column: &str, name: &str) -> bool {
+    let words = || {
+        (name.split(|character: char| !character.is_alphanumeric())).filter(|word| !word.is_empty())
+    };
+    let contains_word = |list: &str, word| list.split(' ').any(|other| other == word);
+    COMPOUND_ALIASES
+        .iter()
+        .any(|(other, key_words, other_words)| {
+            *other == column
+                && words().any(|word| contains_word(key_words, word))
+                && words()
+                    .all(|word| contains_word(key_words, word) || contains_word(other_words, word))
+        })
+}
+
 /// Gives each column of `schema` that `names` lacks to its first alias whose index `has_values` accepts.
 pub fn resolve_aliases(
     mut names: Vec<String>,
@@ -53,11 +79,16 @@ pub fn resolve_aliases(
         else {
             continue;
         };
-        let indexes = Vec::from_iter(aliases.split(' ').filter_map(|alias| {
+        let mut indexes = Vec::from_iter(aliases.split(' ').filter_map(|alias| {
             names
                 .iter()
                 .position(|name| name.replace(['_', '.'], "") == alias)
         }));
+        indexes.extend((0..names.len()).filter(|&index| is_compound_alias(column, &names[index])));
+        // Beside a column of counts, this one has the ledger's quantity.
+        indexes.sort_by_key(|&index| {
+            column == "counted" && ["quantity", "qty"].contains(&&*names[index])
+        });
         // An empty column of counts means that nothing is counted, not that the next alias has the counts.
         let index = indexes
             .iter()

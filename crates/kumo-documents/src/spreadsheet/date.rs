@@ -9,6 +9,7 @@ use super::Row;
 
 /// A year with two digits is in this century.
 const CENTURY: i16 = 2000;
+const BUDDHIST_YEARS: std::ops::Range<i16> = 2543..2643;
 
 /// The order of day, month and year in a date.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
@@ -52,6 +53,10 @@ pub fn parse_dates(
                 .iter()
                 .all(|&order| parse_date(text, order) == date),
             "row {number}: {column} {text:?} is ambiguous; write it as YYYY-MM-DD, or pass --date-order"
+        );
+        ensure!(
+            date.is_none_or(|date| !BUDDHIST_YEARS.contains(&date.year())),
+            "row {number}: {column} {text:?} seems to have a year of the Buddhist era; write the Gregorian one, which is 543 less"
         );
         Ok(date)
     };

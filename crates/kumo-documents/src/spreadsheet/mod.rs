@@ -59,6 +59,7 @@ fn is_reformatted(text: &str) -> bool {
         "e" | "a" | "p" | "am" | "pm" | "st" | "nd" | "rd" | "th" | "de" | "年" | "月" | "日" => {
             !starts_with_letter
         }
+        "t" if text.contains(':') => !starts_with_letter,
         // Exports of earlier releases escape any run of exponent letters.
         _ if word.bytes().all(|byte| byte == b'e') => !starts_with_letter,
         _ => word.len() >= 3 && MONTH_NAMES.split(' ').any(|name| name.starts_with(word)),

@@ -42,7 +42,13 @@ fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 pub fn has_code(text: &str) -> bool {
-    text.trim_start().to_ascii_uppercase().starts_with(PREFIX)
+    remove_symbology_prefixes(text).starts_with(PREFIX)
+}
+
+/// Returns `text` in upper case, without white space and the `]Q1` that a scanner may type before each QR code.
+fn remove_symbology_prefixes(text: &str) -> String {
+    let text = String::from_iter(text.split_whitespace()).to_ascii_uppercase();
+    text.replace("]Q1", "")
 }
 
 /// Returns the text of each QR code of `shipment`. It has only letters and digits, which any scanner can type.
@@ -85,7 +91,7 @@ pub fn encode_waybill(
 
 /// Reads codes in any order and case, with repetitions and white space.
 pub fn decode_waybill(text: &str) -> Result<ScannedWaybill> {
-    let text = String::from_iter(text.split_whitespace()).to_ascii_uppercase();
+    let text = remove_symbology_prefixes(text);
     let (mut identity, mut chunks) = (None, BTreeMap::new());
     for code in text.split(PREFIX).skip(1) {
         let (checksum, index, part_count, chunk) = decode_part(code)

@@ -20,7 +20,7 @@ const SCHEMA: Schema = Schema {
 pub struct DispatchDraft {
     /// A new shipment code.
     pub shipment: String,
-    /// One for each row whose quantity is not 0.
+    /// One for each item and lot whose quantity is not 0.
     pub lines: Vec<ShipmentLine>,
     /// What the file has and the lines lack.
     pub warnings: Vec<String>,
@@ -40,8 +40,11 @@ pub fn draft_dispatch(
             .context("the source is missing; pass --site")?,
     );
     let sheet = read_rows(bytes, &SCHEMA, options)?;
-    let (mut resolver, mut unknown_rows, mut lines) =
-        (NameResolver::new(rows)?, Vec::new(), Vec::new());
+    let (mut resolver, mut unknown_rows, mut lines) = (
+        NameResolver::new(rows)?,
+        Vec::new(),
+        Vec::<ShipmentLine>::new(),
+    );
     for row in &sheet.rows {
         let describe_row = || format!("row {}", row.number);
         let quantity = parse_quantity(row.get_cell("quantity"), sheet.decimal_separator)
@@ -51,11 +54,18 @@ pub fn draft_dispatch(
             .with_context(describe_row)?
         {
             _ if quantity == 0 => {}
-            Some(item) => lines.push(ShipmentLine {
-                item,
-                lot: normalize_name(row.get_cell("lot")),
-                quantity,
-            }),
+            Some(item) => {
+                // An amendment names a line by its item and lot.
+                let lot = normalize_name(row.get_cell("lot"));
+                match (lines.iter_mut()).find(|line| line.item == item && line.lot == lot) {
+                    Some(line) => line.quantity = line.quantity.saturating_add(quantity),
+                    None => lines.push(ShipmentLine {
+                        item,
+                        lot,
+                        quantity,
+                    }),
+                }
+            }
             None => unknown_rows.push(row),
         }
         ensure!(

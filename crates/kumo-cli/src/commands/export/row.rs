@@ -14,7 +14,6 @@ macro_rules! define_row {
         }
 
         impl Row {
-            /// Returns null for a `column` that the user has added.
             pub fn get_field(&self, column: &str) -> &Value {
                 match column {
                     "type" => &self.operation_type,

@@ -422,3 +422,50 @@ fn catalogue_refuses_error_values_and_a_second_header() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn further_names_of_lots_and_counts_are_not_ignored() {
+    for name in ["Lot/Serial Number", "Batch / Lot No.", "Lot #", "Batch ID"] {
+        let file = format!("item,quantity,Lot size,{name}\nrice,5,12 kg,A\n");
+        assert_eq!(read_cells(file.as_bytes()).unwrap(), [["rice", "A", "5"]]);
+    }
+    let schema = Schema {
+        required: &["item"],
+        optional: &["counted"],
+    };
+    for name in [
+        "Counted Qty",
+        "Qty (counted)",
+        "Actual quantity",
+        "Physical stock",
+    ] {
+        let file = format!("item,Quantity,Counted by,{name}\nrice,5,Amina,4\n");
+        let sheet = read_rows(file.as_bytes(), &schema, &OPTIONS).unwrap();
+        assert_eq!(sheet.rows[0].get_cell("counted"), "4", "{name}");
+    }
+}
+
+#[test]
+fn rounded_numbers_ditto_marks_and_page_footers_are_no_names() {
+    for row in [
+        "8.71234e+12,A,5",
+        "rice,\"\"\"\",5",
+        "rice,〃,5",
+        "Page 1 of 12,,5",
+    ] {
+        let error = read_cells(format!("item,lot,quantity\n{row}\n").as_bytes()).unwrap_err();
+        assert!(
+            format!("{error:#}").contains("looks like"),
+            "{row}: {error:#}"
+        );
+    }
+}
+
+#[test]
+fn a_year_of_the_buddhist_era_is_no_expiry_date() {
+    let rows = read_rows(b"item,lot,quantity\nrice,31/01/2570,5\n", &SCHEMA, &OPTIONS)
+        .unwrap()
+        .rows;
+    let error = crate::spreadsheet::parse_dates(&rows, "lot", None).unwrap_err();
+    assert!(error.to_string().contains("Gregorian"), "{error}");
+}

@@ -24,20 +24,36 @@ pub struct FormattedCell {
 }
 
 impl FormattedCell {
-    /// Whether the format shows the year, the month and the day.
-    fn list_date_parts(&self) -> [bool; 3] {
-        let code = self.format_code.to_lowercase();
-        // Every second part is a literal, a locale or a colour, and a backslash escapes one character.
+    /// Returns the format in lower case, without its literals.
+    fn list_symbols(&self) -> String {
+        let (code, mut symbols) = (self.format_code.to_lowercase(), String::new());
+        // Every second part is a literal, a locale or a colour, and `\`, `_` and `*` take one character as a literal.
         let mut characters = code.split(['"', '[', ']']).step_by(2).flat_map(str::chars);
-        let mut parts = [false; 3];
         while let Some(character) = characters.next() {
-            match "ymd".find(character) {
-                Some(index) => parts[index] = true,
-                None if character == '\\' => drop(characters.next()),
-                None => {}
+            match character {
+                '\\' | '_' | '*' => drop(characters.next()),
+                _ => symbols.push(character),
             }
         }
-        parts
+        symbols
+    }
+
+    /// Whether the format shows the year, the month and the day.
+    fn list_date_parts(&self) -> [bool; 3] {
+        let symbols = self.list_symbols();
+        ['y', 'm', 'd'].map(|symbol| symbols.contains(symbol))
+    }
+
+    /// Whether the format shows a positive number as a percentage, or in thousands by a comma after its last digit.
+    fn scales_number(&self) -> bool {
+        let symbols = self.list_symbols();
+        let section = symbols.split(';').next().unwrap_or_default();
+        let suffix = section
+            .rsplit_once(['0', '#', '?'])
+            .map(|(_, suffix)| suffix);
+        section.contains('%')
+            || section.contains(",.")
+            || suffix.is_some_and(|text| text.starts_with(','))
     }
 
     /// Whether the format has a section for zero that shows nothing, as in `0;-0;;@`.
@@ -123,6 +139,10 @@ impl Worksheet {
                 ),
                 ("counted", None) if text == "0" && cell.hides_zero() => bail!(
                     "row {number}: counted looks empty, but is a 0 that its format hides; clear the cell, or give it the format General"
+                ),
+                ("quantity" | "counted", None) if cell.scales_number() => bail!(
+                    "row {number}: {column} has the format {:?}, which shows another number than its value {text}; give it the format General",
+                    cell.format_code
                 ),
                 _ if VALUE_COLUMNS.contains(&column) => {}
                 (_, None)

@@ -9,6 +9,9 @@ use zip::ZipArchive;
 
 use super::MAX_UNCOMPRESSED_BYTES;
 
+/// A lower row shows no text.
+const MIN_ROW_HEIGHT_POINTS: f64 = 2.0;
+
 pub type Archive<'a> = ZipArchive<Cursor<&'a [u8]>>;
 
 /// Decompresses every entry, since the sizes that the archive states may be missing or wrong.
@@ -116,6 +119,7 @@ impl Markup {
         .is_some();
         let (mut markup, mut row_number, mut column_count) = (Self::default(), 0_u64, 0_usize);
         let (mut has_formula, mut has_result, mut is_in_value) = (false, false, false);
+        let mut is_text = false;
         visit_events(archive, &path, |event| {
             match event {
                 Event::Start(element) => match element.local_name().as_ref() {
@@ -124,23 +128,26 @@ impl Markup {
                             .and_then(|text| text.parse().ok()))
                         .unwrap_or(row_number.saturating_add(1));
                         column_count = 0;
-                        markup
-                            .hidden_rows
-                            .extend(has_flag(&element, "hidden").then_some(row_number));
+                        let height =
+                            find_attribute(&element, "ht").and_then(|text| text.parse().ok());
+                        let is_hidden = has_flag(&element, "hidden")
+                            || height.is_some_and(|points: f64| points < MIN_ROW_HEIGHT_POINTS);
+                        markup.hidden_rows.extend(is_hidden.then_some(row_number));
                     }
                     "c" => {
                         column_count = find_attribute(&element, "r")
                             .map_or(column_count + 1, |reference| {
                                 parse_column_number(&reference)
                             });
-                        // The result of such a formula may be empty text.
-                        (has_formula, has_result) = (
-                            false,
-                            find_attribute(&element, "t").as_deref() == Some("str"),
-                        );
+                        (has_formula, has_result) = (false, false);
+                        is_text = find_attribute(&element, "t").as_deref() == Some("str");
                     }
                     "f" => has_formula = true,
-                    name => is_in_value = matches!(name, "v" | "t"),
+                    name => {
+                        is_in_value = matches!(name, "v" | "t");
+                        // The result of a formula may be empty text.
+                        has_result |= is_in_value && is_text;
+                    }
                 },
                 Event::Text(_) => has_result |= is_in_value,
                 Event::End(element) => {

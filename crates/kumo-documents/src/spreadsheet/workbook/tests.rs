@@ -9,7 +9,18 @@ const SCHEMA: Schema = Schema {
     optional: &["lot", "expires_on"],
 };
 /// The formats of the styles from 1 on.
-const FORMATS: [&str; 6] = ["00000", "0.00", "mmm-yy", "mm/dd/yyyy", "G/標準", "0;-0;;@"];
+const FORMATS: [&str; 10] = [
+    "00000",
+    "0.00",
+    "mmm-yy",
+    "mm/dd/yyyy",
+    "G/標準",
+    "0;-0;;@",
+    "#,##0,",
+    "0%",
+    "#,##0",
+    "0.0,,&quot; M&quot;",
+];
 /// 2038-07-01.
 const FIRST_OF_JULY: u32 = 50_587;
 
@@ -47,7 +58,7 @@ fn build_archive(columns: &[&str], rows: &str, suffix: &str, padding_mib: usize)
     );
     let styles = String::from_iter(
         [0].into_iter()
-            .chain(200..206)
+            .chain(200..210)
             .map(|id| format!(r#"<xf numFmtId="{id}"/>"#)),
     );
     let mut bytes = Vec::new();
@@ -111,6 +122,11 @@ fn cells_read_as_they_are_shown_or_are_refused() {
         ),
         ("<c><f>A1</f><v/></c>".to_owned(), "row 2: lot is a formula"),
         ("<c><f>A1</f><v>7</v></c>".to_owned(), "7 ;"),
+        (
+            r#"<c t="str"><f>A1</f></c>"#.to_owned(),
+            "row 2: lot is a formula",
+        ),
+        (r#"<c t="str"><f>A1</f><v/></c>"#.to_owned(), " ;"),
         (lot.clone() + "<c/>" + &lot, "unnamed column 5"),
     ] {
         assert_read(&[format_row("", &cells)], "", expected);
@@ -131,6 +147,11 @@ fn hidden_rows_and_mixed_dates_are_refused() {
         &[format_row("", ""), format_row(r#"hidden="1""#, "")],
         "",
         "row 3 is hidden",
+    );
+    assert_read(
+        &[format_row(r#"ht="0" customHeight="1""#, "")],
+        "",
+        "row 2 is hidden",
     );
     let dates = [format_number(4, FIRST_OF_JULY), format_text("31/03/2038")];
     assert_read(
@@ -193,6 +214,10 @@ fn count_with_a_hidden_zero_or_a_date_cell_is_refused() {
         (format_number(6, 7), "7"),
         (format_number(0, 0), "0"),
         (format_number(6, 0), "row 2: counted looks empty"),
+        (format_number(9, 7000), "7000"),
+        (format_number(7, 7000), "row 2: counted has the format"),
+        (format_number(8, 7), "row 2: counted has the format"),
+        (format_number(10, 7000), "row 2: counted has the format"),
         (
             format_number(0, 7) + &format_number(4, 50_587.5),
             "row 2: counted_at is a date cell, which has no time zone",
