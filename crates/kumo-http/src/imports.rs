@@ -9,6 +9,7 @@ use kumo_ledger::audit::{UnmarkedEntry, UnmarkedSearch};
 use kumo_ledger::query::QueryError;
 use kumo_node::Node;
 use kumo_view::{ViewError, ViewReader};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::read_page;
 use crate::error::{ApiError, ApiResult};
@@ -42,18 +43,23 @@ pub async fn draft_import(
         route: options,
         ..
     } = parameters?;
+    let permit = state.acquire_file_permit().await;
     let reader = read.open_view(&state).await?;
     let kind = match &*kind {
         "items" => CatalogueKind::Items,
         "sites" => CatalogueKind::Sites,
         "stock" | "delivery" => {
-            let parse_file =
-                move || StockFile::parse(&bytes, &options).map_err(convert_document_error);
-            let file = Cost::Heavy.run(parse_file).await?;
+            let parse_file = move || {
+                Ok((
+                    StockFile::parse(&bytes, &options).map_err(convert_document_error)?,
+                    permit,
+                ))
+            };
+            let (file, permit) = Cost::Heavy.run(parse_file).await?;
             let policy = StockPolicy {
                 is_repeat_allowed: kind == "delivery",
             };
-            return draft_stock(&state.node, reader, file, policy).await;
+            return draft_stock(&state.node, reader, file, policy, permit).await;
         }
         _ => {
             return Err(ApiError::not_found(format!(
@@ -61,7 +67,7 @@ pub async fn draft_import(
             )));
         }
     };
-    respond_with_draft(reader, move |rows| {
+    respond_with_draft(reader, permit, move |rows| {
         CatalogueFile::parse(kind, &bytes, &options)?.build_draft(rows)
     })
     .await
@@ -72,12 +78,13 @@ async fn draft_stock(
     reader: ViewReader,
     file: StockFile,
     policy: StockPolicy,
+    permit: OwnedSemaphorePermit,
 ) -> ApiResult {
     let unmarked_entries = match policy.is_repeat_allowed {
         true => Vec::new(),
         false => list_unmarked_entries(node, &reader, file.find_only_site()).await?,
     };
-    respond_with_draft(reader, move |rows| {
+    respond_with_draft(reader, permit, move |rows| {
         file.build_draft(rows, &unmarked_entries, policy)
     })
     .await
@@ -85,9 +92,11 @@ async fn draft_stock(
 
 async fn respond_with_draft(
     reader: ViewReader,
+    permit: OwnedSemaphorePermit,
     build_draft: impl FnOnce(&ViewReader) -> anyhow::Result<ImportDraft> + Send + 'static,
 ) -> ApiResult {
     respond_from_view(reader, Cost::Heavy, |reader| {
+        let _permit = permit;
         let draft = build_draft(reader).map_err(convert_document_error)?;
         match draft.operations.len() {
             ..=MAX_BULK_LINE_COUNT => Ok(draft),

@@ -8,6 +8,8 @@ pub const MAX_PAGE_LIMIT: usize = 10_000;
 pub const DEFAULT_PAGE_LIMIT: usize = 1_000;
 /// The most pinned views.
 pub const MAX_PINNED_VIEWS: usize = 64;
+/// The most bytes of rows that only the earlier pinned views keep in memory.
+pub const MAX_PINNED_BYTES: usize = 128 << 20;
 /// A pinned view expires after this long without a read.
 pub const PINNED_VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A page of checkpoints ends early once its cuts have this many lengths.

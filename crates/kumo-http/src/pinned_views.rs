@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
-use super::limits::{MAX_PINNED_VIEWS, PINNED_VIEW_IDLE_TIMEOUT};
+use super::limits::{MAX_PINNED_BYTES, MAX_PINNED_VIEWS, PINNED_VIEW_IDLE_TIMEOUT};
 use super::read::WithLengths;
 use super::request::{Parameters, PathParameter, ReadQuery};
 use super::state::ApiState;
@@ -39,12 +39,14 @@ impl PinnedViews {
         Ok(reader.clone())
     }
 
-    /// Returns the new id. Above [`MAX_PINNED_VIEWS`], the view that has been idle longest expires.
+    /// Returns the new id. Above [`MAX_PINNED_VIEWS`] or [`MAX_PINNED_BYTES`], the views that have been idle longest expire.
     fn insert_view(&self, reader: ViewReader) -> u64 {
         // A JavaScript number has 53 exact bits.
         let view_id = u64::from_le_bytes(kumo_node::generate_random_bytes()) >> 11;
         let mut views = self.lock_views();
-        if views.len() == MAX_PINNED_VIEWS
+        while (views.len() == MAX_PINNED_VIEWS
+            || reader.count_unshared_bytes(views.values().map(|(other, _)| other))
+                > MAX_PINNED_BYTES)
             && let Some((&oldest, _)) = views.iter().min_by_key(|(_, (_, deadline))| *deadline)
         {
             views.remove(&oldest);

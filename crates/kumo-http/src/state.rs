@@ -26,6 +26,8 @@ pub struct Shared {
     /// Distinguishes this process's event cursors from those of earlier ones. It is never 0.
     pub process_nonce: u32,
     pub request_permits: Arc<Semaphore>,
+    /// One permit, since the draft of a file takes over 100 times the file's size in memory.
+    file_permits: Arc<Semaphore>,
     pub bodies: BodyBudget,
     pub responses: ResponseBudget,
     pub pinned_views: PinnedViews,
@@ -41,6 +43,12 @@ impl Deref for ApiState {
 }
 
 impl ApiState {
+    /// Waits until no other file is being drafted. The blocking task must own the permit, since it outlasts a client that disconnects.
+    pub async fn acquire_file_permit(&self) -> tokio::sync::OwnedSemaphorePermit {
+        let permit = self.file_permits.clone().acquire_owned();
+        permit.await.expect("the semaphore is never closed")
+    }
+
     pub fn new(node: Node, token: String) -> Self {
         let directory = node.data_path().with_file_name(".");
         Self(Arc::new(Shared {
@@ -52,6 +60,7 @@ impl ApiState {
             token,
             process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()).max(1),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
+            file_permits: Arc::new(Semaphore::new(1)),
             bodies: BodyBudget::default(),
             responses: ResponseBudget::default(),
             pinned_views: PinnedViews::default(),

@@ -68,7 +68,8 @@ impl Lengths {
 
 /// Lists all stock of a site as a sheet for a stocktake.
 #[utoipa::path(get, path = "/v1/stocktake-sheet", params(SheetQuery, ReadQuery),
-    responses((status = 200, description = "The whole sheet", body = inline(WithLengths<StocktakeSheet>))))]
+    responses((status = 200, description = "The whole sheet",
+        content((inline(WithLengths<StocktakeSheet>) = "application/json"), (String = "text/csv")))))]
 pub async fn get_stocktake_sheet(
     State(state): State<ApiState>,
     Parameters { read, route, .. }: Parameters<SheetQuery>,
@@ -98,6 +99,7 @@ pub async fn draft_stocktake(
     body: Body,
 ) -> ApiResult {
     let bytes = state.bodies.read_body(body, MAX_FILE_BYTES).await?;
+    let permit = state.acquire_file_permit().await;
     let (
         Parameters {
             read,
@@ -107,6 +109,7 @@ pub async fn draft_stocktake(
         now,
     ) = (parameters?, state.read_time());
     respond_from_view(read.open_view(&state).await?, Cost::Heavy, move |rows| {
+        let _permit = permit;
         stocktake::draft_stocktake(rows, &bytes, &options, now).map_err(convert_document_error)
     })
     .await

@@ -89,6 +89,26 @@ impl ViewReader {
         &*self.shared.history
     }
 
+    /// Returns the bytes of rows that `readers` keep in memory, and that this reader does not share.
+    pub fn count_unshared_bytes<'a>(&'a self, readers: impl Iterator<Item = &'a Self>) -> usize {
+        let iter_layers = |reader: &'a Self| {
+            let Published {
+                base, local_layers, ..
+            } = &*reader.published;
+            (base
+                .confirmed_rows
+                .iter_layers()
+                .chain(base.latest_rows.iter_layers()))
+            .chain(local_layers.layers())
+        };
+        let mut addresses =
+            std::collections::BTreeSet::from_iter(iter_layers(self).map(Arc::as_ptr));
+        (readers.flat_map(iter_layers))
+            .filter(|layer| addresses.insert(Arc::as_ptr(layer)))
+            .map(|layer| layer.memory_bytes())
+            .sum()
+    }
+
     pub(crate) fn new(shared: Arc<Shared>, published: Arc<Published>, kind: ViewKind) -> Self {
         let rows = match kind {
             ViewKind::Latest => published.build_latest_stack(),

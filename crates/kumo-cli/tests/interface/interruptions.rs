@@ -230,6 +230,22 @@ fn a_list_that_fails_between_its_pages_prints_one_json_document() {
 }
 
 #[test]
+fn pinned_views_expire_once_their_rows_exceed_the_memory_limit() {
+    let node = TestNode::start_founder();
+    let view_ids = Vec::from_iter((0..40).map(|round| {
+        let value = format!("{round}{}", "v".repeat(60_000));
+        let lines =
+            (0..100).map(|key| json!({"type": "kv.put", "key": key.to_string(), "value": value}));
+        node.post_lines("", crate::support::format_lines(&Vec::from_iter(lines)))
+            .expect_ok();
+        node.post("/v1/views", &Value::Null).expect_ok()["view_id"].take()
+    }));
+    let read_view = |index: usize| node.get(&format!("/v1/stock?view_id={}", view_ids[index]));
+    read_view(0).assert_error(410, "view_expired", "view_id");
+    read_view(38).expect_ok();
+}
+
+#[test]
 fn a_pinned_view_is_unchanged_until_it_is_released_or_evicted() {
     let node = TestNode::start_founder();
     node.write(build_receive("north", "rice", 5));

@@ -62,7 +62,7 @@ impl RowStack {
         self
     }
 
-    pub(super) fn iter_layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
+    pub fn iter_layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
         self.levels.iter().filter_map(|level| match level {
             Level::Memory(layer) => Some(layer),
             Level::Store { .. } => None,
