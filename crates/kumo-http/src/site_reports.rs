@@ -83,7 +83,8 @@ pub struct Recall {
 
 /// Returns a site's totals for a period, with days of cover and the writers whose work may be missing.
 #[utoipa::path(get, path = "/v1/reports/site", params(SiteReportQuery, ReadQuery),
-    responses((status = 200, description = "The report", body = inline(WithLengths<SiteReport>))))]
+    responses((status = 200, description = "The report",
+        content((inline(WithLengths<SiteReport>) = "application/json"), (String = "text/csv")))))]
 pub async fn get_site_report(
     State(state): State<ApiState>,
     Parameters { read, route, .. }: Parameters<SiteReportQuery>,

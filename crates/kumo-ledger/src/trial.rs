@@ -5,7 +5,6 @@ use kumo_log::{EntryId, LogId};
 use kumo_view::{Context, Refusal, ViewError, ViewReader, Writer, WriterView};
 
 use crate::operation::{Action, decode_operations};
-use crate::rules::Executor;
 
 /// Stands for the entry that is not written.
 const TRIAL_ID: EntryId = EntryId {
@@ -19,7 +18,16 @@ pub fn precheck_policy(
     writer: &Writer,
     bytes: &[u8],
 ) -> Result<Option<Refusal>, ViewError> {
-    let mut overlay = RowOverlay::new(reader);
+    precheck_entry(reader, writer, bytes, &mut RowOverlay::new(reader))
+}
+
+fn precheck_entry(
+    reader: &ViewReader,
+    writer: &Writer,
+    bytes: &[u8],
+    overlay: &mut RowOverlay<'_>,
+) -> Result<Option<Refusal>, ViewError> {
+    overlay.keys.clear();
     let view = WriterView {
         has_precheck: true,
         latest: reader,
@@ -33,8 +41,8 @@ pub fn precheck_policy(
         read_operation: &|_| Ok(None),
     };
     let preparation =
-        crate::prepare::prepare_entry(bytes, &Context::new(TRIAL_ID, writer), &mut overlay, view)?;
-    overlay.failure.map_or(Ok(preparation.refusal), Err)
+        crate::prepare::prepare_entry(bytes, &Context::new(TRIAL_ID, writer), overlay, view)?;
+    overlay.failure.take().map_or(Ok(preparation.refusal), Err)
 }
 
 /// Returns the refusal of the first operation in `entries` that `writer` may write only as an admin or a confirmer.
@@ -57,15 +65,14 @@ pub fn find_privileged_operation(
         if operation.reports_goods() || matches!(operation.action, Action::Decide(_)) {
             continue;
         }
-        let [refusal, plain_refusal] = [(writer, 0), (&plain_writer, 1)].map(|(writer, index)| {
-            let context = Context::new(TRIAL_ID, writer);
-            let mut executor = Executor::new_precheck(&context, &mut overlays[index]);
-            executor.execute_operation(&operation);
-            executor.into_refusal()
-        });
+        // An entry has only its first refusal, which would hide those of its later operations.
+        let mut bytes = Vec::new();
+        operation.encode(0, &mut bytes);
+        let refusal = precheck_entry(reader, writer, &bytes, &mut overlays[0])?;
+        let plain_refusal = precheck_entry(reader, &plain_writer, &bytes, &mut overlays[1])?;
         if plain_refusal.is_some() && plain_refusal != refusal {
             return Ok(plain_refusal);
         }
     }
-    (overlays.into_iter().find_map(|overlay| overlay.failure)).map_or(Ok(None), Err)
+    Ok(None)
 }

@@ -1,5 +1,6 @@
 //! Read-only tokens, and clerks who sign in with a PIN.
 
+mod admin_role;
 mod clerk_rights;
 
 use reqwest::Method;
