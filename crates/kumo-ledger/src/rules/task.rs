@@ -55,7 +55,10 @@ impl Executor<'_> {
         let slot = self.take_slot(|| Table::Task.encode_key(&[name]));
         // An admin that acted as the owner must not remove the claim that a merge has preferred to its own.
         let acts_as_owner = self.has_rules_6() && observed.counter.is_some();
-        let (writer, is_admin) = (self.writer(), self.context.writer.is_admin && !acts_as_owner);
+        let (writer, is_admin) = (
+            self.writer(),
+            self.context.writer.is_admin && !acts_as_owner,
+        );
         let is_observed = |task: &Task<'_>| match observed.instance {
             None => task.stamp == 0 || !is_unique_name(name),
             Some(instance) => task.is_instance(name, instance) || task.is_identified_by(name),

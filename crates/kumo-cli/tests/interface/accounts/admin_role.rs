@@ -26,13 +26,21 @@ fn an_instance_gives_a_clerk_no_admin_role() {
     let token = session.expect_ok()["token"].take();
     for (mut operation, path) in [
         (json!({"type": "task.complete", "task": "t"}), "/v1/tasks"),
-        (json!({"type": "stock.release", "reservation": "r"}), "/v1/reservations"),
+        (
+            json!({"type": "stock.release", "reservation": "r"}),
+            "/v1/reservations",
+        ),
     ] {
-        operation["instance"] = hub.get_items(path)[0]["instance"].take();
+        operation["instance"] =
+            hub.get_items(&format!("{path}?instances=true"))[0]["instance"].take();
         operation["operator"] = "amina".into();
         let request = hub.build_anonymous_request(Method::POST, "/v1/operations");
-        send_request(request.bearer_auth(token.as_str().unwrap()).json(&operation))
-            .assert_error(403, "forbidden", "clerk");
+        send_request(
+            request
+                .bearer_auth(token.as_str().unwrap())
+                .json(&operation),
+        )
+        .assert_error(403, "forbidden", "clerk");
     }
 }
 
