@@ -29,6 +29,31 @@ pub struct Observed {
     pub has_unconfirmed_clock: bool,
 }
 
+/// The position of the second number in the `counter` of a receipt.
+const OVERLAP_OFFSET: u32 = 28;
+
+impl Observed {
+    /// For a receipt, returns the number of earlier receipts of its shipment.
+    #[inline]
+    pub(crate) fn get_receipt_count(&self) -> u64 {
+        self.counter.unwrap_or(0) % (1 << OVERLAP_OFFSET)
+    }
+
+    /// Returns how many of those may have one of its items. Rules version 5 does not record that.
+    pub(crate) fn get_overlap_count(&self) -> Option<u64> {
+        self.counter.map_or(Some(0), |counter| {
+            (counter >> OVERLAP_OFFSET).checked_sub(1)
+        })
+    }
+
+    pub(crate) fn set_receipt_counts(&mut self, receipt_count: u64, overlap_count: Option<u64>) {
+        let high_part = overlap_count
+            .filter(|&count| count < MAX_QUANTITY >> OVERLAP_OFFSET)
+            .map_or(0, |count| count + 1);
+        self.counter = (receipt_count > 0).then_some(high_part << OVERLAP_OFFSET | receipt_count);
+    }
+}
+
 /// Identifies one of the tasks or reservations that have had a name.
 #[derive(Clone, Copy)]
 pub enum Instance {

@@ -146,7 +146,7 @@ impl Preparer<'_> {
             let own_count = own_counts.entry([shipment.name, shipment.to]).or_default();
             *own_count += 1;
             let has_other_receipt = self.find_receipts(shipment).count_since(period)
-                != operation.observed.counter.unwrap_or(0) + *own_count;
+                != operation.observed.get_receipt_count() + *own_count;
             // A receipt that may repeat it has flagged its rows, unless a count has cleared that.
             let may_be_repeated = |posting: Posting<'_>| {
                 let row = self.executor.find_stock(posting.key);
@@ -204,7 +204,10 @@ impl Preparer<'_> {
         observed: &mut Observed,
     ) {
         let (earlier, period) = (self.find_receipts(shipment), self.executor.period);
-        observed.counter = Some(earlier.count_since(period)).filter(|&count| count > 0);
+        let overlap_count = (self.executor.has_rules_6()).then(|| {
+            earlier.count_overlapping_receipts(receipt.lines.iter().map(|line| line.item), period)
+        });
+        observed.set_receipt_counts(earlier.count_since(period), overlap_count);
         if receipt.options.is_additional {
             // The dispatch shows whether the client is right.
             observed.recount_causes |= RecountCauses::STRAY_RECEIPT;

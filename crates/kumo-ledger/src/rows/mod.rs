@@ -8,6 +8,7 @@ mod last_count;
 mod loss;
 mod policy;
 mod receipt_digests;
+mod receipt_items;
 mod reservation;
 mod site_limits;
 mod stock;
@@ -24,6 +25,7 @@ pub(crate) use self::last_count::{LastCount, RECORDING_MARGIN_SECONDS, Recording
 pub use self::loss::LossParts;
 pub use self::policy::{EscrowRow, HoldRow, ItemRow, LotRow, PolicyCounts, ProtectionRow, SiteRow};
 pub(crate) use self::receipt_digests::{GoodsDigest, ReceiptDigests};
+pub(crate) use self::receipt_items::ReceiptItems;
 pub use self::reservation::{Reservation, SHARE_PREFIX, format_share_name};
 pub use self::site_limits::{SiteLimit, SiteLimits, compute_key_id};
 pub use self::stock::{Counter, RecountCauses, StockRow, WriterPeriod};

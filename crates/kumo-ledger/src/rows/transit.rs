@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::stock::{decode_integers, encode_integers};
-use super::{Counter, ReceiptDigests, StockKey, Table};
+use super::{Counter, ReceiptDigests, ReceiptItems, StockKey, Table};
 use crate::shipment_code::ShipmentCode;
 
 /// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
@@ -216,6 +216,8 @@ pub struct ReceiptRow {
     /// Those of the goods that each one expected and received, unless it is reversed. Only the writer's node reads
     /// this and `is_rejected`.
     pub(crate) digests: ReceiptDigests,
+    /// From rules version 6 on, their items.
+    pub(crate) items: ReceiptItems,
     /// Whether the last one was rejected.
     pub is_rejected: bool,
 }
@@ -240,13 +242,15 @@ impl ReceiptRow {
         digests
             .0
             .extend(Some(first_digest as u32).filter(|&digest| digest != 0));
-        while !value.is_empty() {
+        // No digest is 0, and the items start with that byte.
+        while value.first().is_some_and(|&byte| byte != 0) {
             digests.0.push(read_varint(&mut value)? as u32);
         }
         Ok(Self {
             period: period as i64,
             receipts: Counter { current, previous },
             digests,
+            items: ReceiptItems(value.into()),
             is_rejected: is_rejected != 0,
         })
     }
@@ -262,17 +266,32 @@ impl ReceiptRow {
             self.is_rejected.into(),
         ];
         let mut buffer = [0; 64];
-        let length = encode_integers(&integers, digests.len() > 1, &mut buffer);
+        let length = encode_integers(
+            &integers,
+            digests.len() > 1 || !self.items.0.is_empty(),
+            &mut buffer,
+        );
         let mut value = RowBuffer::from_slice(&buffer[..length]);
         for &digest in digests.iter().skip(1) {
             emit_varint(digest.into(), |byte| value.push(byte));
         }
+        value.extend_from_slice(&self.items.0);
         value
     }
 
     /// Returns the digests of the receipts in `period` and the one before it.
     pub(crate) fn get_recent_digests(&self, period: i64) -> ReceiptDigests {
         self.digests.advance(period - self.period)
+    }
+
+    /// Returns how many of the receipts since the start of `first_period` may have one of `items`.
+    pub(crate) fn count_overlapping_receipts<'a>(
+        &self,
+        items: impl Iterator<Item = &'a [u8]>,
+        first_period: i64,
+    ) -> u64 {
+        let receipt_count = self.count_since(first_period);
+        receipt_count - self.items.count_disjoint_receipts(items, receipt_count)
     }
 
     /// Returns the number of receipts since the start of `first_period`.

@@ -6,7 +6,7 @@ use kumo_view::Slot;
 use super::{Executor, quote_name};
 use crate::names::names_one_trip;
 use crate::operation::{
-    EARLIER_RULES_PERIOD, HandoffEnd, Movement, MovementKind, Operation, Shipment,
+    EARLIER_RULES_PERIOD, HandoffEnd, Line, Movement, MovementKind, Operation, Shipment,
 };
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND, OVERFLOW};
 use crate::rows::{
@@ -49,7 +49,8 @@ impl Executor<'_> {
             let slot =
                 self.take_slot(|| ReceiptRow::encode_key(shipment.name, shipment.to).to_vec());
             let row = self.read_receipts(slot);
-            let receipt_count = row.count_since(self.writer_period.period.max(self.period - 1));
+            let first_period = self.writer_period.period.max(self.period - 1);
+            let receipt_count = row.count_since(first_period);
             receipts = Some((
                 slot,
                 row.digests.is_empty() && names_one_trip(shipment.name),
@@ -68,14 +69,24 @@ impl Executor<'_> {
                     self.mark_route(movement);
                 }
             }
-            let has_missed_receipt = operation.observed.counter.unwrap_or(0) != receipt_count;
+            let has_missed_receipt = receipt_count
+                != match self.has_rules_6() {
+                    true => operation.observed.get_receipt_count(),
+                    false => operation.observed.counter.unwrap_or(0),
+                };
+            let items = movement.lines.iter().map(|line| line.item);
             if has_missed_receipt
                 && self.has_rules_6()
-                && !(self.writer_period.is_outdated || row.is_rejected)
-                && transit_slot.is_some_and(|slot| self.has_only_other_goods(slot, movement))
+                && !self.writer_period.is_outdated
+                && let Some(slot) = transit_slot
+                && (operation.observed.get_overlap_count()
+                    == Some(row.count_overlapping_receipts(items, first_period))
+                    || (!row.is_rejected && self.has_only_other_goods(slot, movement)))
             {
                 // The dispatch shows whether it has the goods of all receipts.
-                self.mark_route(movement);
+                if !self.is_in_transit(slot, movement) {
+                    self.mark_route(movement);
+                }
             } else if has_missed_receipt || self.writer_period.is_outdated {
                 causes |= RecountCauses::REPEATED_RECEIPT;
                 // Earlier rules left no counter, but a writer that saw the offer cannot have received it early.
@@ -124,7 +135,16 @@ impl Executor<'_> {
                 true => [GoodsDigest::COMPLETE; 2],
                 false => compute_digests(movement),
             };
-            self.count_receipt(slot, &ReceiptDigests::new(&digests, self.has_rules_6()));
+            let lines = if is_complete {
+                &[][..]
+            } else {
+                &movement.lines
+            };
+            self.count_receipt(
+                slot,
+                &ReceiptDigests::new(&digests, self.has_rules_6()),
+                lines,
+            );
         }
         causes
     }
@@ -153,17 +173,23 @@ impl Executor<'_> {
         }
     }
 
-    /// Adds a receipt to the counter in `slot`.
-    fn count_receipt(&mut self, slot: Slot, digests: &ReceiptDigests) {
-        let old_row = self.read_receipts(slot);
+    /// Adds a receipt to the counter in `slot`. Without `lines`, it may have any item.
+    fn count_receipt(&mut self, slot: Slot, digests: &ReceiptDigests, lines: &[Line<'_>]) {
+        let mut old_row = self.read_receipts(slot);
         let mut row = ReceiptRow {
             period: self.period,
             receipts: old_row.receipts.advance(self.period - old_row.period),
+            items: std::mem::take(&mut old_row.items),
             digests: self.get_digests(old_row),
             is_rejected: self.is_rejected(),
         };
         row.digests.insert_all(digests, self.has_rules_6());
         row.receipts.current += 1;
+        if self.has_rules_6() {
+            let receipt_count = row.count_since(self.period - 1);
+            row.items
+                .push_receipt(lines.iter().map(|line| line.item), receipt_count);
+        }
         self.transaction.put(slot, &row.encode());
     }
 
@@ -384,8 +410,8 @@ impl Executor<'_> {
             });
             let row = self.read_receipts(receipt_slot);
             let digests = self.get_digests(row);
-            self.count_receipt(receipt_slot, &ReceiptDigests::default());
-            self.count_receipt(shipment_slot, &digests);
+            self.count_receipt(receipt_slot, &ReceiptDigests::default(), &[]);
+            self.count_receipt(shipment_slot, &digests, &[]);
         }
         // A rejected join cannot find these rows, so no join may increment `reports`.
         for key in lines.iter().flat_map(TransitLine::stock_keys) {

@@ -11,6 +11,8 @@ mod fleet;
 mod index_batches;
 mod late_movements;
 mod scenarios;
+mod variances;
+mod waybill_numbers;
 mod world;
 
 use std::collections::BTreeSet;
@@ -115,18 +117,19 @@ fn a_rejected_join_hides_no_concurrent_movement_from_a_count() {
     check_seeds([40_070_432].into_iter());
 }
 
-#[test]
-#[ignore = "runs the seeds in KUMO_SEEDS, such as 1000..51000"]
-fn no_row_is_wrong_and_unflagged_in_the_given_seeds() {
+fn read_seeds() -> Range<u64> {
     let text =
         std::env::var("KUMO_SEEDS").expect("KUMO_SEEDS must be a range, such as 1000..51000");
     let (start, end) = text
         .split_once("..")
         .expect("KUMO_SEEDS must be START..END");
-    check_seeds(Range::<u64> {
-        start: start.parse().unwrap(),
-        end: end.parse().unwrap(),
-    });
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+#[ignore = "runs the seeds in KUMO_SEEDS, such as 1000..51000"]
+fn no_row_is_wrong_and_unflagged_in_the_given_seeds() {
+    check_seeds(read_seeds());
 }
 
 #[test]

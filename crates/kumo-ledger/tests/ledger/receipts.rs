@@ -324,3 +324,40 @@ fn limited_confirmer_closes_the_conflict_of_a_count_at_another_site() {
     );
     view.write("hub", correction);
 }
+
+#[test]
+fn receipt_that_missed_the_last_trip_of_its_name_applies_if_that_had_other_items() {
+    for (sees_first_trip, is_dispatch_first) in [(false, false), (false, true), (true, false)] {
+        let mut view = create_depot(6);
+        if sees_first_trip {
+            deliver_rice(&mut view, 20, 20);
+        }
+        let [soap, rice] = [("soap", 8), ("rice", 29)].map(|(item, quantity)| {
+            view.write_offline("cy", build_receipt(item, quantity, quantity))
+        });
+        deliver_rice(&mut view, 30, 30);
+        assert_eq!(view.clone().merge(&rice), "not_found");
+        let dispatch = view.write_offline("ana", build_dispatch(&[("soap", 8)]));
+        if !is_dispatch_first {
+            assert_eq!(view.merge(&soap), APPLIED);
+            assert_eq!(get_soap_state(&view), (8, RecountCauses::STRAY_RECEIPT));
+        }
+        view.merge(&dispatch);
+        if is_dispatch_first {
+            assert_eq!(view.merge(&soap), APPLIED);
+        }
+        assert_eq!(get_soap_state(&view), (8, RecountCauses::empty()));
+    }
+}
+
+#[test]
+fn early_receipt_applies_after_a_rejected_receipt_of_other_goods() {
+    let mut view = create_depot(6);
+    let [rice, soap] = [("rice", 30), ("soap", 8)]
+        .map(|(item, quantity)| view.write_offline("cy", build_receipt(item, quantity, quantity)));
+    view.write("bo", build_receipt("rice", 30, 30));
+    assert_eq!(
+        [view.merge(&rice), view.merge(&soap)],
+        ["not_found", APPLIED]
+    );
+}

@@ -214,6 +214,14 @@ impl Fleet {
         )
     }
 
+    pub fn find_confirmed_position(&self, id: EntryId) -> Option<usize> {
+        (self
+            .checkpoints
+            .iter()
+            .flat_map(|checkpoint| &checkpoint.outcomes))
+        .position(|(other, _)| *other == id)
+    }
+
     pub fn iter_confirmed_outcomes(&self) -> impl Iterator<Item = Outcome> {
         self.checkpoints
             .iter()

@@ -131,21 +131,34 @@ impl World {
         iter_row_keys().try_for_each(|key| self.check_loss(key))
     }
 
+    /// Returns the confirmed positions of the entries of the record at `index`, and of their corrections.
+    fn list_positions(&self, index: usize) -> impl Iterator<Item = usize> {
+        let record = &self.records[index];
+        (record.attempts.iter().chain(&record.corrections))
+            .filter_map(|&id| self.fleet.find_confirmed_position(id))
+    }
+
     /// The row lists no more than was lost, and omits only what clerks have acknowledged.
     fn check_loss(&mut self, key @ (site, item): RowKey) -> Result<(), String> {
-        let mut loss = 0;
+        let (mut loss, mut newer_loss) = (0, 0);
+        let acknowledgments = (self.acknowledgments.iter()).filter(|(other, ..)| *other == key);
+        let last_position = (acknowledgments.clone())
+            .filter_map(|&(.., index)| self.list_positions(index).max())
+            .max();
         for truck in self.trucks.iter().filter(|truck| truck.to == site) {
             for (_, expected, quantity) in truck.lines.iter().filter(|line| line.0 == item) {
                 if !self.is_recorded_once(truck) {
                     return Ok(());
                 }
-                loss += (expected - quantity).max(0) * i64::from(truck.delivery.is_some());
+                if let Some((_, index)) = truck.delivery {
+                    let line_loss = (expected - quantity).max(0);
+                    // A short early acceptance books its loss even later, with its offer.
+                    loss += line_loss;
+                    newer_loss +=
+                        line_loss * i64::from(self.list_positions(index).min() > last_position);
+                }
             }
         }
-        let acknowledgments = self
-            .acknowledgments
-            .iter()
-            .filter(|(other, ..)| *other == key);
         let (mut min_loss, mut max_loss) = (loss, loss);
         for &(_, quantity, index) in acknowledgments {
             let record = &self.records[index];
@@ -155,6 +168,8 @@ impl World {
                 record.corrections.is_empty() && !self.has_feature(Feature::MistypedReceipts);
             max_loss -= quantity * i64::from(is_certain && self.is_posted_once(index));
         }
+        // No acknowledgment covers a loss that is ordered after it.
+        min_loss = min_loss.max(newer_loss);
         let actual = read_loss(self.fleet.confirmed_view(), key);
         self.statistics.add_events("compared losses", loss > 0);
         match (min_loss..=max_loss).contains(&actual) {
@@ -176,6 +191,11 @@ fn rows_transit_and_losses_are_right_after_deliveries() {
     ] {
         assert!(statistics.0[name] > 100, "{name}: {}", statistics.0[name]);
     }
+}
+
+#[test]
+fn rows_transit_and_losses_are_right_after_diversions_and_short_early_acceptances() {
+    crate::check_seeds(super::FIRST_DIVERSION_SEED..super::FIRST_DIVERSION_SEED + 300);
 }
 
 #[test]

@@ -34,6 +34,8 @@ const DEVICES_PER_SITE: usize = 2;
 pub const FIRST_AMENDMENT_SEED: u64 = 1_000_000_000;
 /// The histories from this seed on also have the [`DELIVERY_FEATURES`], and a third of them only [`SOUND_FEATURES`].
 pub const FIRST_DELIVERY_SEED: u64 = 2_000_000_000;
+/// The histories from this seed on also have diverted deliveries, short early acceptances, and more acknowledgments.
+pub const FIRST_DIVERSION_SEED: u64 = 3_000_000_000;
 
 /// A site and an item.
 type RowKey = (&'static str, &'static str);
@@ -79,6 +81,8 @@ pub enum Feature {
     RevertedAmendments,
     BatchedDecisions,
     LossAcknowledgments,
+    DivertedDeliveries,
+    ShortEarlyAcceptances,
 }
 
 const DELIVERY_FEATURES: [Feature; 10] = {
@@ -254,6 +258,14 @@ impl World {
                     features.remove(&Feature::Removals);
                 }
             }
+        }
+        if seed >= FIRST_DIVERSION_SEED {
+            let added_features = [
+                Feature::DivertedDeliveries,
+                Feature::ShortEarlyAcceptances,
+                Feature::LossAcknowledgments,
+            ];
+            features.extend(added_features.into_iter().filter(|_| random.random()));
         }
         features.extend(fault.iter().flat_map(|fault| fault.list_needed_features()));
         let rules_version = match features.contains(&Feature::EarlierRules) {

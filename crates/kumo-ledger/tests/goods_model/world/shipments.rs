@@ -54,6 +54,7 @@ impl Truck {
         site: &str,
         rules_version: u32,
         prefers_handoff: bool,
+        may_be_short: bool,
     ) -> Vec<Value> {
         let Self { from, to, .. } = self;
         let mut receipts = Vec::new();
@@ -64,10 +65,11 @@ impl Truck {
             if name != REUSED_NAME && site == *to {
                 receipts
                     .push(json!({"type": "handoff.accept", "handoff": name, "quantity": quantity}));
-            } else if name != REUSED_NAME && quantity == expected {
+            } else if name != REUSED_NAME && site == *from && quantity == expected {
                 receipts.push(json!({"type": "handoff.cancel", "handoff": name}));
             }
-            if site == *to && quantity == expected && rules_version >= 2 {
+            let is_short = may_be_short && (1..expected).contains(&quantity) && rules_version >= 5;
+            if site == *to && (quantity == expected || is_short) && rules_version >= 2 {
                 receipts.push(json!({"type": "handoff.accept", "handoff": name, "from": from, "to": to, "item": item, "quantity": quantity}));
             }
         }
@@ -190,6 +192,7 @@ impl World {
             site,
             rules_version,
             self.fleet.random.random(),
+            self.is_enabled(Feature::ShortEarlyAcceptances),
         );
         // A refused receipt without its goods names no row, so no clerk saves one.
         let skips_prechecks = self.features.take(&Feature::SkippedPrechecks);
@@ -225,6 +228,11 @@ impl World {
         };
         let site = if self.fleet.random.random_bool(0.1) {
             truck.from
+        } else if self.is_enabled_and_sampled(Feature::DivertedDeliveries, 0.2) {
+            SITES
+                .into_iter()
+                .find(|site| ![truck.from, truck.to].contains(site))
+                .unwrap()
         } else {
             truck.to
         };
