@@ -185,6 +185,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .into_iter()
             .chain(plan_notice)
             .chain(backlog_notice)
+            .chain(chain.and_then(|chain| describe_blocked_reconciler(node, chain)))
             .chain(describe_wrong_clock(node))
             .collect(),
         warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
@@ -280,6 +281,21 @@ fn describe_outdated_backlogs(node: &Node, reader: &ViewReader) -> Option<String
     (!names.is_empty()).then(|| {
         format!("an outdated backlog of {} has merged, and its counts and receipts could not be compared with later entries; count the rows that need a recount", names.join(", "))
     })
+}
+
+/// On a hub, says why concurrent counts may stay flagged.
+fn describe_blocked_reconciler(node: &Node, chain: &ChainState) -> Option<String> {
+    chain.confirmers().find_index(&node.public_key())?;
+    let is_writer = |key| chain.membership().get_roles(key).contains(Role::Writer);
+    match node.get_first_checkpoint_index() {
+        _ if !chain.confirmers().keys.iter().any(is_writer) => Some(
+            "no hub has the writer role, so none reconciles concurrent counts; give a hub that role with `kumo member add`, which must also list the roles that it keeps".into(),
+        ),
+        0 => None,
+        index => Some(format!(
+            "this hub lacks the history before checkpoint {index}, so it has no cards or reports of its own, and cannot reconcile counts that need those entries; let it reach a hub that has them, or import a bundle with all history"
+        )),
+    }
 }
 
 /// On a hub or an admin, asks for a second admin.

@@ -9,7 +9,8 @@ use kumo_view::{
 
 use crate::migration::{EARLIER_TABLES, LAST_PERIOD_WITH_EARLIER_ROWS};
 use crate::operation::{
-    Action, EARLIER_RULES_PERIOD, get_writer_period, is_well_formed, visit_operations,
+    Action, EARLIER_RULES_PERIOD, get_writer_period, is_known_duplicate, is_well_formed,
+    visit_operations,
 };
 use crate::rows::{DecisionRow, LossParts, ReceiptRow, StockRow, Table, decode_record};
 use crate::rules::Executor;
@@ -113,6 +114,7 @@ impl Application for Ledger {
             ..FIRST_PERIOD_RULES_VERSION => {
                 FrozenLedger.record_expected_rejection(bytes, reason, context, transaction)
             }
+            version if is_known_duplicate(bytes, reason, version) => {}
             _ => _ = Executor::new(bytes, context, transaction).record_rejection(reason, false),
         }
     }

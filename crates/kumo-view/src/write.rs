@@ -337,8 +337,9 @@ impl<'a> WriteGuard<'a> {
     fn execute_operation(
         &mut self,
         operation: &[u8],
-        mut request: Option<Request>,
+        request: Option<Request>,
     ) -> Result<Evaluation, ViewError> {
+        let client_operation = operation;
         if self.executor.table.value_bytes() > MAX_TABLE_VALUE_BYTES {
             self.clear_table();
         }
@@ -377,6 +378,10 @@ impl<'a> WriteGuard<'a> {
             read_operation: &|id| latest.read_operation(id),
         };
         let context = Context::from_entry(id, writer, &fields);
+        let context = Context {
+            may_be_duplicate: request == Some(Request::Duplicate),
+            ..context
+        };
         let Preparation {
             operation: prepared,
             refusal,
@@ -385,13 +390,13 @@ impl<'a> WriteGuard<'a> {
             self.load_slots(prepared, request)?;
         }
         let operation = prepared.as_deref().unwrap_or(operation);
-        let mut code = self.execute_entry(id, &fields, wrap_operation(operation, request))?;
-        if request.is_some() && code == OutcomeCode::from_reason(Reason::DUPLICATE) {
+        let code = self.execute_entry(id, &fields, wrap_operation(operation, request))?;
+        if request.is_some_and(|request| request != Request::Duplicate)
+            && code == OutcomeCode::from_reason(Reason::DUPLICATE)
+        {
             // The record of the earlier attempt may expire before this entry is confirmed.
             self.executor.roll_back();
-            request = Some(Request::Duplicate);
-            self.load_slots(operation, request)?;
-            code = self.execute_entry(id, &fields, wrap_operation(operation, request))?;
+            return self.execute_operation(client_operation, Some(Request::Duplicate));
         }
         if self.executor.table.value_bytes() > max_bytes
             || code == OutcomeCode::from_reason(Reason::TOO_LARGE)

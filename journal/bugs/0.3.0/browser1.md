@@ -7,6 +7,8 @@ A model tester found it on 2dee6307.
 - **Fix.** A group's correction looks for the receipts that the conflict missed. If their goods differ and fit the dispatch together, it first amends the excess `expected`. The preview runs the same operations through the writer's preparation. This needs no new rules.
 - **Rejected option.** Taking the missing part from the loss row inside the rules. That row sums all shipments, so an old loss would let a true repetition post.
 - **Cost.** A history scan of up to 2^20 entries for such a conflict, also when groups are listed.
-- **Open:** Two parts with equal goods cannot be told from a repetition, and are omitted and flagged. So is a part that a bare `conflict.correct` decides, or whose dispatch has not merged.
+- **No fix is possible for equal parts.** Of 100, each tablet records 50, one as a part and one as the rest. Either 100 arrived, or 50 arrived and both recorded those.
+  The entries are the same, so the correction omits the second and flags the row.
+- **Open:** A bare `conflict.correct` omits and flags a different part too, and so does a group's correction before the dispatch has merged.
 - **Tests.** `stock_repairs/deliveries.rs` in the interface tests: `correction_counts_both_parts_of_a_delivery_in_either_order`, `correction_omits_a_repeated_short_receipt_and_one_that_exceeds_the_dispatch`.
   `crates/kumo-http/console/test/deliveries.test.js`: "the correction of two devices' parts of one delivery counts both".

@@ -248,6 +248,29 @@ fn an_acceptance_that_lost_to_a_cancellation_names_its_goods_and_is_corrected() 
 }
 
 #[test]
+fn an_acceptance_that_lost_to_a_cancellation_flags_both_sites_from_rules_5_on() {
+    for version in 5..=kumo_ledger::RULES_VERSION {
+        let setup = [
+            build_receive("north", "rice", 20),
+            build_offer("north", "south", "rice", 20),
+        ];
+        let (hub, [mut device]) = start_partitioned_with_rules(version, &setup);
+        hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-2"})]);
+        device.write(json!({"type": "handoff.accept", "handoff": "WB-2", "quantity": 18}));
+        device.reconnect(&hub);
+        assert_eq!(
+            hub.get_items("/v1/conflicts")[0]["goods"][0]["item"],
+            "rice"
+        );
+        assert_eq!(correct_all_groups(&hub), 1);
+        assert_eq!(
+            hub.get_quantities("?needs_recount=true"),
+            json!({"north/rice/": 20, "south/rice/": 0})
+        );
+    }
+}
+
+#[test]
 fn the_holder_is_told_when_reserved_goods_have_left_the_shelf() {
     let (hub, [mut device]) = start_partitioned(&[build_receive("north", "kits", 10)]);
     hub.write_confirmed(&[json!({"type": "stock.reserve", "reservation": "r", "site": "north", "item": "kits", "quantity": 10})]);

@@ -1,5 +1,6 @@
 //! Stock cards, previews, competitors and early receipts agree with the view.
 
+use kumo_ledger::RULES_VERSION;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -68,12 +69,18 @@ fn a_card_follows_import_markers_that_other_entries_change() {
     let guard = json!({"type": "kv.put", "key": "guard", "value": 1});
     let deletion = json!({"type": "kv.delete", "key": "import/a"});
     let guarded_deletion = json!({"type": "kv.transact", "conditions": [{"key": "guard", "equals": 1}], "mutations": [{"key": "import/a", "delete": true}]});
-    for (first_item, change, expected) in [
-        ("rice", &deletion, json!([40, 80])),
-        ("rice", &guarded_deletion, json!([40, 80])),
-        ("salt", &guard, json!([])),
+    // From rules 5 on, the correction of an import posts nothing, and flags its row.
+    for (version, first_item, change, expected) in [
+        (4, "rice", &deletion, json!([40, 80])),
+        (4, "rice", &guarded_deletion, json!([40, 80])),
+        (4, "salt", &guard, json!([])),
+        (5, "rice", &deletion, json!([40])),
+        (6, "rice", &deletion, json!([40])),
+        (6, "rice", &guarded_deletion, json!([40])),
+        (6, "salt", &guard, json!([])),
     ] {
-        let (hub, [mut device]) = start_partitioned_with_rules(4, std::slice::from_ref(&guard));
+        let (hub, [mut device]) =
+            start_partitioned_with_rules(version, std::slice::from_ref(&guard));
         write_concurrently(
             &hub,
             &mut device,
@@ -89,6 +96,12 @@ fn a_card_follows_import_markers_that_other_entries_change() {
             list_fields(&read_all_pages(&hub, CARD), "balance"),
             expected
         );
+        if version > 4 {
+            assert_eq!(
+                hub.get_items("/v1/stock?item=rice")[0]["needs_recount"],
+                true
+            );
+        }
     }
 }
 
@@ -206,6 +219,24 @@ fn a_group_action_applies_to_the_previewed_conflicts_once() {
     send_action("resolve", &instance).assert_error(422, "idempotency_mismatch", "another body");
 }
 
+/// Asserts that `actual` is `correction`, with what a hub records for the overdrawn issue `target`.
+#[track_caller]
+fn assert_correction(actual: &Value, mut correction: Value, mut target: Value) {
+    if crate::support::get_rules_version() < 5 {
+        return assert_eq!(*actual, add_empty_state(correction));
+    }
+    target["observed_counts"] = json!([0]);
+    correction["observed_operations"] = json!([target]);
+    correction["observed_recount_causes"] =
+        json!(kumo_ledger::rows::RecountCauses::SHORTFALL.bits());
+    correction["observed_target_time"] = json!(actual["observed_target_time"].as_str().unwrap());
+    (
+        correction["observed_period"],
+        correction["observed_target_period"],
+    ) = (json!(0), json!(0));
+    assert_eq!(*actual, correction);
+}
+
 #[test]
 fn a_correction_that_took_the_stock_is_a_competitor() {
     let (hub, [mut device]) = start_partitioned(&build_site(0));
@@ -217,10 +248,8 @@ fn a_correction_that_took_the_stock_is_a_competitor() {
         std::slice::from_ref(&correction),
         issue_rice(40),
     );
-    assert_eq!(
-        hub.get_items(&format!("/v1/conflicts/{id}/competitors"))[0]["operation"]["id"],
-        correction["id"]
-    );
+    let competitors = hub.get_items(&format!("/v1/conflicts/{id}/competitors"));
+    assert_correction(&competitors[0]["operation"], correction, issue_rice(60));
 }
 
 #[test]
@@ -308,21 +337,23 @@ fn a_competitor_is_found_behind_more_bytes_than_one_history_page_has() {
 fn every_page_of_a_card_follows_a_marker_that_guards_several_items() {
     let marker = json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": 1}]});
     let [oil, rice] = ["oil", "rice"].map(|item| build_receive("north", item, 40));
-    let (hub, [mut device]) = start_partitioned_with_rules(4, &build_site(0));
-    let winner = json!({"type": "batch", "operations": [marker, oil]});
-    let loser = json!({"type": "batch", "operations": [marker, oil, rice]});
-    write_concurrently(&hub, &mut device, &[winner], loser);
-    correct_all_groups(&hub);
-    // The count makes the last balance right in any case.
-    hub.write_confirmed(&[
-        issue_rice(1),
-        issue_rice(2),
-        build_count("north", "rice", 90),
-    ]);
-    assert_eq!(
-        list_fields(&read_all_pages(&hub, CARD), "balance"),
-        json!([100, 99, 97, 90])
-    );
+    for version in 4..=RULES_VERSION {
+        let (hub, [mut device]) = start_partitioned_with_rules(version, &build_site(0));
+        let winner = json!({"type": "batch", "operations": [marker, oil]});
+        let loser = json!({"type": "batch", "operations": [marker, oil, rice]});
+        write_concurrently(&hub, &mut device, &[winner], loser);
+        correct_all_groups(&hub);
+        // The count makes the last balance right in any case.
+        hub.write_confirmed(&[
+            issue_rice(1),
+            issue_rice(2),
+            build_count("north", "rice", 90),
+        ]);
+        assert_eq!(
+            list_fields(&read_all_pages(&hub, CARD), "balance"),
+            json!([100, 99, 97, 90])
+        );
+    }
 }
 
 #[test]
@@ -331,10 +362,18 @@ fn an_acceptance_competes_at_the_source_only_after_a_cancellation() {
     let mut content_acceptance = offer.clone();
     content_acceptance["type"] = "handoff.accept".into();
     let cancellation = json!({"type": "handoff.cancel", "handoff": "WB-2"});
-    for (is_cancelled, is_corrected) in [(false, false), (true, false), (true, true)] {
-        let (hub, [mut device]) =
-            start_partitioned_with_rules(4, &[build_receive("north", "rice", 100), offer.clone()]);
+    let cases = [(false, false), (true, false), (true, true)];
+    for (version, (is_cancelled, is_corrected)) in
+        (4..=RULES_VERSION).flat_map(|version| cases.map(|case| (version, case)))
+    {
+        let (hub, [mut device]) = start_partitioned_with_rules(
+            version,
+            &[build_receive("north", "rice", 100), offer.clone()],
+        );
         let mut winner = content_acceptance.clone();
+        if version > 4 && is_cancelled {
+            winner["additional"] = true.into();
+        }
         if is_corrected {
             let receipt = device.write(json!({"type": "handoff.accept", "handoff": "WB-2"}));
             winner = json!({"type": "conflict.correct", "id": receipt["id"]});
@@ -348,8 +387,8 @@ fn an_acceptance_competes_at_the_source_only_after_a_cancellation() {
             read_all_pages(&hub, &format!("/v1/conflicts/{id}/competitors?view=latest"));
         assert_eq!(
             competitors.len(),
-            1 + usize::from(is_cancelled),
-            "{competitors:?}"
+            1 + usize::from(is_cancelled && version == 4),
+            "rules {version}: {competitors:?}"
         );
     }
 }
@@ -383,7 +422,7 @@ fn the_correction_of_a_pruned_conflict_competes_only_for_its_own_stock() {
         &format!("/v1/conflicts/{id}/competitors?view=latest"),
     );
     assert_eq!(competitors.len(), 2);
-    assert_eq!(competitors[0]["operation"]["id"], related["id"]);
+    assert_correction(&competitors[0]["operation"], related, issue_rice(50));
     assert_eq!(competitors[1]["operation"], add_empty_state(issue_rice(1)));
 }
 

@@ -141,6 +141,25 @@ fn a_reconcile_gives_each_count_the_variance_that_it_found() {
     assert!(history.to_string().contains("counted_at"), "{history}");
 }
 
+#[track_caller]
+fn assert_notice(node: &TestNode, text: &str) {
+    let notices = node.get("/v1/status").expect_ok()["notices"].to_string();
+    assert!(notices.contains(text), "{notices}");
+}
+
+#[test]
+fn the_status_says_that_no_hub_has_the_writer_role() {
+    let hub = TestNode::start_founder();
+    let mut member = hub.get_items("/v1/members")[0].take();
+    (member["roles"].as_array_mut().unwrap()).retain(|role| role != "writer");
+    assert_eq!(hub.get("/v1/status").expect_ok()["notices"], json!([]));
+    hub.post("/v1/members", &member).expect_ok();
+    wait_until("the hub has lost the writer role", || {
+        hub.get_items("/v1/members")[0]["roles"] == member["roles"]
+    });
+    assert_notice(&hub, "no hub has the writer role");
+}
+
 #[test]
 fn an_only_hub_that_lacks_history_reconciles_later_counts() {
     let mut hub = TestNode::start_founder();
@@ -171,4 +190,5 @@ fn an_only_hub_that_lacks_history_reconciles_later_counts() {
     tablet.reconnect(&hub);
     wait_for_quantity(&hub, "camp", 70);
     assert_eq!(hub.get("/v1/stock-card?site=camp&item=rice").status, 410);
+    assert_notice(&hub, "lacks the history before checkpoint");
 }

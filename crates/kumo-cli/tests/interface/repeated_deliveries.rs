@@ -90,6 +90,15 @@ fn a_waybill_that_is_accepted_again_with_another_quantity_flags_both_sites() {
 }
 
 #[test]
+#[should_panic(expected = "the delivery counts twice")]
+fn known_issue_a_waybill_that_is_accepted_again_with_another_quantity_counts_twice() {
+    let (hub, []) = start_with_delivery("WB-2");
+    hub.post("/v1/operations", &build_step("accept", "WB-2", 190));
+    let quantity = hub.get_items("/v1/stock?site=camp")[0]["quantity"].as_u64();
+    assert!(quantity <= Some(200), "the delivery counts twice");
+}
+
+#[test]
 fn a_waybill_that_an_offline_device_accepts_again_counts_once() {
     let (hub, [mut device]) = start_with_delivery("WB-2");
     hub.write_confirmed(&["offer", "accept"].map(|verb| build_step(verb, "WB-2", 50)));

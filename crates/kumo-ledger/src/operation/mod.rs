@@ -7,6 +7,7 @@ mod observed;
 
 pub use kumo_ledger_frozen::formats::{Condition, Malformed, Mutation, TaskChange, ValueChange};
 use kumo_log::EntryId;
+use kumo_view::Reason;
 
 pub use self::amendment::{Amendment, TargetLine};
 pub(crate) use self::decode::visit_entry;
@@ -16,10 +17,23 @@ pub use self::movement::{
     Shipment,
 };
 pub use self::observed::{Instance, Observed, ObservedDecisions};
-use crate::rows::{ItemRow, SiteRow, StockKey};
+use crate::rows::{ItemRow, RecountCauses, SiteRow, StockKey};
 
 /// The writer period of an entry that was written under rules versions 1 to 4.
 pub const EARLIER_RULES_PERIOD: i64 = -1;
+
+/// Whether the entry `bytes`, which is rejected for `reason`, is a retry that its writer has recognized. No client was told
+/// that it applies, so it changes no counter and sets no flag.
+pub(crate) fn is_known_duplicate(bytes: &[u8], reason: Reason, rules_version: u32) -> bool {
+    let mut is_marked = false;
+    rules_version >= crate::RULES_VERSION_6
+        && matches!(reason, Reason::DUPLICATE | Reason::REVOKED_DUPLICATE)
+        && visit_operations(bytes, |operation| {
+            is_marked |= (operation.observed.recount_causes).contains(RecountCauses::POSSIBLE_RETRY)
+        })
+        .is_ok()
+        && is_marked
+}
 
 /// Any operation other than a batch.
 #[derive(Clone)]
@@ -51,6 +65,13 @@ impl<'a> Operation<'a> {
             self.action,
             Action::Move(_) | Action::EndHandoff(_) | Action::Count(_)
         )
+    }
+
+    /// Records that its writer's view has an earlier attempt of its request. No other operation records this cause.
+    pub(crate) fn mark_known_duplicate(&mut self) {
+        if self.reports_goods() || matches!(self.action, Action::Decide(_)) {
+            self.observed.recount_causes = RecountCauses::POSSIBLE_RETRY;
+        }
     }
 
     /// Whether its writer has recorded that it claims protected stock, in the quantity of the last count's variance.

@@ -150,6 +150,9 @@ impl Preparer<'_> {
             }
             _ => {}
         }
+        if self.executor.context.may_be_duplicate && self.executor.has_rules_6() {
+            operation.mark_known_duplicate();
+        }
         operation.encode(type_value, &mut self.output);
         // A refused operation may be saved, and applied by a later merge, so preparation goes on.
         self.executor.execute_operation(&operation);

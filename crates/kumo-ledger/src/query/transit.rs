@@ -42,8 +42,15 @@ pub struct ShipmentLine {
 }
 
 impl ShipmentItem {
-    /// Whether `rows` have a receipt of this name and destination that expected exactly these lines.
+    /// Whether `rows`, which have no open line of it, have its amended dispatch, or a receipt of this name and
+    /// destination that expected exactly these lines.
     pub fn has_whole_receipt(&self, rows: &dyn Rows) -> Result<bool, ViewError> {
+        let value = rows.get(&Table::Transit.encode_key(&[self.shipment.as_bytes()]))?;
+        if value.is_some_and(|value| {
+            TransitRow::decode(&value).is_ok_and(|row| row.has_amended_dispatch)
+        }) {
+            return Ok(true);
+        }
         let key = ReceiptRow::encode_key(self.shipment.as_bytes(), self.to.as_bytes());
         let row = rows
             .get(&key)?

@@ -15,6 +15,8 @@ use crate::shipment_code::ShipmentCode;
 const MAX_SERIAL_DIGITS: usize = 6;
 /// Precedes an [`EarlyAcceptance`], which replaces the waybill. No UTF-8 text has this byte.
 const EARLY_ACCEPTANCE_PREFIX: u8 = 0xff;
+/// Precedes the waybill after an amendment of the dispatch. No UTF-8 text has this byte either.
+const AMENDED_DISPATCH_PREFIX: u8 = 0xfe;
 
 /// The balance of one transit account. A negative one is an **early receipt**.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,6 +77,8 @@ pub struct TransitRow<'a> {
     pub waybill: Option<&'a [u8]>,
     /// From rules version 6 on, the acceptance that has posted the only line.
     pub early_acceptance: Option<EarlyAcceptance>,
+    /// From rules version 6 on, whether the last dispatch is amended. Its receipts may expect more than it has.
+    pub has_amended_dispatch: bool,
 }
 
 impl<'a> TransitRow<'a> {
@@ -101,7 +105,8 @@ impl<'a> TransitRow<'a> {
             }
             lines.push(line);
         }
-        let (waybill, early_acceptance) = match value {
+        let has_amended_dispatch = value.first() == Some(&AMENDED_DISPATCH_PREFIX);
+        let (waybill, early_acceptance) = match &value[has_amended_dispatch.into()..] {
             [] => (None, None),
             [EARLY_ACCEPTANCE_PREFIX, record @ ..] => (None, Some(super::decode_record(record)?)),
             label => (Some(label), None),
@@ -111,6 +116,7 @@ impl<'a> TransitRow<'a> {
             lines,
             waybill,
             early_acceptance,
+            has_amended_dispatch,
         })
     }
 
@@ -133,9 +139,10 @@ impl<'a> TransitRow<'a> {
             }
             previous = *line;
         }
-        if let Some(waybill) = self.waybill {
+        if self.waybill.is_some() || self.has_amended_dispatch {
             value.push(0);
-            value.extend_from_slice(waybill);
+            value.extend(self.has_amended_dispatch.then_some(AMENDED_DISPATCH_PREFIX));
+            value.extend_from_slice(self.waybill.unwrap_or_default());
         } else if let Some(acceptance) = &self.early_acceptance {
             value.extend_from_slice(&[0, EARLY_ACCEPTANCE_PREFIX]);
             value.extend_from_slice(&codec::encode(acceptance));

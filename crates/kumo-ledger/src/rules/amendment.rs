@@ -167,6 +167,9 @@ impl Executor<'_> {
                 ..old
             });
             self.post_transit(slot, shipment.name, None, differences);
+            if old.source.is_some() && self.has_rules_6() {
+                self.mark_amended_dispatch(slot);
+            }
         }
         self.amend_losses(id, old, new);
     }

@@ -282,6 +282,8 @@ impl Executor<'_> {
             let (old_quantity, new_quantity) = row.add_posting(posting);
             self.add_quantity(new_quantity, 0);
             row.early_acceptance.take_if(|_| posting.quantity != 0);
+            row.has_amended_dispatch &=
+                posting.quantity <= 0 || old_quantity > 0 || new_quantity <= 0;
             let change = i64::from(new_quantity < 0) - i64::from(old_quantity < 0);
             for key in posting.stock_keys().into_iter().filter(|_| change != 0) {
                 self.update_stock(key, &mut |_, row| {
@@ -312,6 +314,15 @@ impl Executor<'_> {
                     quote_name(name)
                 )
             }),
+        }
+    }
+
+    pub(super) fn mark_amended_dispatch(&mut self, slot: Slot) {
+        let mut row = self.read_transit(slot);
+        (row.has_amended_dispatch, row.early_acceptance) = (true, None);
+        if !row.lines.is_empty() {
+            let value = row.encode();
+            self.transaction.put(slot, &value);
         }
     }
 

@@ -11,7 +11,6 @@ mod fleet;
 mod index_batches;
 mod late_movements;
 mod scenarios;
-mod variances;
 mod waybill_numbers;
 mod world;
 
@@ -21,7 +20,7 @@ use std::ops::Range;
 use kumo_ledger::rows::RecountCauses;
 
 use self::faults::Fault;
-use self::world::{Statistics, World};
+use self::world::{Feature, Statistics, World};
 
 /// The most counterexamples that one run prints.
 const MAX_TRACE_COUNT: usize = 2;
@@ -29,13 +28,15 @@ const MAX_TRACE_COUNT: usize = 2;
 /// Returns the trace of `seed`, without the steps and features that its violation does not need.
 fn minimize_counterexample(seed: u64) -> String {
     let (mut world, mut skipped_steps) = (World::new(seed, None), BTreeSet::new());
+    // Removing the feature would keep the length of the periods, and end only the excuses that need it.
+    let is_removable = |feature: &Feature| *feature != Feature::ShortPeriods;
     for _ in 0..3 {
         for step in (0..world.step_count).rev() {
             if skipped_steps.insert(step) && world.clone().run_history(&skipped_steps).is_ok() {
                 skipped_steps.remove(&step);
             }
         }
-        for feature in world.features.clone() {
+        for feature in world.features.clone().into_iter().filter(is_removable) {
             world.features.remove(&feature);
             if world.clone().run_history(&skipped_steps).is_ok() {
                 world.features.insert(feature);
@@ -51,7 +52,10 @@ fn check_seeds(seeds: impl Iterator<Item = u64>) -> Statistics {
     let (mut statistics, mut failed_seeds) = (Statistics::default(), Vec::new());
     for seed in seeds {
         let mut world = World::new(seed, None);
-        failed_seeds.extend(world.run_history(&BTreeSet::new()).err().map(|_| seed));
+        if let Err(violation) = world.run_history(&BTreeSet::new()) {
+            println!("seed {seed} fails: {violation}");
+            failed_seeds.push(seed);
+        }
         world
             .statistics
             .0

@@ -361,3 +361,19 @@ fn early_receipt_applies_after_a_rejected_receipt_of_other_goods() {
         ["not_found", APPLIED]
     );
 }
+
+#[test]
+#[should_panic(expected = "the loss of the mistyped goods remains")]
+fn known_issue_a_dispatch_that_is_amended_concurrently_with_its_receipt_leaves_a_loss() {
+    let mut view = View::new().with_stock(100);
+    let dispatch = view.write("ana", build_dispatch(&[("rice", 100)]));
+    let amendment = view.write_offline("ana", build_amendment(&dispatch, 10));
+    view.write("bo", build_receipt("rice", 100, 10));
+    view.merge(&amendment);
+    assert_eq!(view.get_exact_balances(), [90, 10]);
+    assert_eq!(
+        view.get_loss(),
+        None,
+        "the loss of the mistyped goods remains"
+    );
+}

@@ -152,6 +152,25 @@ fn second_scan_is_refused_after_a_concurrent_amendment_of_the_dispatch() {
 }
 
 #[test]
+fn second_scan_is_refused_after_parts_and_a_concurrent_amendment_of_the_dispatch() {
+    for is_amendment_first in [true, false] {
+        let hub = TestNode::start_founder();
+        let receipts = hub.write_confirmed(&build_shipment());
+        let (codes, [mut sender, mut receiver]) =
+            (get_waybill_codes(&hub), start_offline_devices(&hub));
+        sender.write(json!({"type": "entry.amend", "id": get_id(&receipts[2]), "item": "rice", "quantity": 98}));
+        receiver.write(build_receipt("S", &[("rice", 60, 60)]));
+        receiver.write(build_receipt("S", &[("rice", 40, 38), ("oil", 40, 40)]));
+        let mut devices = [&mut receiver, &mut sender];
+        devices.rotate_left(is_amendment_first.into());
+        devices
+            .into_iter()
+            .for_each(|device| device.reconnect(&hub));
+        hub.assert_command_fails(&["waybill", "receive", &codes], b"", "has been received");
+    }
+}
+
+#[test]
 fn scanned_waybill_is_received_although_the_catalogue_lacks_its_names() {
     let catalogue =
         |kind: &str, name: &str| json!({"type": format!("{kind}.set"), kind: name, "name": name});

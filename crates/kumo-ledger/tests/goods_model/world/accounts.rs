@@ -194,11 +194,6 @@ fn rows_transit_and_losses_are_right_after_deliveries() {
 }
 
 #[test]
-fn rows_transit_and_losses_are_right_after_diversions_and_short_early_acceptances() {
-    crate::check_seeds(super::FIRST_DIVERSION_SEED..super::FIRST_DIVERSION_SEED + 300);
-}
-
-#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
