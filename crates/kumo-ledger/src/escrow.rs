@@ -8,15 +8,18 @@ mod division;
 mod protection;
 mod requests;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use kumo_chain::{Membership, Role};
+use kumo_chain::{Membership, Periods, Role};
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Rows, ViewError, Writer};
 
 use self::division::{Division, OwnerPart};
-pub(crate) use self::protection::{ACKNOWLEDGEMENT_NOTE, compute_site_mask, find_unaware_device};
+pub(crate) use self::protection::{
+    ACKNOWLEDGEMENT_NOTE, Obstacle, compute_site_mask, find_obstacle,
+};
 pub(crate) use self::requests::{REQUEST_NOTE, plan_request};
 use crate::operation::SiteList;
 use crate::rows::{
@@ -31,6 +34,8 @@ const MAX_UNLIMITED_HOLDER_COUNT: usize = 64;
 pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share";
 /// The `note` of the adjustments by 0 that precede the transfer of an escrow whose owner may have unknown writes.
 const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
+/// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of its owner's loss as `previous_grant`.
+pub(crate) const LOSS_NOTE: &[u8] = b"automatic notice: the escrow owner was removed or restored, so earlier deliveries need a recount";
 /// The next call plans the transfers, reservations and releases beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
@@ -199,6 +204,9 @@ struct Planner<'a> {
     membership: &'a Membership,
     policies: &'a Policies,
     writer: &'a str,
+    periods: &'a Periods,
+    /// The result of [`Self::list_conflicted_rows`].
+    conflicted_rows: OnceCell<BTreeSet<[Vec<u8>; 3]>>,
     /// The grants to `writer` before this checkpoint count are obsolete.
     role_start: u64,
     day: u64,
@@ -217,6 +225,8 @@ impl<'a> Planner<'a> {
             membership,
             policies,
             writer: &writer.name,
+            periods: &writer.periods,
+            conflicted_rows: OnceCell::new(),
             role_start: 0,
             day: 0,
             has_rules_6: writer.rules_version >= crate::RULES_VERSION_6,
@@ -272,6 +282,21 @@ impl<'a> Planner<'a> {
                 continue;
             };
             if self.has_rules_6 && (is_obsolete || is_takeover && self.was_member(owner)) {
+                // The rules flag the entries that follow the notice, and the recount requests all that precede it.
+                let key = Table::OwnerLoss.encode_key(&[site]);
+                if !self.covers_loss(self.rows.get_confirmed(&key)?, owner)? {
+                    if !self.covers_loss(self.rows.get(&key)?, owner)? {
+                        let count = if is_obsolete {
+                            self.role_start
+                        } else {
+                            crate::MAX_QUANTITY
+                        };
+                        let mut notice = encode_transfer(site, [owner; 2], count);
+                        write_bytes(&mut notice, tag::NOTE, LOSS_NOTE);
+                        transfers.push(notice);
+                    }
+                    continue;
+                }
                 match site {
                     EscrowRow::DEFAULT_SITE => recount_sites.extend(
                         (list_stock_sites(self.rows)?.into_iter())
@@ -281,7 +306,7 @@ impl<'a> Planner<'a> {
                 }
             }
             transfers.push(encode_transfer(site, [owner, next_owner], granted_at));
-            if transfers.len() == MAX_OPERATION_COUNT {
+            if transfers.len() >= MAX_OPERATION_COUNT {
                 break;
             }
         }
@@ -296,7 +321,7 @@ impl<'a> Planner<'a> {
                     .chain(policies.protections.keys()),
             );
             self.visit_unreserved_rows(site, items, |stock, _| {
-                operations.push(encode_recount_request(stock));
+                operations.push(encode_recount_request(stock, RECOUNT_NOTE));
                 Ok(())
             })?;
         }
@@ -325,6 +350,15 @@ impl<'a> Planner<'a> {
             )
         });
         member.map(|member| member.name.as_str())
+    }
+
+    /// Whether `value`, of [`Table::OwnerLoss`], follows the loss of this node's data or of the role of another `owner`.
+    fn covers_loss(&self, value: Option<Vec<u8>>, owner: &str) -> Result<bool, ViewError> {
+        let count = value.as_deref().map_or(Ok(0), decode_record)?;
+        Ok(match owner == self.writer {
+            true => count >= self.role_start,
+            false => (self.membership.iter_names_changed_after(count)).all(|name| name != owner),
+        })
     }
 
     fn was_member(&self, name: &str) -> bool {
@@ -419,11 +453,18 @@ impl<'a> Planner<'a> {
     /// Refills each share at `site` that has less than half of an equal part of its row.
     fn plan_refills(&self, site: &[u8]) -> Result<Vec<Vec<u8>>, ViewError> {
         let (holders, mut operations) = (self.list_holders(site), Vec::new());
-        self.visit_unreserved_rows(site, &self.policies.protected_items, |stock, row| {
-            if !row.needs_recount()
-                && self.is_usable(stock)?
-                && (self.find_unaware_device(site, stock.item, &holders)?).is_none()
-            {
+        let mut items = Vec::new();
+        for item in &self.policies.protected_items {
+            match self.find_obstacle(site, item, &holders)? {
+                None => items.push(item),
+                Some(Obstacle::UnawareDevice(_)) => {}
+                Some(Obstacle::Conflicts(lots)) => operations.extend((lots.iter()).map(|lot| {
+                    encode_recount_request(StockKey { site, item, lot }, protection::CONFLICT_NOTE)
+                })),
+            }
+        }
+        self.visit_unreserved_rows(site, items, |stock, row| {
+            if !row.needs_recount() && self.is_usable(stock)? {
                 let refills = self.divide_row(stock, row, &holders)?.list_refills();
                 for (holder, quantity) in holders.iter().zip(refills) {
                     operations
@@ -545,13 +586,13 @@ fn encode_transfer(site: &[u8], [from, to]: [&str; 2], granted_at: u64) -> Vec<u
     bytes
 }
 
-fn encode_recount_request(stock: StockKey<'_>) -> Vec<u8> {
+fn encode_recount_request(stock: StockKey<'_>, note: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
     write_integer(&mut bytes, tag::STOCK_ADJUST, 0);
     write_stock_key(&mut bytes, stock);
     write_integer(&mut bytes, tag::DELTA, 0);
     write_integer(&mut bytes, tag::REQUESTS_RECOUNT, 1);
-    write_bytes(&mut bytes, tag::NOTE, RECOUNT_NOTE);
+    write_bytes(&mut bytes, tag::NOTE, note);
     bytes
 }
 

@@ -588,6 +588,11 @@ pub trait Rows {
         visit: &mut RowVisitor<'_>,
     ) -> Result<(), ViewError>;
 
+    /// The value of `key` in the confirmed prefix of the view, if the source has one, or else its value.
+    fn get_confirmed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        self.get(key)
+    }
+
     /// The version of the rules whose format the rows have, if their source knows it.
     fn find_rules_version(&self) -> Option<u32> {
         None

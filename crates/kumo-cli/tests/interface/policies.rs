@@ -184,6 +184,11 @@ fn reinstated_default_owner_and_an_admin_with_an_unsent_takeover_spend_one_unit_
     let mut courier = hub.start_member("courier", &["reader"]);
     let mut owner = hub.start_member("owner", &["writer", "admin"]);
     let mut admin = hub.start_member("admin", &["writer", "admin"]);
+    // The owner is then the site's only device, so its planner grants the unit to nobody.
+    hub.write_confirmed(&[
+        json!({"type": "member.set_sites", "member": "owner", "sites": ["depot"]}),
+    ]);
+    owner.wait_for_same_view(&hub);
     protect_insulin(&owner, 1);
     set_roles(&admin, "hub", &hub, &["confirmer"], &[&owner]);
     // The admin learns of the demotion from a device without an uplink, so that its takeover stays unsent.

@@ -233,3 +233,16 @@ fn write_without_the_precheck_flags_no_protected_row_of_another_site() {
     );
     assert_eq!(response.status, 200);
 }
+
+#[test]
+fn amendment_without_the_precheck_takes_no_share_of_another_member() {
+    let (_hub, [mut ana, _bo]) = start_depot(["ana", "bo"], 10);
+    ana.disconnect();
+    let receipt = ana.write(build_depot_issue(2));
+    let amend_issue = |quantity: u64| {
+        let amendment = json!({"type": "entry.amend", "id": receipt["id"], "item": "insulin", "quantity": quantity});
+        ana.post("/v1/operations?precheck=false", &amendment)
+    };
+    amend_issue(10).assert_error(409, "not_owner", "share");
+    assert_eq!(amend_issue(5).status, 200);
+}

@@ -1,17 +1,25 @@
 //! The start of a protection. A device that has not received it may issue all the stock that it knows of, so nobody
 //! else gets that stock until each device of its site has acknowledged the protection.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
 use kumo_chain::{Membership, Role};
 use kumo_log::field::{write_bytes, write_integer};
-use kumo_view::{Rows, ViewError, Writer};
+use kumo_view::{Conflict, Rows, ViewError, Writer};
 
 use super::{Planner, Policies, list_stock_sites, scan_prefix};
-use crate::rows::{ProtectionRow, Table, decode_record};
+use crate::operation::{Action, get_writer_period, visit_operations};
+use crate::rows::{ProtectionRow, StockRow, Table, WriterPeriod, decode_record};
 use crate::tag;
 
 /// The `note` of an `item.set` that changes nothing, and states that its writer has received the item's protection.
 pub(crate) const ACKNOWLEDGEMENT_NOTE: &[u8] =
     b"automatic acknowledgement of the protection; it changes no item";
+
+/// The `note` of the adjustments by 0 for [`Obstacle::Conflicts`].
+pub(super) const CONFLICT_NOTE: &[u8] =
+    b"automatic recount request: an outflow before the protection is a conflict";
 
 /// Returns the [`ProtectionRow::site_mask`] of the sites that have a stock row of `item`.
 pub(crate) fn compute_site_mask(rows: &dyn Rows, item: &[u8]) -> Result<u64, ViewError> {
@@ -29,38 +37,96 @@ pub(crate) fn compute_site_mask(rows: &dyn Rows, item: &[u8]) -> Result<u64, Vie
     Ok(mask)
 }
 
-/// Returns a device of `site` that may still issue `item` as unprotected.
-pub(crate) fn find_unaware_device(
+/// Why the stock that preceded a protection cannot be spent yet.
+pub(crate) enum Obstacle {
+    /// This device of the site may still issue it as unprotected.
+    UnawareDevice(String),
+    /// A merge has rejected outflows of these lots while they were unprotected, so their rows lack a flag.
+    Conflicts(BTreeSet<Vec<u8>>),
+}
+
+/// See [`Planner::find_obstacle`].
+pub(crate) fn find_obstacle(
     rows: &dyn Rows,
     membership: &Membership,
     writer: &Writer,
     [site, item]: [&[u8]; 2],
-) -> Result<Option<String>, ViewError> {
+) -> Result<Option<Obstacle>, ViewError> {
     let policies = Policies::load(rows, membership)?;
     let planner = Planner::new(rows, membership, &policies, writer);
-    let device = planner.find_unaware_device(site, item, &planner.list_holders(site))?;
-    Ok(device.map(str::to_owned))
+    planner.find_obstacle(site, item, &planner.list_holders(site))
 }
 
 impl Planner<'_> {
-    /// Returns one of the `holders` of `site` that must acknowledge the protection of `item` before its first grant there.
-    pub(super) fn find_unaware_device<'b>(
+    /// Returns what precedes the first grant of `item` at `site`, which has `holders`.
+    pub(super) fn find_obstacle(
         &self,
         site: &[u8],
         item: &[u8],
-        holders: &[&'b str],
-    ) -> Result<Option<&'b str>, ViewError> {
-        if let Some(protection) = self.policies.protections.get(item)
-            && protection.has_site(site)
-            && self.read_stamp(Table::FirstGrant, [item, site])? != Some(protection.stamp)
-        {
-            for holder in holders {
-                if self.is_unaware(holder, item, protection)? {
-                    return Ok(Some(holder));
-                }
+        holders: &[&str],
+    ) -> Result<Option<Obstacle>, ViewError> {
+        let Some(protection) =
+            (self.policies.protections.get(item)).filter(|row| row.has_site(site))
+        else {
+            return Ok(None);
+        };
+        if self.read_stamp(Table::FirstGrant, [item, site])? == Some(protection.stamp) {
+            return Ok(None);
+        }
+        for holder in holders {
+            if self.is_unaware(holder, item, protection)? {
+                return Ok(Some(Obstacle::UnawareDevice((*holder).to_owned())));
             }
         }
-        Ok(None)
+        let keys = (self.list_conflicted_rows()?.iter())
+            .filter(|names| names[0] == site && names[1] == item);
+        let lots = BTreeSet::from_iter(keys.map(|[_, _, lot]| lot.clone()));
+        Ok((!lots.is_empty()).then_some(Obstacle::Conflicts(lots)))
+    }
+
+    /// Returns the site, item and lot of each protected row from which an open conflict takes goods, unless it has a flag
+    /// or a later count.
+    fn list_conflicted_rows(&self) -> Result<&BTreeSet<[Vec<u8>; 3]>, ViewError> {
+        if let Some(keys) = self.conflicted_rows.get() {
+            return Ok(keys);
+        }
+        let mut outflows = Vec::new();
+        Conflict::scan(self.rows, None, |conflict| {
+            let period = get_writer_period(conflict.operation);
+            let _ = visit_operations(conflict.operation, |operation| {
+                if let Action::Move(movement) = &operation.action {
+                    let postings = (movement.postings()).filter(|posting| {
+                        posting.delta < 0
+                            && self.policies.protected_items.contains(posting.key.item)
+                    });
+                    outflows.extend(postings.map(|posting| {
+                        (
+                            posting.key.names().map(<[u8]>::to_vec),
+                            posting.observed_counts,
+                            period,
+                        )
+                    }));
+                }
+            });
+            ControlFlow::Continue(())
+        })?;
+        let mut keys = BTreeSet::new();
+        for (names, observed_counts, period) in outflows {
+            let value = self
+                .rows
+                .get(&Table::Stock.encode_key(&names.each_ref().map(Vec::as_slice)))?;
+            let writer_period = WriterPeriod {
+                period,
+                is_outdated: self.periods.is_period_outdated(period),
+            };
+            if let Some(row) = value.as_deref().map(StockRow::decode).transpose()?
+                && !row.needs_recount()
+                && !row.is_repost_skipped(observed_counts, writer_period, crate::RULES_VERSION_6)
+            {
+                keys.insert(names);
+            }
+        }
+        Ok(self.conflicted_rows.get_or_init(|| keys))
     }
 
     pub(super) fn plan_acknowledgements(&self) -> Result<Vec<Vec<u8>>, ViewError> {

@@ -3,7 +3,8 @@
 use kumo_view::{Rows, ViewError, Writer};
 
 use super::Preparer;
-use crate::operation::{Action, Observed, decode_operations};
+use crate::escrow::{Obstacle, find_obstacle};
+use crate::operation::{Action, DecisionKind, Observed, decode_operations};
 use crate::reason::NOT_OWNER;
 use crate::rows::{
     EscrowRow, ItemRow, RecountCauses, Reservation, SiteLimits, StockKey, Table, compute_key_id,
@@ -23,6 +24,17 @@ pub(crate) fn takes_protected_stock(bytes: &[u8], rows: &dyn Rows) -> Result<boo
                 movement.lines.iter().for_each(|line| add_item(line.item));
             }
             Action::Reserve { stock, .. } => add_item(stock.item),
+            Action::Decide(decision) => {
+                if let DecisionKind::Amend(amendment) = &decision.kind
+                    && amendment.quantity > operation.observed.counter
+                    && let Some(line) =
+                        (decision.target.as_ref()).and_then(|target| target.find_line(amendment))
+                    && line.movement.source.is_some()
+                    && !line.movement.options.overrides_escrow
+                {
+                    add_item(amendment.item);
+                }
+            }
             Action::ReleaseReservation(name) => {
                 if let Some(value) = rows.get(&Table::Reservation.encode_key(&[name]))? {
                     add_item(Reservation::decode(&value)?.stock.item);
@@ -84,9 +96,12 @@ fn has_protected_item(
 impl Preparer<'_> {
     /// Whether another member may have released `reservation`, or this node may have spent it in lost writes.
     fn is_obsolete(&self, name: &[u8], reservation: &Reservation<'_>) -> bool {
-        // Version 5 stored no `granted_at` for a named reservation.
-        reservation.granted_at < self.view.writer_role_start
-            && (reservation.granted_at > 0 || self.executor.is_share(name, None, reservation.stock))
+        let role_start = self.view.writer_role_start;
+        // Version 5 stored no `granted_at` for a named reservation, which only precedes what follows the raise.
+        reservation.granted_at < role_start
+            && (reservation.granted_at > 0
+                || self.executor.is_share(name, None, reservation.stock)
+                || self.view.membership.get_rules_version_at(role_start) >= crate::RULES_VERSION_6)
     }
 
     /// Refuses a claim on protected `stock` that another member may spend too, or that this node may have spent.
@@ -133,7 +148,7 @@ impl Preparer<'_> {
                 )
             });
         }
-        let is_pending = reservation.is_none() && !self.check_acknowledgements(stock, is_owner)?;
+        let is_pending = reservation.is_none() && !self.check_protection_start(stock, is_owner)?;
         let mut causes = self.executor.find_stock(stock).recount_causes();
         if !takes_unreserved_stock {
             // What a removed or restored member may have spent is unreserved now, so the other holders continue.
@@ -148,8 +163,8 @@ impl Preparer<'_> {
         Ok(problem.is_none() && !needs_recount && !is_pending)
     }
 
-    /// Refuses a claim on `stock` while a device of its site may issue it as unprotected. Returns whether the claim passes.
-    fn check_acknowledgements(
+    /// Refuses a claim on `stock` while its protection has an [`Obstacle`]. Returns whether the claim passes.
+    fn check_protection_start(
         &mut self,
         stock: StockKey<'_>,
         is_owner: bool,
@@ -160,17 +175,21 @@ impl Preparer<'_> {
             return Ok(true);
         }
         let (writer, names) = (self.executor.context.writer, [stock.site, stock.item]);
-        let Some(device) = crate::escrow::find_unaware_device(
-            self.view.latest,
-            self.view.membership,
-            writer,
-            names,
-        )?
-        else {
-            return Ok(true);
+        let problem = match find_obstacle(self.view.latest, self.view.membership, writer, names)? {
+            None => return Ok(true),
+            Some(Obstacle::UnawareDevice(device)) => format!(
+                "`{device}` may issue it until it has received that; let that device reach a hub"
+            ),
+            Some(Obstacle::Conflicts(_)) => {
+                "an earlier outflow of it is a conflict; decide that, or count its row".into()
+            }
         };
-        self.executor.reject(NOT_OWNER, || format!(
-            "{} has become protected, and `{device}` may issue it until it has received that; let that device reach a hub, or set `override_escrow`", describe_stock(stock)));
+        self.executor.reject(NOT_OWNER, || {
+            format!(
+                "{} has become protected, and {problem}, or set `override_escrow`",
+                describe_stock(stock)
+            )
+        });
         Ok(false)
     }
 

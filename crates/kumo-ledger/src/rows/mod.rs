@@ -41,6 +41,8 @@ pub enum Table {
     AcceptanceSources = b'A',
     /// By item and lot: the byte 1, if a member that is no admin has given the lot a date that had passed.
     BackdatedLot = b'B',
+    /// By the name of an [`EscrowRow`]: the checkpoint count before which its owner may have spent goods in lost writes.
+    OwnerLoss = b'D',
     /// By site: an [`EscrowRow`].
     Escrow = b'E',
     /// By item and site: the [stamp](ProtectionRow::stamp) of the protection under which the site has had a grant.

@@ -5,7 +5,7 @@ use kumo_view::Slot;
 
 use super::{Executor, describe_stock, quote_name};
 use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER};
-use crate::rows::{EscrowRow, ItemRow, SiteRow, StockKey, StockRow, Table};
+use crate::rows::{EscrowRow, ItemRow, RecountCauses, SiteRow, StockKey, StockRow, Table};
 
 impl Executor<'_> {
     /// Whether only another member may claim the unreserved stock of `key`.
@@ -43,11 +43,12 @@ impl Executor<'_> {
     /// the role and renewed its row, `granted_at` no longer matches.
     pub(super) fn transfer_escrow(&mut self, site: &[u8], [from, to]: [&[u8]; 2], granted_at: u64) {
         let is_permitted = from == self.writer() || self.context.writer.is_admin;
-        if !is_permitted
-            || self
-                .find_escrow(site)
-                .is_none_or(|row| (row.owner, row.granted_at) != (from, granted_at))
-        {
+        let is_merged = self.find_checkpoint_count().is_none();
+        let is_replaced = |row: EscrowRow<'_>| {
+            row.owner == from
+                && (row.granted_at == granted_at || (is_merged && row.granted_at == 0))
+        };
+        if !is_permitted || !self.find_escrow(site).is_some_and(is_replaced) {
             self.reject(NOT_OWNER, || {
                 format!(
                     "`previous_owner` is {}, which must be the escrow owner and the writer",
@@ -59,6 +60,7 @@ impl Executor<'_> {
     }
 
     fn write_escrow(&mut self, site: &[u8], owner: &[u8]) {
+        let granted_at = self.find_checkpoint_count().unwrap_or(0);
         let (slot, stamp) = (
             self.resolve_row(Table::Escrow, &[site]),
             self.compute_stamp(),
@@ -67,10 +69,57 @@ impl Executor<'_> {
             slot,
             &codec::encode(&EscrowRow {
                 stamp,
-                granted_at: self.context.checkpoint_count,
+                granted_at,
                 owner,
             }),
         );
+    }
+
+    /// Returns the number of this chain's checkpoints that the writer had. The entries of a merged chain count those of
+    /// another, so from version 6 on their grants are older than any loss of their holder.
+    pub(super) fn find_checkpoint_count(&self) -> Option<u64> {
+        let is_unknown = self.context.writer.periods.is_in_gap() && self.has_rules_6();
+        (!is_unknown).then_some(self.context.checkpoint_count)
+    }
+
+    /// Records that `owner` may have spent, in lost writes, the goods of any entry before `checkpoint_count` checkpoints.
+    pub(super) fn record_owner_loss(&mut self, site: &[u8], owner: &[u8], checkpoint_count: u64) {
+        let is_permitted = owner == self.writer() || self.context.writer.is_admin;
+        if !is_permitted || self.find_escrow(site).is_none_or(|row| row.owner != owner) {
+            self.reject(NOT_OWNER, || {
+                format!(
+                    "{} must be the escrow owner and the writer",
+                    quote_name(owner)
+                )
+            });
+        }
+        let slot = self.resolve_row(Table::OwnerLoss, &[site]);
+        let count = checkpoint_count.min(self.find_checkpoint_count().unwrap_or(0));
+        let count = count.max(self.read_record(slot).unwrap_or(0));
+        self.write_record(slot, count);
+    }
+
+    /// Flags a protected `row` that the entry counts or gives unreserved stock, if its owner may have had that entry before
+    /// it lost its writes. `slot` has the state before `row`.
+    #[inline(never)]
+    pub(super) fn flag_late_goods(&mut self, slot: Slot, key: StockKey<'_>, row: &mut StockRow) {
+        let old_row = self.read_stock(slot);
+        let is_counted = row.counts != old_row.counts.advance(row.period - old_row.period);
+        if (row.unreserved_quantity() <= old_row.unreserved_quantity() && !is_counted)
+            || !self.has_rules_6()
+            || self.is_escrow_owner(key).is_none()
+        {
+            return;
+        }
+        let [site_count, mut default_count] = [key.site, EscrowRow::DEFAULT_SITE]
+            .map(|site| self.find_record(Table::OwnerLoss, &[site]).unwrap_or(0));
+        let own_row: Option<EscrowRow<'_>> = self.find_record(Table::Escrow, &[key.site]);
+        if own_row.is_some_and(|row| row.granted_at < default_count) {
+            default_count = 0;
+        }
+        if self.find_checkpoint_count().unwrap_or(0) < site_count.max(default_count) {
+            row.add_causes(RecountCauses::REQUESTED, self.context.id);
+        }
     }
 
     /// Follows a draw on `reservation`, or on the writer's share. Every other holder may use all of its rights, so the

@@ -303,6 +303,12 @@ impl<'a> Executor<'a> {
             Action::TransferEscrow {
                 site,
                 from,
+                granted_at,
+                ..
+            } if self.is_statement(operation) => self.record_owner_loss(site, from, *granted_at),
+            Action::TransferEscrow {
+                site,
+                from,
                 to,
                 granted_at,
             } => self.transfer_escrow(site, [from, to], *granted_at),
@@ -447,6 +453,8 @@ impl<'a> Executor<'a> {
     fn write_stock(&mut self, slot: Slot, key: StockKey<'_>, row: &mut StockRow) {
         if self.context.writer.is_revoked {
             self.discard_foreign_causes(slot, key, row);
+        } else if self.load_policy_counts().protected_item_count > 0 {
+            self.flag_late_goods(slot, key, row);
         }
         self.transaction.put(slot, row.encode(&mut [0; _]));
     }

@@ -3,12 +3,13 @@
 use kumo_log::codec;
 
 use super::{Executor, Mode};
-use crate::escrow::{ACKNOWLEDGEMENT_NOTE, REQUEST_NOTE};
+use crate::escrow::{ACKNOWLEDGEMENT_NOTE, LOSS_NOTE, REQUEST_NOTE};
 use crate::operation::{Action, Observed, Operation, Policy};
 use crate::rows::{ProtectionRow, StockKey, Table, compute_key_id};
 
 impl Executor<'_> {
-    /// Whether `operation` is a node's acknowledgement of a protection or its request for shares, and sets no policy.
+    /// Whether `operation` is a node's acknowledgement of a protection, its request for shares or its notice of a loss.
+    /// Such a statement lacks the usual effect of its type.
     pub(crate) fn is_statement(&self, operation: &Operation<'_>) -> bool {
         self.has_rules_6()
             && match operation.action {
@@ -18,6 +19,7 @@ impl Executor<'_> {
                 Action::SetPolicy(Policy::SetMemberSites { .. }) => {
                     operation.note == Some(REQUEST_NOTE)
                 }
+                Action::TransferEscrow { .. } => operation.note == Some(LOSS_NOTE),
                 _ => false,
             }
     }
@@ -59,7 +61,7 @@ impl Executor<'_> {
     pub(super) fn record_protection(&mut self, item: &[u8], site_mask: u64) {
         let row = ProtectionRow {
             stamp: self.compute_stamp(),
-            checkpoint_count: self.context.checkpoint_count,
+            checkpoint_count: self.find_checkpoint_count().unwrap_or(u64::MAX),
             site_mask,
         };
         let slot = self.resolve_row(Table::Protection, &[item]);

@@ -8,7 +8,10 @@ use kumo_chain::{Change, Member, Membership, Role, Roles};
 use kumo_ledger::{Ledger, format_operation, parse_operation};
 use kumo_log::{EntryId, Keypair, LogId};
 use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, OrderedOperation, Outcome, Periods, Writer, WriterView};
+use kumo_view::{
+    Application, Context, OrderedOperation, Outcome, Periods, RowVisitor, Rows, ViewError, Writer,
+    WriterView,
+};
 use serde_json::Value;
 
 /// The first nodes are admins and hubs.
@@ -49,6 +52,30 @@ pub struct State {
     outcomes: Vec<(usize, Outcome)>,
     rules_version: u32,
     period_starts: Vec<u64>,
+}
+
+struct ViewRows<'a> {
+    latest: &'a dyn Rows,
+    confirmed: &'a dyn Rows,
+}
+
+impl Rows for ViewRows<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        self.latest.get(key)
+    }
+
+    fn get_confirmed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        self.confirmed.get(key)
+    }
+
+    fn scan(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        self.latest.scan(start, end, visit)
+    }
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -307,9 +334,13 @@ impl Fleet {
             self.build_writer(node, &view),
             self.get_role_start(node, &view),
         );
+        let rows = ViewRows {
+            latest: &view.rows,
+            confirmed: &self.checkpoints[self.disks[node].checkpoint_count].rows,
+        };
         let now_ms = self.get_time_ms() + self.clock_errors_ms[node];
         let plan =
-            Ledger.plan_automatic_writes(&view.rows, &view.membership, &writer, role_start, now_ms);
+            Ledger.plan_automatic_writes(&rows, &view.membership, &writer, role_start, now_ms);
         let site = (node == UNLIMITED_DEVICE).then_some("south");
         let requests = Ledger.plan_requests(&view.rows, &view.membership, &writer, site, &[]);
         for operation in [plan.unwrap(), requests.unwrap()].concat() {

@@ -174,11 +174,12 @@ impl History {
             {
                 true
             }
-            ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Mistype
-            | Steal | Override => self.next_rules_version.is_some(),
+            ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Count
+            | Mistype | Steal | Override => self.next_rules_version.is_some(),
             Issue => {
                 self.lacks_protection(node) && !is_site_device(self.has_idle_members, node, row)
             }
+            Dispatch => self.is_excluded(Issue, UNLIMITED_DEVICE, ROWS.len() - 1),
             Reserve => self.pending_protection.is_some(),
             _ => false,
         }

@@ -46,6 +46,8 @@ pub struct View {
     pub timestamp_ms: i64,
     pub clock_offset_ms: i64,
     pub has_precheck: bool,
+    /// Whether the next entries are those of a merged chain.
+    pub is_merging_chain: bool,
     pub writer_role_start: u64,
     /// The request that the next entries carry under rules versions 3 and 4.
     pub request: Option<RequestPart>,
@@ -74,6 +76,7 @@ impl View {
             timestamp_ms: START_TIME_MS,
             clock_offset_ms: 0,
             has_precheck: true,
+            is_merging_chain: false,
             writer_role_start: 0,
             request: None,
             revoked_writer: None,
@@ -210,6 +213,9 @@ impl View {
         writer.is_revoked |=
             (self.membership.get_member(&signed.key)).is_some_and(|member| member.roles.is_empty());
         writer.key = signed.key;
+        if self.is_merging_chain {
+            writer.periods = writer.periods.with_gap(u64::MAX);
+        }
         let Signed {
             timestamp_ms,
             checkpoint_count,

@@ -218,3 +218,51 @@ fn share_that_a_restore_made_obsolete_flags_its_row_while_the_protection_is_off(
             .contains("count it")
     );
 }
+
+fn build_reservation(name: &str) -> Value {
+    build_stock(
+        "reserve",
+        json!({"reservation": name, "quantity": 4, "holder": "bo"}),
+    )
+}
+
+#[test]
+fn reservation_of_rules_5_is_obsolete_after_a_loss_that_follows_the_raise() {
+    let mut view = build_view(5);
+    view.enrol_device("bo", 1);
+    view.write("admin", build_reservation("clinic"));
+    view.raise_rules();
+    view.membership = (view
+        .membership
+        .apply(&[kumo_chain::Change::SetRulesVersion(6)], 5))
+    .unwrap();
+    let draw = build_stock("issue", json!({"quantity": 4, "reservation": "clinic"}));
+    view.writer_role_start = 4;
+    view.write_offline("bo", draw.clone());
+    view.writer_role_start = 6;
+    view.assert_refused("bo", draw, "not_owner");
+}
+
+#[test]
+fn goods_that_a_restored_owner_may_have_seen_need_a_recount_whenever_they_are_merged() {
+    for operation in [
+        build_stock("receive", json!({"quantity": 100})),
+        build_count(100),
+    ] {
+        let mut view = View::new();
+        view.enrol_device("bo", 1);
+        view.write(
+            "admin",
+            json!({"type": "item.set", "item": "rice", "protected": true}),
+        );
+        let late_entry = view.write_offline("bo", operation.clone());
+        view.start_periods(1);
+        view.writer_role_start = 1;
+        view.run_planners(&["admin"]);
+        let mut informed_view = view.clone();
+        informed_view.write("bo", operation);
+        assert_eq!(informed_view.get_exact_balances(), [100, 0]);
+        assert_eq!(view.merge(&late_entry), APPLIED);
+        assert_eq!(view.get_state("north"), (100, RecountCauses::REQUESTED));
+    }
+}

@@ -152,3 +152,20 @@ fn writer_that_backdates_a_lot_disposes_of_no_other_share() {
     view.write("admin", expiry);
     view.write("ana", disposal);
 }
+
+#[test]
+fn goods_of_a_conflict_that_precedes_the_protection_are_not_shared() {
+    let mut view = build_camp();
+    let offline_issue = view.write_offline("bo", build_issue(60));
+    view.write("ana", build_issue(50));
+    assert_eq!(view.merge(&offline_issue), "insufficient_stock");
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana", "bo"]);
+    assert!(
+        view.assert_refused("ana", build_issue(1), "not_owner")
+            .contains("count it")
+    );
+    view.write("ana", build_count(2));
+    view.run_planners(&["admin", "ana", "bo"]);
+    assert_eq!(view.get_row(["north", "rice", ""]).reserved, 2);
+}
