@@ -572,7 +572,14 @@ class Checker:
     def check_writes(self):
         by_note, by_key = collections.defaultdict(list), collections.defaultdict(list)
         for entry in self.history:
-            if entry["kind"] == "operation" and get_client_note(entry["operation"]):
+            if (entry.get("request") or {}).get("type") == "late_copy":
+                self.check(
+                    "G2",
+                    "a late copy of a waived write is rejected",
+                    entry["reason"] in ("waived", "duplicate", "writer_revoked"),
+                    entry,
+                )
+            elif entry["kind"] == "operation" and get_client_note(entry["operation"]):
                 by_note[entry["operation"]["note"].rpartition("/")[0]].append(entry)
             elif entry["kind"] == "operation" and entry.get("request") != {"type": "placeholder"}:
                 kind = entry["operation"]["type"]
@@ -1668,7 +1675,14 @@ class Checker:
                         self.by_id.get(f"{log[:10]}:{index}", {"reason": "waived"})["reason"]
                         for index in range(first, last + 1)
                     ]
-                    self.check("G2", "the writes that a waiver keeps are confirmed", "waived" not in reasons, record)
+                    # A node that has already signed its placeholders advises adjacent ranges, which include them.
+                    is_adjacent = [last + 1] in [other[:1] for other in record["kept_ranges"]]
+                    self.check(
+                        "G2",
+                        "the writes that a waiver keeps are confirmed",
+                        "waived" not in reasons or is_adjacent,
+                        record,
+                    )
 
     def check_upgrade(self):
         for record in self.by_kind["raise"]:

@@ -251,7 +251,7 @@ class Ledger:
         note = get_client_note(operation)
         is_repeated = note in self.tables["request"]
         key = self.keys.get(entry["writer"])
-        if reported_reason == "waived":
+        if reported_reason == "waived" or (entry.get("request") or {}).get("type") == "late_copy":
             reason = reported_reason
         elif "writer" not in self.members.get(entry["writer"], ()) or (entry.get("writer_key") or key) != key:
             reason = "writer_revoked"

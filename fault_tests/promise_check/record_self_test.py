@@ -82,6 +82,11 @@ def corrupt_administration(data, baseline):
         {"kind": "raise", "start": time, "end": time, "old_hubs": ["hub-01"], "response_status": 200},
     ]
     data["final"]["nodes"]["device-0001"]["status"]["rules_version"] = 5
+    next(
+        entry
+        for entry in reversed(history)
+        if entry["kind"] == "operation" and entry["operation"]["type"] == "kv.transact" and not entry["reason"]
+    )["request"] = {"type": "late_copy"}
     return [
         "a limited member changes only",
         "the final site limits equal",
@@ -90,6 +95,7 @@ def corrupt_administration(data, baseline):
         "an advised waiver is refused only",
         "a waiver is advised only",
         "the writes that a waiver keeps",
+        "a late copy of a waived write",
         "a raise is refused",
         "every node ends with the newest rules",
     ]
