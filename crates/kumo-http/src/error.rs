@@ -57,12 +57,19 @@ pub struct ApiError {
     body: Box<ErrorBody>,
     is_history_damaged: bool,
     is_pruned_read: bool,
+    retry_delay_seconds: u64,
 }
 
 /// The result of a request handler.
 pub type ApiResult<T = Response> = Result<T, ApiError>;
 
 impl ApiError {
+    /// Sets the `Retry-After` of a 429 or 503.
+    pub fn with_retry_delay(mut self, seconds: u64) -> Self {
+        self.retry_delay_seconds = seconds;
+        self
+    }
+
     pub fn new(status: StatusCode, code: impl Into<String>, message: impl ToString) -> Self {
         let error = ErrorDetail {
             code: code.into(),
@@ -75,6 +82,7 @@ impl ApiError {
             status,
             is_history_damaged: false,
             is_pruned_read: false,
+            retry_delay_seconds: 1,
             body: Box::new(ErrorBody {
                 error,
                 confirmed_length: None,
@@ -196,7 +204,7 @@ impl IntoResponse for ApiError {
                 header::HeaderValue::from_static("Bearer"),
             ),
             StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => {
-                headers.insert(header::RETRY_AFTER, 1.into())
+                headers.insert(header::RETRY_AFTER, self.retry_delay_seconds.into())
             }
             _ => None,
         };

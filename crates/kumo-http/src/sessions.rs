@@ -190,6 +190,7 @@ pub async fn open_session(State(state): State<ApiState>, body: Body) -> ApiResul
                 lockout.as_secs() + 1
             );
             ApiError::new(StatusCode::TOO_MANY_REQUESTS, "locked_out", message)
+                .with_retry_delay(lockout.as_secs() + 1)
         })?;
     let hash = Cost::Heavy
         .run(move || Ok(hash.filter(|hash| hash.matches(&pin))))

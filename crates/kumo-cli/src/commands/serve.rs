@@ -151,6 +151,11 @@ pub(super) fn run_server(
     if let Err(error) = kumo_platform::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    // The view's store resolves a relative default path that it never uses, and panics if that fails.
+    if std::env::current_dir().is_err() {
+        std::env::set_current_dir(&arguments.data_dir)
+            .map_err(|error| anyhow!("the working directory has been deleted, and the data directory cannot replace it: {error}"))?;
+    }
     let directory = DataDirectory::new(arguments.data_dir);
     let options = NodeOptions {
         settings: arguments.network.into_settings()?,

@@ -102,7 +102,9 @@ fn a_clerk_writes_only_under_the_own_name() {
     for _ in 0..5 {
         sign_in("0000").assert_error(403, "wrong_pin", "clerk-1");
     }
-    sign_in("4711").assert_error(429, "locked_out", "retry in");
+    let response = sign_in("4711");
+    let delay = response.headers["retry-after"].to_str().unwrap();
+    response.assert_error(429, "locked_out", &format!("retry in {delay} s"));
     node.run_text(&add_clerk, b"0815\n");
     write(&token, build_write("clerk-1")).assert_error(401, "unauthorized", "token");
     sign_in("0815").expect_ok();

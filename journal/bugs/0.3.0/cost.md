@@ -1,0 +1,8 @@
+# What the fixes cost in the truck merge
+
+The command is `kumo bench merge --confirmers 3 --devices 38 --links field --missed-operations 9360000`. Each commit alternates three times with
+2dee6307 on an idle 32-core machine, and every run verifies its result. The table has the median and the range.
+
+| Commit | Merge | 2dee6307 | Other figures, against 2dee6307 |
+| --- | --- | --- | --- |
+| 9143f610 | 26.79 s (26.61 to 27.08) | 27.07 s (26.85 to 27.15) | Hub CPU 22 to 25 s against 19 to 21. Idle after 29 to 35 s against 15 to 24. Both upload 6.4 bytes per operation, and download 4.3 MB. |
