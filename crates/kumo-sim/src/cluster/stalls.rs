@@ -181,6 +181,16 @@ impl Cluster {
                 self.converge()?;
                 continue;
             }
+            // A hub counts as a holder while it asks a removed node for the entries before an uploaded run. The operator
+            // waits for its next answer, as the status advises, and `MAX_WAIVER_ROUNDS` limits that.
+            let hub_status = self.get_status(self.list_confirmers()[0]);
+            let mut hub_writers = hub_status.iter().flat_map(|status| &status.blocked_writers);
+            if hub_writers
+                .any(|writer| !self.has_member_named(&writer.name) && !writer.is_waivable())
+            {
+                self.statistics.count_event("postponed waiver");
+                continue;
+            }
             let writers = statuses
                 .into_iter()
                 .flat_map(|status| status.blocked_writers);
@@ -208,6 +218,10 @@ impl Cluster {
             self.converge()?;
         }
         self.check_writes_are_confirmed()
+    }
+
+    fn has_member_named(&self, name: &str) -> bool {
+        (self.chain().membership().members()).any(|member| member.name == name)
     }
 
     /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.
