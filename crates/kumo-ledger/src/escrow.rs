@@ -18,7 +18,7 @@ use kumo_view::{Rows, ViewError, Writer};
 
 use self::division::{Division, OwnerPart};
 pub(crate) use self::protection::{
-    ACKNOWLEDGEMENT_NOTE, Obstacle, compute_site_mask, find_obstacle,
+    ACKNOWLEDGEMENT_NOTE, Obstacle, REMOVAL_NOTE, compute_site_mask, find_obstacle,
 };
 pub(crate) use self::requests::{REQUEST_NOTE, plan_request};
 use crate::operation::SiteList;
@@ -36,6 +36,9 @@ pub(crate) const RELEASE_NOTE: &[u8] = b"automatic release of an unusable share"
 const RECOUNT_NOTE: &[u8] = b"automatic recount request: the escrow owner was removed or restored";
 /// The `note` of an `escrow.transfer` that transfers nothing, and has the checkpoint count of its owner's loss as `previous_grant`.
 pub(crate) const LOSS_NOTE: &[u8] = b"automatic notice: the escrow owner was removed or restored, so earlier deliveries need a recount";
+/// The `note` of an adjustment by 0 for a named reservation that its writer may have spent in lost writes.
+pub(crate) const HOLDER_LOSS_NOTE: &[u8] =
+    b"automatic recount request: the holder of a reservation was restored or reinstated";
 /// The next call plans the transfers, reservations and releases beyond this number.
 const MAX_OPERATION_COUNT: usize = 1000;
 
@@ -60,6 +63,7 @@ pub(crate) fn plan_shares(
         return Ok(operations);
     }
     operations = planner.plan_acknowledgements()?;
+    operations.extend(planner.plan_reservation_recounts()?);
     operations.extend(planner.plan_releases(writer.is_admin)?);
     let mut sites = if policies.default_owner == writer.name {
         list_stock_sites(rows)?
@@ -366,10 +370,10 @@ impl<'a> Planner<'a> {
     }
 
     /// Calls `visit` with each row of `items` at `site` that has unreserved stock, until it fails.
-    fn visit_unreserved_rows(
+    fn visit_unreserved_rows<'b>(
         &self,
         site: &[u8],
-        items: impl IntoIterator<Item = &'a Vec<u8>>,
+        items: impl IntoIterator<Item = &'b Vec<u8>>,
         mut visit: impl FnMut(StockKey<'_>, &StockRow) -> Result<(), ViewError>,
     ) -> Result<(), ViewError> {
         items.into_iter().try_for_each(|item| {
@@ -429,6 +433,30 @@ impl<'a> Planner<'a> {
         Ok(operations)
     }
 
+    /// Flags, once for each loss, the rows of this node's obsolete named reservations. Only a user releases those.
+    fn plan_reservation_recounts(&self) -> Result<Vec<Vec<u8>>, ViewError> {
+        let mut operations = BTreeSet::new();
+        if !self.has_rules_6 || self.policies.protected_items.is_empty() {
+            return Ok(Vec::new());
+        }
+        scan_prefix(self.rows, &[Table::Reservation as u8], |key, value| {
+            let reservation @ Reservation { holder, stock, .. } = Reservation::decode(value)?;
+            if holder == self.writer.as_bytes()
+                && self.policies.protected_items.contains(stock.item)
+                && let [name] = decode_key(key)?
+                && name != format_share_name(holder, stock)
+                && reservation.is_obsolete(name.as_bytes(), self.role_start, self.membership)
+                && let key =
+                    Table::OwnerLoss.encode_key(&[stock.site, stock.item, stock.lot, holder])
+                && !self.covers_loss(self.rows.get(&key)?, self.writer)?
+            {
+                operations.insert(encode_recount_request(stock, HOLDER_LOSS_NOTE));
+            }
+            Ok(())
+        })?;
+        Ok(Vec::from_iter(operations))
+    }
+
     /// Returns what this node must return of its `share`, so that its row can be divided among `holders`.
     fn compute_excess(&self, share: &Reservation<'_>, holders: &[&str]) -> Result<u64, ViewError> {
         if !holders.contains(&self.writer) {
@@ -457,10 +485,7 @@ impl<'a> Planner<'a> {
         for item in &self.policies.protected_items {
             match self.find_obstacle(site, item, &holders)? {
                 None => items.push(item),
-                Some(Obstacle::UnawareDevice(_)) => {}
-                Some(Obstacle::Conflicts(lots)) => operations.extend((lots.iter()).map(|lot| {
-                    encode_recount_request(StockKey { site, item, lot }, protection::CONFLICT_NOTE)
-                })),
+                Some(obstacle) => operations.extend(self.plan_recounts(site, item, obstacle)?),
             }
         }
         self.visit_unreserved_rows(site, items, |stock, row| {

@@ -35,9 +35,12 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
         if let Err(error) = crate::repeated_writes::reverse_repeated_writes(&node).await {
             tracing::debug!("cannot reverse the retries that were applied twice: {error}");
         }
-        if last_run.is_some_and(|(last_state, time)| {
-            last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
-        }) {
+        let refused_operation = reader.take_refused_operation();
+        if refused_operation.is_empty()
+            && last_run.is_some_and(|(last_state, time)| {
+                last_state == state && time.elapsed() < MAX_IDLE_INTERVAL
+            })
+        {
             continue;
         }
         let offset_ms = node.read_clock_state().get_hub_offset_ms();
@@ -45,14 +48,20 @@ pub(crate) async fn save_automatic_writes(get_node: impl Fn() -> Option<Node>) {
             Instant::now(),
             node.read_wall_clock_ms().saturating_add(offset_ms),
         );
+        let site = node.settings().site.clone();
         let plan = move || {
-            (reader.application()).plan_automatic_writes(
+            let (application, membership) = (reader.application(), reader.chain().membership());
+            let role_start = reader.find_writer_role_start(&writer.key);
+            let mut operations = application
+                .plan_automatic_writes(&reader, membership, &writer, role_start, now_ms)?;
+            operations.extend(application.plan_requests(
                 &reader,
-                reader.chain().membership(),
+                membership,
                 &writer,
-                reader.find_writer_role_start(&writer.key),
-                now_ms,
-            )
+                site.as_deref(),
+                &refused_operation,
+            )?);
+            Ok::<_, kumo_view::ViewError>(operations)
         };
         let Ok(operations) = tokio::task::spawn_blocking(plan).await else {
             return;
@@ -82,6 +91,8 @@ pub(crate) async fn save_accepted_operations(
         match (node.write_operations(part.to_vec(), WriteOptions::default())).await {
             Err(error @ NodeError::Request(RequestError::Rejected { index, .. })) => {
                 tracing::debug!("dropping an automatic operation: {error}");
+                // This refusal must not cause another plan.
+                node.read_view(ViewKind::Latest)?.take_refused_operation();
                 parts.extend([&part[index + 1..], &part[..index]]);
             }
             result => drop(result?),

@@ -102,6 +102,8 @@ pub(crate) struct Shared {
     pub are_guarantees_suspended: AtomicBool,
     /// See [`ViewHandle::set_loss_checkpoint_count`].
     pub loss_checkpoint_count: AtomicU64,
+    /// See [`ViewReader::take_refused_operation`].
+    pub refused_operation: Mutex<Vec<u8>>,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -134,6 +136,7 @@ impl Shared {
             has_revocation: AtomicBool::new(false),
             are_guarantees_suspended: AtomicBool::new(false),
             loss_checkpoint_count: AtomicU64::new(0),
+            refused_operation: Mutex::default(),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),

@@ -137,6 +137,11 @@ impl ViewReader {
         }
     }
 
+    /// Returns the last operation that the precheck has refused since the previous call, or no bytes.
+    pub fn take_refused_operation(&self) -> Vec<u8> {
+        std::mem::take(&mut self.shared.refused_operation.lock())
+    }
+
     /// Returns the confirmed prefix of this view.
     pub fn to_confirmed(&self) -> Self {
         Self::new(
@@ -566,6 +571,10 @@ impl ViewReader {
 }
 
 impl Rows for ViewReader {
+    fn get_confirmed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        Rows::get(&self.to_confirmed(), key)
+    }
+
     fn find_rules_version(&self) -> Option<u32> {
         Some(self.rules_version())
     }

@@ -386,6 +386,9 @@ impl<'a> WriteGuard<'a> {
             operation: prepared,
             refusal,
         } = (self.executor).prepare_operation(&context, operation, declared, &self.rows, view)?;
+        if refusal.is_some() {
+            operation.clone_into(&mut self.shared.refused_operation.lock());
+        }
         if let Some(prepared) = &prepared {
             self.load_slots(prepared, request)?;
         }

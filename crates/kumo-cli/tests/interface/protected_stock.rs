@@ -246,3 +246,24 @@ fn amendment_without_the_precheck_takes_no_share_of_another_member() {
     amend_issue(10).assert_error(409, "not_owner", "share");
     assert_eq!(amend_issue(5).status, 200);
 }
+
+#[test]
+fn unlimited_devices_of_a_large_fleet_get_shares() {
+    let hub = TestNode::start_founder();
+    let members = (0..70).map(|index| {
+        let key = kumo_node::generate_keypair().public_key();
+        json!({"name": format!("idle-{index}"), "public_key": key, "roles": ["writer"]})
+    });
+    hub.post("/v1/members", &members.collect()).expect_ok();
+    // Each node's `--site` is its name.
+    let [local, visitor] = ["depot", "visitor"].map(|name| hub.start_member(name, &["writer"]));
+    hub.write_confirmed(&[
+        json!({"type": "item.set", "item": "insulin", "protected": true}),
+        build_receive("depot", "insulin", 90),
+    ]);
+    wait_until("the device of the site has a share", || {
+        local.get_items("/v1/reservations?view=confirmed")[0]["holder"] == "depot"
+    });
+    wait_for_issue(&visitor, 1);
+    wait_for_issue(&local, 1);
+}

@@ -8,18 +8,24 @@ use kumo_chain::{Membership, Role};
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{Conflict, Rows, ViewError, Writer};
 
-use super::{Planner, Policies, list_stock_sites, scan_prefix};
+use super::{Planner, Policies, encode_recount_request, list_stock_sites, scan_prefix};
 use crate::operation::{Action, get_writer_period, visit_operations};
-use crate::rows::{ProtectionRow, StockRow, Table, WriterPeriod, decode_record};
+use crate::rows::{
+    ProtectionRow, SiteLimits, StockKey, StockRow, Table, WriterPeriod, compute_key_id,
+    decode_record,
+};
 use crate::tag;
 
 /// The `note` of an `item.set` that changes nothing, and states that its writer has received the item's protection.
 pub(crate) const ACKNOWLEDGEMENT_NOTE: &[u8] =
     b"automatic acknowledgement of the protection; it changes no item";
 
-/// The `note` of the adjustments by 0 for [`Obstacle::Conflicts`].
-pub(super) const CONFLICT_NOTE: &[u8] =
-    b"automatic recount request: an outflow before the protection is a conflict";
+/// The `note` of the adjustments by 0 for an [`Obstacle`].
+const RECOUNT_NOTE: &[u8] = b"automatic recount request: goods may have left before the protection";
+
+/// The `note` of the last adjustment by 0 for an [`Obstacle::FormerDevice`], which ends that obstacle.
+pub(crate) const REMOVAL_NOTE: &[u8] =
+    b"automatic recount request: a device was removed before it had received the protection";
 
 /// Returns the [`ProtectionRow::site_mask`] of the sites that have a stock row of `item`.
 pub(crate) fn compute_site_mask(rows: &dyn Rows, item: &[u8]) -> Result<u64, ViewError> {
@@ -43,6 +49,8 @@ pub(crate) enum Obstacle {
     UnawareDevice(String),
     /// A merge has rejected outflows of these lots while they were unprotected, so their rows lack a flag.
     Conflicts(BTreeSet<Vec<u8>>),
+    /// This device of the site has lost the writer role before it acknowledged the protection, and may have issued any lot.
+    FormerDevice(String),
 }
 
 /// See [`Planner::find_obstacle`].
@@ -78,10 +86,82 @@ impl Planner<'_> {
                 return Ok(Some(Obstacle::UnawareDevice((*holder).to_owned())));
             }
         }
+        if let Some(name) = self.find_former_device(site, item, protection, holders)? {
+            return Ok(Some(Obstacle::FormerDevice(name.to_owned())));
+        }
         let keys = (self.list_conflicted_rows()?.iter())
             .filter(|names| names[0] == site && names[1] == item);
         let lots = BTreeSet::from_iter(keys.map(|[_, _, lot]| lot.clone()));
         Ok((!lots.is_empty()).then_some(Obstacle::Conflicts(lots)))
+    }
+
+    /// Returns the recount requests that end `obstacle`.
+    pub(super) fn plan_recounts(
+        &self,
+        site: &[u8],
+        item: &Vec<u8>,
+        obstacle: Obstacle,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        let (mut lots, mut last_note) = (BTreeSet::new(), RECOUNT_NOTE);
+        match obstacle {
+            Obstacle::UnawareDevice(_) => {}
+            Obstacle::Conflicts(conflicted_lots) => lots = conflicted_lots,
+            Obstacle::FormerDevice(_) => {
+                last_note = REMOVAL_NOTE;
+                self.visit_unreserved_rows(site, [item], |stock, _| {
+                    lots.insert(stock.lot.to_vec());
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(Vec::from_iter(lots.iter().map(|lot| {
+            let note = if lots.last() == Some(lot) {
+                last_note
+            } else {
+                RECOUNT_NOTE
+            };
+            encode_recount_request(StockKey { site, item, lot }, note)
+        })))
+    }
+
+    /// Returns a device that would be among the `holders` of `site`, but has lost the writer role without an acknowledgement.
+    fn find_former_device(
+        &self,
+        site: &[u8],
+        item: &[u8],
+        protection: &ProtectionRow,
+        holders: &[&str],
+    ) -> Result<Option<&str>, ViewError> {
+        let (membership, count) = (self.membership, protection.checkpoint_count);
+        for member in membership.all_members() {
+            let roles = membership.get_roles_at(&member.key, count);
+            let role_start = membership.find_role_start(&member.key, Role::Writer, u64::MAX);
+            if !roles.contains(Role::Writer)
+                || roles.contains(Role::Confirmer)
+                || role_start.is_some_and(|start| start <= count)
+                || self.read_stamp(Table::Acknowledgement, [item, member.name.as_bytes()])?
+                    == Some(protection.stamp)
+            {
+                continue;
+            }
+            let value = self
+                .rows
+                .get(&Table::MemberSites.encode_key(&[member.name.as_bytes()]))?;
+            let is_site_device = match SiteLimits(value.as_deref())
+                .find_limit(compute_key_id(&member.key))
+                .sites
+            {
+                Some(sites) => sites.contains(site),
+                None => {
+                    (holders.iter()).all(|holder| !self.policies.member_sites.contains_key(*holder))
+                        && !self.list_candidates(site).1
+                }
+            };
+            if is_site_device {
+                return Ok(Some(&member.name));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the site, item and lot of each protected row from which an open conflict takes goods, unless it has a flag

@@ -96,12 +96,7 @@ fn has_protected_item(
 impl Preparer<'_> {
     /// Whether another member may have released `reservation`, or this node may have spent it in lost writes.
     fn is_obsolete(&self, name: &[u8], reservation: &Reservation<'_>) -> bool {
-        let role_start = self.view.writer_role_start;
-        // Version 5 stored no `granted_at` for a named reservation, which only precedes what follows the raise.
-        reservation.granted_at < role_start
-            && (reservation.granted_at > 0
-                || self.executor.is_share(name, None, reservation.stock)
-                || self.view.membership.get_rules_version_at(role_start) >= crate::RULES_VERSION_6)
+        reservation.is_obsolete(name, self.view.writer_role_start, self.view.membership)
     }
 
     /// Refuses a claim on protected `stock` that another member may spend too, or that this node may have spent.
@@ -179,6 +174,9 @@ impl Preparer<'_> {
             None => return Ok(true),
             Some(Obstacle::UnawareDevice(device)) => format!(
                 "`{device}` may issue it until it has received that; let that device reach a hub"
+            ),
+            Some(Obstacle::FormerDevice(device)) => format!(
+                "`{device}` may have issued it before its removal; count it once the escrow owner has flagged it"
             ),
             Some(Obstacle::Conflicts(_)) => {
                 "an earlier outflow of it is a conflict; decide that, or count its row".into()

@@ -42,6 +42,7 @@ pub enum Table {
     /// By item and lot: the byte 1, if a member that is no admin has given the lot a date that had passed.
     BackdatedLot = b'B',
     /// By the name of an [`EscrowRow`]: the checkpoint count before which its owner may have spent goods in lost writes.
+    /// By site, item, lot and holder: the checkpoint count of that holder's last recount request for its named reservations.
     OwnerLoss = b'D',
     /// By site: an [`EscrowRow`].
     Escrow = b'E',

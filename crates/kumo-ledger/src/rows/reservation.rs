@@ -53,6 +53,20 @@ impl<'a> Reservation<'a> {
         })
     }
 
+    /// Whether the reservation `name` precedes `role_start`, from which its holder has been a writer and has lost no write.
+    pub(crate) fn is_obsolete(
+        &self,
+        name: &[u8],
+        role_start: u64,
+        membership: &kumo_chain::Membership,
+    ) -> bool {
+        // Version 5 stored no `granted_at` for a named reservation, which only precedes what follows the raise.
+        self.granted_at < role_start
+            && (self.granted_at > 0
+                || name == format_share_name(self.holder, self.stock).as_bytes()
+                || membership.get_rules_version_at(role_start) >= crate::RULES_VERSION_6)
+    }
+
     /// Returns the API's `instance`.
     pub fn compute_instance(&self) -> u64 {
         super::hash_instance(&(self.stamp, self.stock.names(), self.holder))

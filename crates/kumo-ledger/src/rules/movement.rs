@@ -35,6 +35,9 @@ impl Executor<'_> {
             return self.reject(Reason::MALFORMED, || {
                 "a `delta` of 0 needs rules version 6".into()
             });
+        } else if !self.is_rejected() {
+            let key = movement.lines[0].get_key(movement.destination.unwrap_or_default());
+            self.record_recount_request(key, operation.note);
         }
         if !matches!(movement.kind, MovementKind::Stock) {
             causes = self.execute_other_postings(movement, operation, causes);

@@ -3,7 +3,9 @@
 use kumo_log::codec;
 
 use super::{Executor, Mode};
-use crate::escrow::{ACKNOWLEDGEMENT_NOTE, LOSS_NOTE, REQUEST_NOTE};
+use crate::escrow::{
+    ACKNOWLEDGEMENT_NOTE, HOLDER_LOSS_NOTE, LOSS_NOTE, REMOVAL_NOTE, REQUEST_NOTE,
+};
 use crate::operation::{Action, Observed, Operation, Policy};
 use crate::rows::{ProtectionRow, StockKey, Table, compute_key_id};
 
@@ -27,9 +29,11 @@ impl Executor<'_> {
     /// Stores a [statement](Self::is_statement), which concerns only its writer.
     pub(super) fn record_statement(&mut self, policy: &Policy<'_>, observed: &Observed) {
         match *policy {
-            Policy::SetItem { item, .. } => {
-                self.record_stamp(Table::Acknowledgement, [item, self.writer()], observed)
-            }
+            Policy::SetItem { item, .. } => self.record_stamp(
+                Table::Acknowledgement,
+                [item, self.writer()],
+                observed.counter,
+            ),
             Policy::SetMemberSites { sites, .. } => {
                 let slot = self.resolve_row(Table::ShareRequest, &[self.writer()]);
                 let key_id = compute_key_id(&self.context.writer.key);
@@ -40,16 +44,45 @@ impl Executor<'_> {
         }
     }
 
-    /// Follows a reservation of `stock`. Its owner has seen every acknowledgement, so the site waits for no later device.
+    /// Records that the owner of `stock` has found no obstacle to the protection in `observed`, or has flagged it.
     pub(super) fn record_first_grant(&mut self, stock: StockKey<'_>, observed: &Observed) {
         if self.has_rules_6() && self.is_escrow_owner(stock) == Some(true) {
-            self.record_stamp(Table::FirstGrant, [stock.item, stock.site], observed);
+            self.record_stamp(
+                Table::FirstGrant,
+                [stock.item, stock.site],
+                observed.counter,
+            );
+        }
+    }
+
+    /// Records the cause that the `note` of a node's recount request names, so that its planner does not repeat it.
+    #[cold]
+    pub(super) fn record_recount_request(&mut self, stock: StockKey<'_>, note: Option<&[u8]>) {
+        match note {
+            Some(REMOVAL_NOTE) => {
+                let counter = self.find_pending_protection(stock);
+                self.record_first_grant(
+                    stock,
+                    &Observed {
+                        counter,
+                        ..Observed::default()
+                    },
+                );
+            }
+            Some(HOLDER_LOSS_NOTE) => {
+                let slot = self.resolve_row(
+                    Table::OwnerLoss,
+                    &[stock.site, stock.item, stock.lot, self.writer()],
+                );
+                self.write_record(slot, self.find_checkpoint_count().unwrap_or(0));
+            }
+            _ => {}
         }
     }
 
     /// Stores the stamp of the protection that the operation's writer saw, if the item `names[0]` has had one.
-    fn record_stamp(&mut self, table: Table, names: [&[u8]; 2], observed: &Observed) {
-        if let Some(stamp) = observed.counter
+    fn record_stamp(&mut self, table: Table, names: [&[u8]; 2], stamp: Option<u64>) {
+        if let Some(stamp) = stamp
             && self.find_protection(names[0]).is_some()
         {
             let slot = self.resolve_row(table, &names);

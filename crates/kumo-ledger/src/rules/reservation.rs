@@ -35,7 +35,7 @@ impl Executor<'_> {
             stock,
             holder,
             granted_at: if is_share || self.has_rules_6() {
-                self.context.checkpoint_count
+                self.find_checkpoint_count().unwrap_or(0)
             } else {
                 0
             },

@@ -87,7 +87,9 @@ pub struct History {
     forgotten_entries: EntrySet,
     /// The version to which the history has yet to raise its rules.
     next_rules_version: Option<u32>,
-    /// The entry that has protected existing stock, until every writer has it as confirmed.
+    /// The checkpoint count after the raise.
+    raise_count: usize,
+    /// The entry that has protected existing stock, until every writer has it, and each entry without it, as confirmed.
     pending_protection: Option<usize>,
 }
 
@@ -119,6 +121,7 @@ impl History {
             demotion_counts: [0; _],
             forgotten_entries: EntrySet::new(),
             next_rules_version: Some(rules_version),
+            raise_count: 0,
             pending_protection: None,
         };
         let admin = history.random.random_range(0..HUB_COUNT);
@@ -157,6 +160,7 @@ impl History {
     fn raise_rules(&mut self) {
         if let Some(rules_version) = self.next_rules_version.take() {
             self.fleet.raise_rules(rules_version);
+            self.raise_count = self.fleet.checkpoints.len() - 1;
         }
     }
 
@@ -169,13 +173,14 @@ impl History {
     fn is_excluded(&self, action: Action, node: usize, row: usize) -> bool {
         use Action::*;
         match action {
-            ToggleSite | ToggleRole | Restore | Replace | FailJoin
-                if self.pending_protection.is_some() =>
-            {
-                true
-            }
+            ToggleSite | Restore | FailJoin if self.pending_protection.is_some() => true,
             ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Count
-            | Mistype | Steal | Override => self.next_rules_version.is_some(),
+            | Mistype | Steal | Override => {
+                let has_raise =
+                    |&node: &usize| self.fleet.disks[node].checkpoint_count >= self.raise_count;
+                self.next_rules_version.is_some()
+                    || !self.fleet.list_writers().iter().all(has_raise)
+            }
             Issue => {
                 self.lacks_protection(node) && !is_site_device(self.has_idle_members, node, row)
             }
@@ -223,9 +228,11 @@ impl History {
         let (fleet, mut members) = (&self.fleet, self.list_members());
         let is_confirmed = |index: &mut usize| {
             (members.iter()).all(|&node| {
-                fleet.checkpoints[fleet.disks[node].checkpoint_count]
-                    .entries
-                    .contains(index)
+                let disk = &fleet.disks[node];
+                let confirmed = &fleet.checkpoints[disk.checkpoint_count].entries;
+                confirmed.contains(index)
+                    && (disk.entries.difference(confirmed))
+                        .all(|&other| fleet.entries[other].dependencies.contains(index))
             })
         };
         if self.pending_protection.take_if(is_confirmed).is_some() {
@@ -248,6 +255,9 @@ impl History {
                     "double spend: node {member} can take {names:?}, which node {device} takes as unprotected"
                 ));
             }
+        }
+        if members.is_empty() {
+            return Ok(());
         }
         let fleet = &self.fleet;
         let is_doubtful = |&(index, entry): &(usize, &crate::fleet::Entry)| {

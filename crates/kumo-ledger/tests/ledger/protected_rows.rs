@@ -266,3 +266,25 @@ fn goods_that_a_restored_owner_may_have_seen_need_a_recount_whenever_they_are_me
         assert_eq!(view.get_state("north"), (100, RecountCauses::REQUESTED));
     }
 }
+
+#[test]
+fn grant_of_a_longer_merged_chain_is_obsolete_after_a_loss() {
+    let mut view = build_view(6);
+    let mut abandoned_view = view.clone();
+    abandoned_view.start_periods(200);
+    let grant = abandoned_view.write("admin", build_reservation("clinic"));
+    view.enrol_device("bo", 1);
+    view.membership = (view
+        .membership
+        .apply(&[kumo_chain::Change::SetRulesVersion(6)], 0))
+    .unwrap();
+    view.is_merging_chain = true;
+    assert_eq!(view.merge(&grant), APPLIED);
+    view.is_merging_chain = false;
+    view.writer_role_start = 11;
+    view.assert_refused(
+        "bo",
+        build_stock("issue", json!({"quantity": 4, "reservation": "clinic"})),
+        "not_owner",
+    );
+}

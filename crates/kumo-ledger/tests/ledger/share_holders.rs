@@ -169,3 +169,44 @@ fn goods_of_a_conflict_that_precedes_the_protection_are_not_shared() {
     view.run_planners(&["admin", "ana", "bo"]);
     assert_eq!(view.get_row(["north", "rice", ""]).reserved, 2);
 }
+
+#[test]
+fn removal_of_a_device_that_lacks_the_protection_requires_one_count() {
+    let mut view = build_camp();
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana"]);
+    view.start_periods(1);
+    view.join_device("bo", 3, Some("south"));
+    view.assert_refused("admin", build_issue(1), "not_owner");
+    view.run_planners(&["admin", "ana"]);
+    assert!(
+        view.assert_refused("ana", build_issue(1), "not_owner")
+            .contains("count it")
+    );
+    view.write("ana", build_count(20));
+    view.run_planners(&["admin", "ana"]);
+    assert_eq!(view.get_row(["north", "rice", ""]).reserved, 20);
+}
+
+#[test]
+fn restored_holder_flags_the_row_of_its_named_reservation_once() {
+    let mut view = View::new();
+    view.enrol_device("bo", 1);
+    view.write("admin", build_protection(true));
+    view = view.with_stock(10);
+    view.start_periods(1);
+    view.write(
+        "admin",
+        build_stock(
+            "reserve",
+            json!({"reservation": "clinic", "quantity": 10, "holder": "bo"}),
+        ),
+    );
+    view.start_periods(1);
+    view.writer_role_start = 2;
+    view.run_planners(&["bo"]);
+    assert!(view.get_row(["north", "rice", ""]).needs_recount());
+    view.write("ana", build_count(4));
+    view.run_planners(&["bo"]);
+    assert_eq!(view.get_exact_balances(), [4, 0]);
+}
