@@ -6,4 +6,5 @@
 - **Cause:** `observe_outflows` in `prepare/outflow.rs` lets the disposal of an expired lot override the escrow. `get_day` takes the day from `occurred_at`, which may be in the future.
 - **The same kind:** A writer can give an undated lot a past date, and then adjust away all shares. An offline holder does not know that date, and still gets `guaranteed`.
 - **Script:** `fault_tests/fixes/future_adjustment_takes_other_shares.py`
-- **Fix:** A client's date can only make the day of a disposal earlier. `future_date_takes_no_share_of_a_usable_lot` in `spenders.rs` tests it. A lead remains: a writer that gives an undated lot a past date can dispose of all its shares.
+- **Fix:** A client's date can only make the day of a disposal earlier. `future_date_takes_no_share_of_a_usable_lot` in `spenders.rs` tests it.
+- **The past date:** Under rules 6, a date that had passed when a writer set it waives no share until an admin repeats it: `writer_that_backdates_a_lot_disposes_of_no_other_share` in `share_holders.rs`. A hold, or a date that passes later, still waives the share of a holder that has not received it. Such a disposal removes the goods, as an override does.

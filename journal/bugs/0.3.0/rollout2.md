@@ -8,4 +8,4 @@ A model tester found it on 2dee6307.
   owner keeps no last unit.
 - **Tests.** `spenders.rs` in the ledger tests: `owner_that_is_the_only_device_of_its_site_keeps_everything`,
   `last_unit_goes_to_an_unlimited_device`.
-- **Cost and limits.** Open (D22): an unlimited device of another camp still gets shares at a site without limited members.
+- **Cost and limits.** In a fleet of at most 64 unlimited devices, an unlimited device of another camp still gets shares at a site without limited members.
