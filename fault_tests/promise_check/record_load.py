@@ -1546,26 +1546,30 @@ def fetch_or_describe_error(node, path):
         return {"error": repr(error)}
 
 
+def restore_roles(recorder):
+    """Returns whether a node lacked its first roles. A pending removal can take them at any time before convergence."""
+    cluster = recorder.cluster
+    page = fetch_or_describe_error(cluster.hubs[0], "/v1/members")
+    members, has_changed = {item["name"]: set(item["roles"]) for item in page.get("items", ())}, False
+    for node in cluster.nodes if members else ():
+        roles = ["admin"] * (node in cluster.admins) + ["confirmer"] * node.is_hub + ["writer"]
+        if not members.get(node.name, set()).issuperset(roles):
+            asyncio.run(set_roles(recorder, node, roles, 5))
+            has_changed = True
+    return has_changed
+
+
 def wait_for_convergence(recorder, result):
     """Waits up to 120 s for equal digests, and follows the statuses' advice to waive logs."""
     from record_operator import AdviceFollower, list_advised_waivers
 
     cluster, start, follower = recorder.cluster, get_time(), AdviceFollower(recorder, 3)
-    deadline, has_restored_roles = start + 120, False
+    deadline = start + 120
     while True:
         digests = [fetch_or_describe_error(node, "/v1/digest") for node in cluster.nodes]
         statuses = [fetch_or_describe_error(node, "/v1/status") for node in cluster.nodes]
-        if not has_restored_roles and statuses[0].get("quorum"):
-            members = {
-                item["name"]: item["roles"]
-                for item in fetch_or_describe_error(cluster.hubs[0], "/v1/members").get("items", ())
-            }
-            for node in (*cluster.replaceable_devices, cluster.devices[4], cluster.devices[-1], cluster.hubs[-1]):
-                if members.get(node.name) != (roles := ["confirmer"] * node.is_hub + ["writer"]):
-                    asyncio.run(set_roles(recorder, node, roles, 5))
-            for hub in cluster.hubs[1:] * ("rotate" in recorder.options.faults):
-                asyncio.run(set_roles(recorder, hub, ["admin"] * (hub in cluster.admins) + ["confirmer", "writer"], 5))
-            has_restored_roles = True
+        if statuses[0].get("quorum") and get_time() < deadline and restore_roles(recorder):
+            time.sleep(0.2)
             continue
         result["converged"] = (
             all(digest == digests[0] for digest in digests)
@@ -1637,6 +1641,18 @@ def hash_node(node, length, output_directory):
     except Exception:
         result["error"] = traceback.format_exc()
     return result
+
+
+def read_final_state(recorder, result):
+    from record_clerks import audit_final_state
+
+    cluster = recorder.cluster
+    asyncio.run(audit_final_state(recorder))
+    length = cluster.hubs[0].get_json("/v1/digest")["confirmed_length"]
+    hash_lists = lambda node: hash_node(node, length, cluster.root if node is cluster.hubs[0] else None)
+    with concurrent.futures.ThreadPoolExecutor(3) as pool:
+        for node, hashes in zip(cluster.nodes, pool.map(hash_lists, cluster.nodes)):
+            result["nodes"][node.name] |= hashes
 
 
 def prepare_members(recorder):
@@ -1730,20 +1746,14 @@ def record_run(options, root):
         shared["is_healed"].set()
         shared["stopped"].acquire(timeout=120)
         time.sleep(8)  # The leader reconciles a row 5 s after its last flag.
-        wait_for_convergence(recorder, result)
-        from record_clerks import audit_final_state
-
-        asyncio.run(audit_final_state(recorder))
-        recorder.output.close()
-        length = cluster.hubs[0].get_json("/v1/digest")["confirmed_length"]
-        with concurrent.futures.ThreadPoolExecutor(3) as pool:
-            for node, hashes in zip(
-                cluster.nodes,
-                pool.map(
-                    lambda node: hash_node(node, length, root if node is cluster.hubs[0] else None), cluster.nodes
-                ),
+        for _ in range(3):  # A node can write an automatic entry during the final reads.
+            wait_for_convergence(recorder, result)
+            read_final_state(recorder, result)
+            if not result["converged"] or all(
+                node.get("digest_after_lists") == node["digest"] for node in result["nodes"].values()
             ):
-                result["nodes"][node.name] |= hashes
+                break
+        recorder.output.close()
         if any(
             not node["lists"].items() <= result["nodes"]["hub-00"]["lists"].items() for node in result["nodes"].values()
         ):
