@@ -143,6 +143,16 @@ function describePolicies(operation) {
     "member.set_sites": `Allow ${isolateName(operation.member)} at ${sites || "no site"}`,
     "stock.reconcile": "Reconcile counts with concurrent movements",
     "clock.verify": "Verify the device's clock",
+    // These automatic entries lack the usual effect of their type.
+    ...(operation.note?.startsWith("automatic acknowledgement of the protection") && {
+      "item.set": `Acknowledge the protection of ${describeItem(operation)}`,
+    }),
+    ...(operation.note?.startsWith("automatic request for the shares") && {
+      "member.set_sites": `Request shares at ${sites}`,
+    }),
+    ...(operation.note?.startsWith("automatic notice") && {
+      "escrow.transfer": "Request a recount of earlier protected deliveries",
+    }),
   };
 }
 

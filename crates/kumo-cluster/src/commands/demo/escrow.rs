@@ -29,12 +29,13 @@ impl Demo {
     pub(super) async fn protect_insulin(&self) -> anyhow::Result<()> {
         let admin = self.cluster.get_client(0);
         let start = admin.get_digest().await?.confirmed_length;
-        self.write(0, &json!({"type": "stock.receive", "site": "depot", "item": "insulin", "quantity": TOTAL_QUANTITY})).await?;
+        // The protection precedes the delivery, so no device must acknowledge it.
         self.write(
             0,
             &json!({"type": "item.set", "item": "insulin", "protected": true}),
         )
         .await?;
+        self.write(0, &json!({"type": "stock.receive", "site": "depot", "item": "insulin", "quantity": TOTAL_QUANTITY})).await?;
         let list_shares = || async {
             let mut page: Page<Value> = admin.get_json(format!("/v1/history?from={start}")).await?;
             page.items
