@@ -148,7 +148,8 @@ pub struct Status {
 
 /// Returns the status, with the lengths of the view of `kind`; they are 0 without a view.
 pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, Lengths)> {
-    let replica = node.get_status().await?;
+    let mut replica = node.get_status().await?;
+    node.add_dial_failures(&mut replica);
     let links = node.get_link_counters();
     let view_status = node.get_view_status();
     let readable_view = node.read_view(kind).ok();

@@ -52,6 +52,7 @@ mod hub_queries;
 mod identity;
 mod inspection;
 mod invitation;
+mod link_status;
 mod marker;
 mod node;
 mod origin;

@@ -19,6 +19,7 @@ use crate::client::{Client, ResponseError};
 use crate::output::{create_progress_bar, print_result};
 
 const BUFFER_BYTES: usize = 256 << 10;
+const PARTIAL_FILE_PREFIX: &str = ".tmp-kumo-export-";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum BundleCommand {
@@ -47,11 +48,21 @@ pub async fn run_bundle_command(
             file,
             from_checkpoint,
         } => {
-            let export = match (file.is_dir(), from_checkpoint) {
-                (true, None) => increments::export_increment(client, &file).await,
-                (true, Some(_)) => Err(anyhow!("--from-checkpoint needs a file, not a directory")),
-                (false, _) => (export_bundle(client, &file, from_checkpoint).await)
-                    .map(|byte_count| (file.clone(), byte_count)),
+            let shutdown_request = kumo_platform::listen_for_shutdown()?;
+            let export = async {
+                match (file.is_dir(), from_checkpoint) {
+                    (true, None) => increments::export_increment(client, &file).await,
+                    (true, Some(_)) => {
+                        Err(anyhow!("--from-checkpoint needs a file, not a directory"))
+                    }
+                    (false, _) => (export_bundle(client, &file, from_checkpoint).await)
+                        .map(|byte_count| (file.clone(), byte_count)),
+                }
+            };
+            // Dropping the export deletes its temporary file.
+            let export = tokio::select! {
+                result = export => result,
+                () = shutdown_request => Err(anyhow!("the export was interrupted")),
             };
             let (file, byte_count) =
                 export.with_context(|| format!("cannot export a bundle to {}", file.display()))?;
@@ -156,13 +167,34 @@ async fn report_failed_import(client: &Client) {
     client.send_request(request).await.ok();
 }
 
+/// Creates a temporary file in `directory`, and deletes those that killed exports have left there.
+///
+/// A running export locks its file before it writes. That needs advisory locks, which only Unix has.
+fn create_partial_file(directory: &Path) -> Result<NamedTempFile> {
+    let file = NamedTempFile::with_prefix_in(PARTIAL_FILE_PREFIX, directory)?;
+    if cfg!(unix) && file.as_file().try_lock().is_ok() {
+        for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
+            if (entry.file_name().to_string_lossy()).starts_with(PARTIAL_FILE_PREFIX)
+                && (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+                && std::fs::File::options()
+                    .write(true)
+                    .open(entry.path())
+                    .is_ok_and(|other| other.try_lock().is_ok())
+            {
+                std::fs::remove_file(entry.path()).ok();
+            }
+        }
+    }
+    Ok(file)
+}
+
 /// Writes a complete bundle to a synced temporary file in `directory`.
 async fn download_bundle(
     client: &Client,
     directory: &Path,
     from_checkpoint: Option<u64>,
 ) -> Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(directory)?;
+    let mut file = create_partial_file(directory)?;
     let request = client
         .build_request(Method::GET, "/v1/bundle")
         .query(&[("from_checkpoint", from_checkpoint)]);

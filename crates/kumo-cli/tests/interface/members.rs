@@ -211,3 +211,27 @@ fn an_admin_without_the_writer_role_learns_of_its_own_removal() {
     let receipt = remove_member(&admin, "admin").expect_ok();
     assert_eq!(receipt["status"], "confirmed", "{receipt}");
 }
+
+#[test]
+fn a_node_that_has_never_reached_a_hub_reports_why() {
+    let hub = TestNode::start_founder();
+    let mut node = TestNode::initialize(&["--database", &"1".repeat(64)]);
+    let wait_for_cause = |node: &TestNode, fragment: &str| {
+        wait_until(&format!("the status has {fragment:?}"), || {
+            (node.get("/v1/status").body["confirmation_wait"].to_string()).contains(fragment)
+        })
+    };
+    node.start(&["--peer", &hub.listen_address]);
+    wait_for_cause(&node, "belongs to another database");
+    let address = hub.listen_address.clone();
+    drop(hub);
+    node.kill();
+    node.start(&["--peer", &address]);
+    wait_for_cause(&node, &format!("last errors: {address}"));
+    let response = node.build_request(Method::GET, "/metrics").send().unwrap();
+    let metrics = response.text().unwrap();
+    assert!(
+        metrics.contains("kumo_hub_contact_age_seconds inf\n"),
+        "{metrics}"
+    );
+}

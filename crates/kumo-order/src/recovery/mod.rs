@@ -41,6 +41,11 @@ pub enum LostChainError {
         "entry {0} is neither in the bundle nor on the chosen chain; first use the bundle of a node with older history"
     )]
     Gap(EntryId),
+    /// The hub lacks the history that says whether the entries of a retired log are confirmed already.
+    #[error(
+        "this hub lacks the history of the old log {0}, so it could confirm its entries twice; wait until it has fetched all history, or import a backup that has it, and repeat the command"
+    )]
+    UnknownLog(LogId),
     /// The input starts after the enrolment of a writer.
     #[error(
         "the enrolment of key {0} is neither in the bundle nor on the chosen chain; first use the bundle of a node with older history"
@@ -341,6 +346,11 @@ impl LostEntries {
             let LostLog { header, hash, .. } = *lost;
             let (log, state) = (slice.log, chain.logs().get(&slice.log));
             let index = chain.get_log_length(&log);
+            if slice.end() > index
+                && !chain.is_log_known(&log, kumo_chain::get_birth_count(&header))
+            {
+                return Err(LostChainError::UnknownLog(log));
+            }
             if lost.first_index > index {
                 return Err(LostChainError::Gap(EntryId { log, index }));
             }

@@ -567,3 +567,20 @@ fn a_merge_that_lacks_a_revocation_names_the_command_that_lets_it_finish() {
         assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
     }
 }
+
+#[test]
+fn a_hub_that_has_forgotten_a_log_does_not_confirm_its_entries_again() {
+    let mut chosen = TestChain::new();
+    chosen.confirm_changes(0, &[Change::SetGenerationLogCount(1)]);
+    let runs = append_entries(&mut chosen.open_log(1, 0), 2, 0, Payload::Empty);
+    chosen.confirm_runs(runs.clone());
+    for nonce in 1..8 {
+        let mut log = chosen.open_log(2, nonce);
+        chosen.confirm_runs(append_entries(&mut log, 1, 0, Payload::Empty));
+    }
+    assert_eq!(chosen.merge_chain(&[], &runs, 9), Ok((0, 0)));
+
+    chosen.graph = Graph::new(&chosen.graph.chain().without_retired_logs());
+    let expected = LostChainError::UnknownLog(runs[0].slice.log);
+    assert_eq!(chosen.merge_chain(&[], &runs, 9), Err(expected));
+}

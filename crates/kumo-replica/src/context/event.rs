@@ -18,6 +18,8 @@ pub(crate) enum Event {
     CertificateConflicted(Certificate),
     /// The peer of this link, or else a bundle, supplied the takeover with this code, which the operator has not accepted.
     TakeoverRefused(Option<LinkId>, kumo_log::Hash),
+    /// A bundle had this manifest, whose signatures are not verified yet.
+    SnapshotImported(kumo_sync::snapshot::SharedSnapshot),
     /// The stored entries changed.
     EntriesChanged,
     /// Storage maintenance moved entries out of memory.

@@ -62,6 +62,11 @@ impl LinkMonitor {
         &self.observed_keys.outdated
     }
 
+    /// Whether two processes have recently used `key`.
+    pub fn is_cloned(&self, key: &kumo_log::PublicKey) -> bool {
+        self.observed_keys.cloned.contains(key)
+    }
+
     /// Whether this node's route ends at confirmers that are no majority.
     pub fn reaches_minority(&self) -> bool {
         self.observed_keys.minority_confirmer.is_some()

@@ -72,6 +72,8 @@ pub(crate) struct MembershipChanges {
     requests: BTreeMap<RequestKey, PendingChange>,
     /// Whether this process has read the requests of earlier ones.
     is_restored: bool,
+    /// Whether another process uses this node's key, and so may have the request of a candidate.
+    pub is_cloned: bool,
     own_changes: OwnChanges,
     appended_changes: Vec<AppendedChange>,
     /// Replaces the planned confirmer count of the genesis record.
@@ -348,6 +350,7 @@ impl MembershipChanges {
         }
         self.store_promotions(&mut context.storage);
         if self.is_restored
+            && !self.is_cloned
             && readiness.is_writable()
             && let Err(error) = self.remove_abandoned_candidates(context, writer)
         {

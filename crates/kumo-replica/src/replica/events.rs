@@ -60,6 +60,7 @@ impl Replica {
             Event::TakeoverRefused(link, code) => {
                 self.divergence.record_refused_takeover(context, link, code)
             }
+            Event::SnapshotImported(snapshot) => self.snapshots.import_manifest(context, snapshot),
             Event::BranchesDiscarded(ends) => {
                 ends.iter()
                     .for_each(|end| self.replicator.reset_log(end.log));

@@ -121,6 +121,7 @@ impl Replica {
                 },
             ),
             Step::ChangeMembership => {
+                self.membership.is_cloned = self.links.is_cloned(&context.env.key());
                 (self.membership).advance(context, &self.view, &mut self.writer, &self.readiness)
             }
             Step::UpdateViewTarget => self

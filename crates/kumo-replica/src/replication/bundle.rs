@@ -13,12 +13,14 @@ use kumo_chain::{Genesis, Role};
 use kumo_log::{
     DatabaseId, EntryId, LogId, PublicKey,
     batch::{Batch, split_runs},
+    codec,
 };
 use kumo_order::recovery::ChainPosition;
-use kumo_store::StoreError;
+use kumo_store::{StoreError, snapshot::SnapshotStore};
 use kumo_sync::replication::{
     Access, CheckpointItem, EntryExchange, Message, checkpoint_limits::check_message_limits,
 };
+use kumo_sync::snapshot::SharedSnapshot;
 
 use crate::{
     Reply, RequestError,
@@ -33,6 +35,9 @@ const BATCH_BYTES: usize = 2 << 20;
 /// The bytes from which a page of an export takes no further record.
 const PAGE_BYTES: usize = 1 << 20;
 
+/// Starts a batch without runs that has a certified snapshot's manifest, in version 1. Releases up to 0.3.0 ignore the rest.
+const SNAPSHOT_PREFIX: &[u8] = b"\x01\x00snapshot\x01";
+
 /// The progress of an export.
 #[derive(Clone, Debug)]
 pub struct ExportCursor {
@@ -41,6 +46,8 @@ pub struct ExportCursor {
     next_index: u64,
     /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
     position: Option<Bytes>,
+    /// The manifest of the stored snapshot, before which a device without a link can prune.
+    snapshot: Option<Bytes>,
     /// The unconfirmed entries to export, once the checkpoints have been.
     pending: Option<BTreeMap<LogId, Range<u64>>>,
     /// The batches of the entries that no peer is sent, which come last.
@@ -53,6 +60,7 @@ pub(crate) enum BundleRecord {
     Checkpoints(Vec<CheckpointItem>),
     Position((ChainPosition, Vec<(u64, kumo_chain::LogUpdate)>)),
     LegacyPage(Bytes),
+    Snapshot(SharedSnapshot),
     Batch(Bytes),
 }
 
@@ -75,6 +83,11 @@ impl BundleRecord {
             }
             Message::Batch(bytes) if kumo_view::legacy_pages::is_legacy_page(&bytes) => {
                 Ok(Self::LegacyPage(bytes))
+            }
+            Message::Batch(bytes) if bytes.starts_with(SNAPSHOT_PREFIX) => {
+                codec::decode_within("snapshot", &bytes[SNAPSHOT_PREFIX.len()..], limit)
+                    .map(Self::Snapshot)
+                    .map_err(to_invalid_record)
             }
             Message::Batch(bytes) => Ok(ChainPosition::decode_with_log_ends(&bytes)
                 .map_or(Self::Batch(bytes), Self::Position)),
@@ -159,7 +172,10 @@ pub(crate) fn export_records(
             }
             .encode_batch(&history::list_log_ends(&chain))
         });
+        let snapshot = SnapshotStore::new(storage.file_system().clone()).read_committed();
         ExportCursor {
+            snapshot: (snapshot.ok().flatten())
+                .map(|snapshot| [SNAPSHOT_PREFIX, &codec::encode(&snapshot)].concat().into()),
             legacy_pages: legacy_pages.into(),
             position: find_lost_position(storage, key)
                 .map(|lost| lost.encode_batch(&[]))
@@ -184,6 +200,8 @@ pub(crate) fn export_records(
             Message::Checkpoints(items)
         } else if let Some(position) = cursor.position.take() {
             Message::Batch(position)
+        } else if let Some(snapshot) = cursor.snapshot.take() {
+            Message::Batch(snapshot)
         } else {
             match take_entry_batch(storage, &mut cursor)? {
                 Some(batch) => Message::Batch(batch),

@@ -46,9 +46,14 @@ impl SnapshotChainFilter {
         self.offers.remove(&link);
     }
 
+    /// Records a snapshot whose signatures are valid.
+    pub fn add_announcement(&mut self, snapshot: &SharedSnapshot) {
+        push_snapshot(&mut self.announced, snapshot);
+    }
+
     /// Records an offer whose signatures are valid.
     pub fn add_offer(&mut self, link: LinkId, snapshot: &SharedSnapshot, supply: Supply) {
-        push_snapshot(&mut self.announced, snapshot);
+        self.add_announcement(snapshot);
         if supply != Supply::Unavailable {
             self.offers.insert(link, snapshot.clone());
         }

@@ -482,6 +482,20 @@ impl SnapshotManager {
         }
     }
 
+    /// Treats the manifest of a bundle as a peer's announcement. A confirmer certifies snapshots itself.
+    pub fn import_manifest(&mut self, context: &mut Context, snapshot: SharedSnapshot) {
+        if context.storage.is_confirmer(&context.env.key()) {
+            return;
+        }
+        match (self.catalog).verify_snapshot(&context.storage, &context.env, snapshot) {
+            Ok(snapshot) => {
+                self.chain_filter.add_announcement(&snapshot);
+                context.env.wake_now();
+            }
+            Err(error) => tracing::warn!("ignoring the snapshot manifest of a bundle: {error}"),
+        }
+    }
+
     pub fn answer_outcome_request(&mut self, call: Call<OutcomeRequest>, context: &mut Context) {
         self.outcome_repair.answer_request(call, context);
     }

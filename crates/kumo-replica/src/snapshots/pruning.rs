@@ -8,7 +8,7 @@ use kumo_sync::{
     replication::{Peers, Status},
     snapshot::SharedSnapshot,
 };
-use kumo_view::ViewHandle;
+use kumo_view::{ViewHandle, ViewKind};
 
 use super::get_count;
 
@@ -87,9 +87,12 @@ impl Pruning {
             return Ok(());
         };
         let chain = context.storage.chain();
-        let position = chain
+        // Clients count the retained entries from the view, which may trail the chain.
+        let view_length = (view.read(ViewKind::Confirmed)).map(|reader| reader.length());
+        let position = (chain
             .confirmed_length()
-            .saturating_sub(config.retained_entry_count);
+            .min(view_length.unwrap_or(u64::MAX)))
+        .saturating_sub(config.retained_entry_count);
         let position = position.min(snapshot.manifest.confirmed_length);
         if position < config.interval || must_keep_history(context, catalog, chain) {
             return Ok(());

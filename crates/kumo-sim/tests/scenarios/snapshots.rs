@@ -497,3 +497,41 @@ fn a_device_prunes_after_eight_intervals_although_its_snapshot_ended_past_a_mult
     }
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_device_keeps_the_retained_entries_of_a_view_that_trails_its_chain() -> TestResult {
+    const DEVICE: NodeId = 3;
+    let mut config = create_config(1);
+    config.snapshots.retained_entry_count = 4 * INTERVAL;
+    let mut cluster = start_cluster_with(config)?;
+    write_history(&mut cluster, 40)?;
+    wait_for_pruning(&mut cluster)?;
+    wait_for_pruning(&mut cluster)?;
+    assert!(get_first_index(&cluster, DEVICE) > 0);
+    cluster.set_view_delay(DEVICE, Duration::from_secs(20));
+    write_history(&mut cluster, 30)?;
+    let reader = read_view(&cluster, DEVICE);
+    let length = reader.chain().confirmed_length();
+    assert!(length + 4 * INTERVAL < cluster.chain().confirmed_length());
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
+    reader.read_history(length - 4 * INTERVAL, 1).unwrap();
+    Ok(())
+}
+
+#[test]
+fn a_device_that_only_imports_bundles_prunes_its_history() -> TestResult {
+    const DEVICE: NodeId = 3;
+    let mut cluster = start_with_history(1)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    let disconnected_count = get_status(&cluster, DEVICE).checkpoint_count;
+    for _ in 0..3 {
+        write_history(&mut cluster, 40)?;
+        let records = cluster.export_bundle(0)?;
+        (cluster.import_bundle(DEVICE, &records, records.len(), Duration::ZERO)?).unwrap();
+        run_seconds(&mut cluster, 10)?;
+    }
+    wait_for_pruning(&mut cluster)?;
+    assert!(get_first_index(&cluster, DEVICE) >= disconnected_count + 80);
+    cluster.heal_network();
+    finish_scenario(&mut cluster)
+}

@@ -550,3 +550,25 @@ fn a_promotion_at_the_change_limit_is_confirmed_or_enrols_no_reader() -> TestRes
     }
     Ok(())
 }
+
+#[test]
+fn a_clone_of_the_sponsor_does_not_remove_its_candidate() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        spare_count: 1,
+        camp_count: std::num::NonZeroUsize::new(1),
+        ..ClusterConfig::new(2, 1)
+    })?;
+    confirm_roles(&mut cluster, HUB, &[(TABLET, ADMIN_ROLES)])?;
+    cluster.converge()?;
+    let clone = cluster.clone_node(TABLET);
+    cluster.start_node(clone)?;
+    run_seconds(&mut cluster, 60)?;
+    cluster.run_until(TIMEOUT, |cluster| get_status(cluster, TABLET).has_quorum)?;
+    cluster.change_membership(TABLET, build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES)]))?;
+    cluster.run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))?;
+    cluster.pause_node(SPARE);
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
+    Ok(())
+}

@@ -436,3 +436,46 @@ fn an_incremental_backup_refuses_a_pruned_start_and_an_overlapping_export() {
     lock_file.unlock().unwrap();
     hub.run_json(&export);
 }
+
+#[test]
+fn an_interrupted_export_leaves_no_partial_file() {
+    let hub = TestNode::start_founder();
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    let directory = hub.get_path("series");
+    fs::create_dir(&directory).unwrap();
+    let list_partial_files = || {
+        let paths = fs::read_dir(&directory).unwrap();
+        let paths = paths.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| {
+            path.file_name()
+                .unwrap()
+                .to_string_lossy()
+                .starts_with(".tmp")
+        }))
+    };
+    // It never answers, so each export waits with an open file.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let start_export = || {
+        let path = directory.join("backup.kumo");
+        let mut command = hub.build_command(&["bundle", "export", path.to_str().unwrap()]);
+        let process = command
+            .args(["--api-url", &url, "--token", "token"])
+            .spawn();
+        (process.unwrap(), listener.accept().unwrap())
+    };
+    let (mut process, _connection) = start_export();
+    let pid = rustix::process::Pid::from_child(&process);
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    assert!(!process.wait().unwrap().success());
+    assert_eq!(list_partial_files().len(), 0);
+
+    let (mut process, _connection) = start_export();
+    fs::write(&list_partial_files()[0], "partial").unwrap();
+    hub.run_json(&["bundle", "export", directory.to_str().unwrap()]);
+    assert_eq!(list_partial_files().len(), 1, "that export still runs");
+    process.kill().unwrap();
+    process.wait().unwrap();
+    hub.run_json(&["bundle", "export", directory.to_str().unwrap()]);
+    assert_eq!(list_partial_files().len(), 0);
+}

@@ -10,7 +10,9 @@ use super::{
 };
 use crate::{
     Reply, RequestError,
-    context::{Context, environment::Environment, records::RecordKind, storage::ChainStorage},
+    context::{
+        Context, environment::Environment, event::Event, records::RecordKind, storage::ChainStorage,
+    },
     local_log::readiness::Readiness,
     replication::Replicator,
 };
@@ -53,6 +55,9 @@ pub(crate) fn import_record(
             let result = replicator.import_batch(context, bytes.map_err(convert_store_error)?);
             context.storage.save_late_copies(&mut context.env)?;
             result?
+        }
+        BundleRecord::Snapshot(snapshot) => {
+            context.env.emit_event(Event::SnapshotImported(snapshot))
         }
         BundleRecord::LegacyPage(bytes) => import_legacy_page(&context.env, &bytes)?,
     }
