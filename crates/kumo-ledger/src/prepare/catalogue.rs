@@ -1,5 +1,7 @@
 //! Refuses the names that a catalogue lacks, and suggests similar ones.
 
+mod look_alikes;
+
 use std::ops::ControlFlow;
 
 use kumo_view::{Slot, ViewError};
@@ -22,6 +24,10 @@ impl Preparer<'_> {
         waybill_instance: Option<u64>,
     ) -> Result<(), ViewError> {
         if !self.has_catalogue(Table::Item) && !self.has_catalogue(Table::Site) {
+            if !matches!(movement.kind, MovementKind::Receipt(_)) {
+                (movement.postings())
+                    .try_for_each(|posting| self.check_look_alikes(posting.key))?;
+            }
             return Ok(());
         }
         match movement.kind {
@@ -61,6 +67,7 @@ impl Preparer<'_> {
         if !self.executor.find_stock(key).is_listed() {
             self.check_name(Table::Site, key.site)?;
             self.check_name(Table::Item, key.item)?;
+            self.check_look_alikes(key)?;
         }
         Ok(())
     }

@@ -196,6 +196,31 @@ fn catalogue_refuses_new_names_and_suggests_similar_ones() {
 }
 
 #[test]
+fn a_new_name_that_mixes_alphabets_and_looks_like_another_is_refused() {
+    let mut view = View::new().with_stock(10);
+    let receive =
+        |site, item| json!({"type": "stock.receive", "site": site, "item": item, "quantity": 1});
+    view.write("ana", receive("north", "\u{432}\u{43e}\u{434}\u{430}"));
+    for (site, item, reason) in [
+        ("n\u{43e}rth", "rice", "unknown_site"),
+        ("n\u{3bf}rth", "rice", "unknown_site"),
+        ("north", "ric\u{435}", "unknown_item"),
+        ("north", "\u{432}o\u{434}a", "unknown_item"),
+    ] {
+        let message = view.assert_refused("ana", receive(site, item), reason);
+        assert!(message.contains("mixes alphabets"), "{message}");
+    }
+    // These look like no other name.
+    view.write("ana", receive("north", "\u{3b2}carotene"));
+    view.write("ana", receive("n\u{43e}r", "rice"));
+    // A name with stock stays usable.
+    view.has_precheck = false;
+    view.write("ana", receive("n\u{43e}rth", "rice"));
+    view.has_precheck = true;
+    view.write("ana", receive("n\u{43e}rth", "salt"));
+}
+
+#[test]
 fn the_catalogue_is_searched_for_similar_names_only_with_a_precheck() {
     let mut view = View::new();
     view.write(
