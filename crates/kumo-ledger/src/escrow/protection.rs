@@ -11,7 +11,7 @@ use kumo_view::{Conflict, Rows, ViewError, Writer};
 use super::{Planner, Policies, encode_recount_request, list_stock_sites, scan_prefix};
 use crate::operation::{Action, get_writer_period, visit_operations};
 use crate::rows::{
-    ProtectionRow, SiteLimits, StockKey, StockRow, Table, WriterPeriod, compute_key_id,
+    ProtectionRow, SiteLimits, StockKey, StockRow, Table, WriterPeriod, compute_key_id, decode_key,
     decode_record,
 };
 use crate::tag;
@@ -99,7 +99,7 @@ impl Planner<'_> {
     pub(super) fn plan_recounts(
         &self,
         site: &[u8],
-        item: &Vec<u8>,
+        item: &[u8],
         obstacle: Obstacle,
     ) -> Result<Vec<Vec<u8>>, ViewError> {
         let (mut lots, mut last_note) = (BTreeSet::new(), RECOUNT_NOTE);
@@ -108,10 +108,15 @@ impl Planner<'_> {
             Obstacle::Conflicts(conflicted_lots) => lots = conflicted_lots,
             Obstacle::FormerDevice(_) => {
                 last_note = REMOVAL_NOTE;
-                self.visit_unreserved_rows(site, [item], |stock, _| {
-                    lots.insert(stock.lot.to_vec());
-                    Ok(())
-                })?;
+                scan_prefix(
+                    self.rows,
+                    &Table::Stock.encode_key(&[site, item, b""]),
+                    |key, _| {
+                        let [_, _, lot] = decode_key(key)?;
+                        lots.insert(lot.into());
+                        Ok(())
+                    },
+                )?;
             }
         }
         Ok(Vec::from_iter(lots.iter().map(|lot| {
@@ -147,11 +152,10 @@ impl Planner<'_> {
             let value = self
                 .rows
                 .get(&Table::MemberSites.encode_key(&[member.name.as_bytes()]))?;
-            let is_site_device = match SiteLimits(value.as_deref())
-                .find_limit(compute_key_id(&member.key))
-                .sites
-            {
-                Some(sites) => sites.contains(site),
+            let limit = SiteLimits(value.as_deref()).find_limit(compute_key_id(&member.key));
+            let is_site_device = match limit.sites {
+                // Only an invitation's limit shows that the device has not been moved.
+                Some(sites) => sites.contains(site) || !limit.is_initial,
                 None => {
                     (holders.iter()).all(|holder| !self.policies.member_sites.contains_key(*holder))
                         && !self.list_candidates(site).1

@@ -173,6 +173,8 @@ impl History {
     fn is_excluded(&self, action: Action, node: usize, row: usize) -> bool {
         use Action::*;
         match action {
+            // The demotion of its admin would reject the protection.
+            ToggleRole if self.pending_protection.is_some() && node < HUB_COUNT => true,
             ToggleSite | Restore | FailJoin if self.pending_protection.is_some() => true,
             ToggleSite | ToggleRole | Restore | Replace | FailJoin | ToggleHold | Count
             | Mistype | Steal | Override => {
@@ -480,6 +482,7 @@ impl History {
             .get_roles(SPARE_DEVICE)
             .is_empty();
         match action {
+            Action::ToggleRole if self.is_excluded(action, follower, row) => {}
             _ if self.is_excluded(action, node, row) => {}
             Action::Replace | Action::FailJoin if is_replaced => {}
             Action::Replace => {
