@@ -188,9 +188,12 @@ impl Cluster {
         let is_recovering = status.confirmer_state == Some(ConfirmerState::Recovering);
         ensure!(!is_recovering, Liveness, "node {node} is recovering");
         // Placeholders wait while a hub has staged the originals. `confirm_blocked_writes` waives what those lack.
+        // The writer's neighbours hold them too.
         let has_gap = |log: &_| {
-            (status.needed_waivers.iter()).any(|waiver| waiver.log == *log)
-                && self.has_staged_originals(log)
+            let members = (0..self.nodes.len()).filter(|node| self.is_member(*node));
+            let statuses = members.filter_map(|member| self.get_status(member));
+            let mut waivers = statuses.flat_map(|status| status.needed_waivers);
+            self.has_staged_originals(log) && waivers.any(|waiver| waiver.log == *log)
         };
         let logs =
             (process.replica.storage().graph().into_iter()).flat_map(|graph| graph.iter_logs());
