@@ -20,4 +20,20 @@ default owner's disk is replaced.
 Seeds 300,000 to 399,999 then passed at their first run. The 200 default seeds find a double spend under rules 5, and without any one of these: the recount request of a
 transfer (1 seed), that of an obsolete share (3), and the deficit check (4).
 
-It omits the reconciler, the end of protection, wipes without a backup, clones, `precheck=false`, and work before the raise.
+## Reused names, late protections and large fleets
+
+A second version replaces a device under its name, lets joins fail, raises the rules during the work, protects stock that offline devices
+already know, and adds 65 idle members. A former member's issue is excused only until every member has it.
+
+| What it showed | Result |
+| --- | --- |
+| An issue that a merge rejected just before the protection left its units to be shared (seed 21387). | Fixed: [D3](bugs/0.3.0/D3.md) |
+| Removing a device that had not acknowledged the protection released its units (seed 402731), also after a move (205707). | Fixed |
+| That flag came only after the next count, if no row had unreserved stock (seed 203358). | My own change, corrected |
+| A node that lacks the raise rejects a batch without a flag, as rules 5 do (seed 104719). | Counts, holds and faults wait until every writer has the raise. |
+| The demotion of an admin rejected its protection. | Excluded: the item is then unprotected. |
+
+The seeds refer to the model of that moment. Neither version found [storage3](bugs/0.3.0/storage3.md), which a tester did.
+
+It omits the reconciler, the end of protection, wipes without a backup, clones, chain merges and `precheck=false`. No device is moved or
+restored while a protection is unacknowledged.

@@ -15,4 +15,5 @@ A model found it among the exceptions that release 0.3.0 documents.
   the policies and the open conflicts.
 - **Open.** The owner does not wait for a writer that gets no shares at the site: a hub, an unlimited device of another camp, or one that was
   moved meanwhile. Nor at a site whose stock the admin's node had not seen. The owner cannot tell an execution in which such a writer issues
-  from one in which it never returns, and waiting for 1,200 of them would never end. A rejected issue flags its row.
+  from one in which it never returns, and waiting for 1,200 of them would never end. A rejected issue flags its row. The test is
+  `known_issue_an_offline_writer_without_shares_issues_newly_protected_stock`.

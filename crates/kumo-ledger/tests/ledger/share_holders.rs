@@ -210,3 +210,20 @@ fn restored_holder_flags_the_row_of_its_named_reservation_once() {
     view.run_planners(&["bo"]);
     assert_eq!(view.get_exact_balances(), [4, 0]);
 }
+
+#[test]
+#[should_panic(expected = "the units have two spenders")]
+fn known_issue_an_offline_writer_without_shares_issues_newly_protected_stock() {
+    let mut view = build_camp();
+    view.enrol_device("visitor", 3);
+    let mut offline_view = view.clone();
+    view.write("admin", build_protection(true));
+    view.run_planners(&["admin", "ana", "bo"]);
+    let is_accepted =
+        |view: &mut View, writer| view.force(writer, build_issue(50)).0.refusal.is_none();
+    let are_shares_spent = is_accepted(&mut view, "ana") && is_accepted(&mut view, "bo");
+    assert!(
+        !are_shares_spent || !is_accepted(&mut offline_view, "visitor"),
+        "the units have two spenders"
+    );
+}
