@@ -9,6 +9,7 @@ from clients_support import *
 def run_test(fleet):
     hub, tablet = fleet.hub, fleet.add_device("tablet")
     reversal = {"type": "entry.reverse", "id": tablet.write_confirmed(build_stock("receive", "north", "oil", 5))["id"]}
+    hub.get_json(f"/v1/operations/{reversal['id']}", wait="confirmed")
     fleet.disconnect(tablet)
     if not IS_CONTROL:
         hub.write_confirmed(reversal)

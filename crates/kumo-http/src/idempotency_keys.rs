@@ -6,7 +6,12 @@ use kumo_node::Idempotency;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{error::ApiResult, operations::describe_write, request::Parameters, state::ApiState};
+use super::error::{ApiError, ApiResult};
+use super::operations::{
+    Receipts, check_replay, describe_write, hash_idempotency_key, respond_with_receipts,
+    wait_for_saved_entry,
+};
+use super::{request::Parameters, state::ApiState};
 
 const KEY_PREFIX: &str = "kumo:";
 const SUPERSEDE_SUFFIX: &str = ";supersede";
@@ -37,6 +42,27 @@ pub async fn issue_idempotency_key(
     let idempotency = (state.node.issue_key(operation_count.max(1), body_hash)).await?;
     let key = format!("{KEY_PREFIX}{}", idempotency.key);
     Ok(Json(IssuedKey { key }).into_response())
+}
+
+/// Returns the receipts of the write that this node has saved under an idempotency key.
+///
+/// It is for a client that cannot repeat the body of that write. After a wipe or a restore, a saved write is a 404 too.
+#[utoipa::path(get, path = "/v1/idempotency-keys",
+    params(("Idempotency-Key" = String, Header, description = "The key of the write")),
+    responses((status = 200, description = "One receipt per operation", body = Receipts)))]
+pub async fn find_keyed_write(
+    State(state): State<ApiState>,
+    headers: HeaderMap,
+    _: Parameters,
+) -> ApiResult {
+    let key = hash_idempotency_key(&headers)?
+        .ok_or_else(|| ApiError::bad_request("header Idempotency-Key is missing"))?;
+    let saved = (state.node.find_write(key).await?).ok_or_else(|| {
+        ApiError::not_found("this node has no record of a write with this Idempotency-Key")
+    })?;
+    check_replay(&state.node, saved)?;
+    let reader = wait_for_saved_entry(&state.node, saved.last(), None).await?;
+    respond_with_receipts(reader, saved, true).await
 }
 
 /// Returns `None` if `text` is a key that a client chose.

@@ -79,7 +79,10 @@ pub fn is_write(method: &Method, path: &str) -> bool {
 fn list_routes() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
         .routes(routes!(operations::post_operations))
-        .routes(routes!(idempotency_keys::issue_idempotency_key))
+        .routes(routes!(
+            idempotency_keys::issue_idempotency_key,
+            idempotency_keys::find_keyed_write
+        ))
         .routes(routes!(imports::draft_import))
         .routes(routes!(waybills::generate_shipment_code))
         .routes(routes!(waybills::get_waybill))

@@ -363,6 +363,9 @@ pub async fn post_operations(
             Err(kumo_node::NodeError::Request(kumo_node::RequestError::ItemCount(0))),
             Some(refusal),
         ) => return Err(refusal.0.into()),
+        (Err(NodeError::Request(RequestError::EarlierAttemptPossible(_))), Some(refusal)) => {
+            return Err(ApiError::from(refusal.0).mark_possibly_saved());
+        }
         (Err(error), _) => {
             let detail = explain_rejection(&state.node, &error, body.clone(), is_ndjson).await;
             return Err(convert_write_error(error, &lines).with_detail(detail));

@@ -14,10 +14,45 @@ const DAMAGED_EXTENSION: &str = "damaged-";
 
 /// Removes every file with a damaged inode from the subdirectories of `data_path`.
 pub(crate) fn isolate_damaged_inodes(data_path: &Path) -> Result<(), SetupError> {
-    let is_damaged = |path: &Path| {
-        (path.symlink_metadata()).is_err_and(|error| kumo_platform::is_media_error(&error))
-    };
-    repair_subdirectories(data_path, &is_damaged)
+    repair_subdirectories(data_path, &has_damaged_inode)
+}
+
+/// Does the same for the entries of `data_path` itself. The moved files then count as restored ones.
+pub(crate) fn isolate_damaged_data_entries(data_path: &Path) -> Result<(), SetupError> {
+    repair_data_directory(data_path, &has_damaged_inode)
+}
+
+fn has_damaged_inode(path: &Path) -> bool {
+    (path.symlink_metadata()).is_err_and(|error| kumo_platform::is_media_error(&error))
+}
+
+fn repair_data_directory(
+    data_path: &Path,
+    is_damaged: &dyn Fn(&Path) -> bool,
+) -> Result<(), SetupError> {
+    // A link's target is renamed instead of the link, and may be missing after an interrupted move.
+    let data_path = fs::read_link(data_path).map_or(data_path.to_owned(), |target| {
+        data_path.with_file_name("").join(target)
+    });
+    let salvage_path = data_path.with_added_extension(SALVAGE_EXTENSION);
+    if !salvage_path.is_dir() {
+        if !data_path.is_dir()
+            || !list_paths(&data_path)?
+                .iter()
+                .any(|entry| is_damaged(entry))
+        {
+            return Ok(());
+        }
+        // A mount point cannot be renamed, and the start may not need the damaged file.
+        if let Err(error) = fs::rename(&data_path, &salvage_path) {
+            tracing::error!(
+                "cannot move {} away from its damaged inode: {error}",
+                data_path.display()
+            );
+            return Ok(());
+        }
+    }
+    move_intact_entries(&salvage_path, is_damaged)
 }
 
 fn repair_subdirectories(
@@ -86,6 +121,22 @@ fn list_paths(directory: &Path) -> Result<Vec<PathBuf>, SetupError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_damaged_file_directly_in_the_data_directory_is_removed_also_after_an_interrupted_move() {
+        for first_directory in ["data", "data.salvage"] {
+            let root = tempfile::tempdir().unwrap();
+            let [data_path, first_path] =
+                ["data", first_directory].map(|name| root.path().join(name));
+            fs::create_dir_all(first_path.join("wal")).unwrap();
+            for name in ["bad", "wal/first"] {
+                fs::write(first_path.join(name), "").unwrap();
+            }
+            repair_data_directory(&data_path, &|path| path.ends_with("bad")).unwrap();
+            assert_eq!(list_paths(&data_path).unwrap(), [data_path.join("wal")]);
+            assert!(data_path.join("wal/first").exists());
+        }
+    }
 
     #[test]
     fn only_intact_files_remain_also_after_an_interrupted_move() {

@@ -265,6 +265,23 @@ impl Node {
         }
     }
 
+    /// Returns the entries that this node has saved under the idempotency `key`, whatever their body. `None` does not
+    /// prove that there are none, since a wipe or a restore takes the records of keys.
+    pub async fn find_write(&self, key: kumo_log::Hash) -> Result<Option<SavedEntries>, NodeError> {
+        Ok(match self.send_request(Request::FindWrite(key)).await? {
+            Reply::Written {
+                first,
+                entry_count,
+                is_retry,
+            } => Some(SavedEntries {
+                first,
+                entry_count,
+                is_retry,
+            }),
+            _ => None,
+        })
+    }
+
     /// Saves `changes` as one membership entry, which takes effect once it is confirmed. Without a
     /// reachable majority of confirmers, it saves nothing. It refuses to readmit a removed key, or to demote a hub.
     pub async fn change_membership(&self, changes: Vec<Change>) -> Result<EntryId, NodeError> {
@@ -486,6 +503,7 @@ impl Node {
                 | Request::GetStatus
                 | Request::ListFleet
                 | Request::ListRepeatedWrites
+                | Request::FindWrite(_)
                 | Request::ExportRecords { .. }
                 | Request::Call(_)
                 | Request::ServeQuery(_)

@@ -14,29 +14,68 @@ use crate::SetupError;
 use crate::directory::sync_directory;
 use crate::marker::{create_recorded_file, describe_inode};
 
-/// Empty files in `data/`. They alternate, so that the record describes one of them after any crash.
+/// Files in `data/` that list the inodes of the WAL; earlier releases left them empty. They alternate, so that the record describes one of them after any crash.
 const ORIGIN_FILES: [&str; 2] = ["origin", "origin.alternate"];
 /// The inode number and change time of the present origin file.
 const RECORD_FILE: &str = "origin.inode";
 /// How often a running node replaces its origin file.
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(30);
 /// The directory and extension of the files that votes and checkpoints are appended to.
-const APPENDED_FILES: [(&str, &str); 2] = [("wal", "wal"), ("history", "active")];
+const WAL_FILES: (&str, &str) = ("wal", "wal");
+const HISTORY_FILES: (&str, &str) = ("history", "active");
+/// The first line of an origin file. Each further one has the inode number and the name of a WAL segment.
+const ORIGIN_HEADER: &str = "kumo origin 1\n";
 /// The most by which one write sets a later change time than modification time.
 const MAX_TIMESTAMP_SKEW: Duration = Duration::from_millis(20);
 
 /// Whether `data_path` is a copy of the files on which the last process ran. An image of the whole file
 /// system is not recognized.
 fn is_data_copied(data_path: &Path) -> bool {
-    match find_origin(data_path).and_then(|path| read_path_identity(&path).ok()) {
-        Some(origin) => APPENDED_FILES.iter().any(|(directory, extension)| {
-            let entries = fs::read_dir(data_path.join(directory)).into_iter();
-            (entries.flatten().flatten().map(|entry| entry.path()))
-                .filter(|path| path.extension() == Some(extension.as_ref()))
-                .any(|path| find_copy_time(&path) > Some(origin.changed_at))
-        }),
-        None => data_path.join(RECORD_FILE).exists(),
-    }
+    let find_identity = |path: PathBuf| Some((read_path_identity(&path).ok()?, path));
+    let Some((origin, origin_path)) = find_origin(data_path).and_then(find_identity) else {
+        return data_path.join(RECORD_FILE).exists();
+    };
+    let has_copy_time = |files| {
+        list_files(data_path, files).any(|path| find_copy_time(&path) > Some(origin.changed_at))
+    };
+    let content = fs::read_to_string(origin_path).unwrap_or_default();
+    // Release 0.3.0 left a change time on a history file that it renamed. Each checkpoint changes the WAL too.
+    has_copy_time(WAL_FILES)
+        || (content.strip_prefix(ORIGIN_HEADER)).is_some_and(|lines| {
+            has_copy_time(HISTORY_FILES) || has_replaced_segment(data_path, lines)
+        })
+}
+
+fn list_files(
+    data_path: &Path,
+    (directory, extension): (&str, &'static str),
+) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(data_path.join(directory)).into_iter();
+    (entries.flatten().flatten().map(|entry| entry.path()))
+        .filter(move |path| path.extension() == Some(extension.as_ref()))
+}
+
+/// Whether a WAL segment has another inode than in the `lines` of an origin file. A restore that keeps no times does that.
+fn has_replaced_segment(data_path: &Path, lines: &str) -> bool {
+    (lines.lines().filter_map(|line| line.split_once(' '))).any(|(expected_id, name)| {
+        read_path_identity(&data_path.join(WAL_FILES.0).join(name))
+            .is_ok_and(|file| file.file_id.to_string() != expected_id)
+    })
+}
+
+fn format_origin(data_path: &Path) -> String {
+    let lines = list_files(data_path, WAL_FILES).filter_map(|path| {
+        let file_id = read_path_identity(&path).ok()?.file_id;
+        Some(format!(
+            "{file_id} {}
+",
+            path.file_name()?.to_str()?
+        ))
+    });
+    [ORIGIN_HEADER.to_owned()]
+        .into_iter()
+        .chain(lines)
+        .collect()
 }
 
 /// Returns [`is_data_copied`], and makes a positive result last until [`record_data_origin`]. Call it before the storage
@@ -75,7 +114,11 @@ fn replace_origin(data_path: &Path) -> Result<(), SetupError> {
     if find_origin(data_path).as_ref() == Some(&next) {
         (next, previous) = (previous, next);
     }
-    create_recorded_file(&next, "", &data_path.join(RECORD_FILE))?;
+    create_recorded_file(
+        &next,
+        &format_origin(data_path),
+        &data_path.join(RECORD_FILE),
+    )?;
     if previous.exists() {
         fs::remove_file(&previous).map_err(SetupError::for_file(&previous))?;
     }
@@ -152,6 +195,39 @@ mod tests {
         assert!(detect_data_copy(directory.path()).unwrap());
         record_data_origin(directory.path());
         assert!(!detect_data_copy(directory.path()).unwrap());
+    }
+
+    #[test]
+    fn a_segment_that_a_restore_replaces_without_keeping_its_times_shows_a_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, next_path, temporary_path] =
+            ["0.wal", "1.wal", ".0.tmp"].map(|name| directory.path().join("wal").join(name));
+        fs::create_dir(directory.path().join("wal")).unwrap();
+        fs::write(&path, "first").unwrap();
+        replace_origin(directory.path()).unwrap();
+        fs::write(&path, "first, second").unwrap();
+        fs::write(next_path, "third").unwrap();
+        assert!(!is_data_copied(directory.path()));
+        fs::write(&temporary_path, "first").unwrap();
+        fs::rename(&temporary_path, &path).unwrap();
+        kumo_platform::update_file_times(&path).unwrap();
+        assert!(is_data_copied(directory.path()));
+    }
+
+    #[test]
+    fn a_history_file_that_release_0_3_0_has_renamed_is_no_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_path = directory.path();
+        let file = create_old_history_file(data_path, "0.active");
+        create_recorded_file(
+            &find_origin(data_path).unwrap(),
+            "",
+            &data_path.join(RECORD_FILE),
+        )
+        .unwrap();
+        std::thread::sleep(2 * MAX_TIMESTAMP_SKEW);
+        file.set_modified(UNIX_EPOCH).unwrap();
+        assert!(!is_data_copied(data_path));
     }
 
     #[test]

@@ -92,6 +92,14 @@ impl TailSnapshot {
         self.get_lengths(log).held
     }
 
+    /// Loads the stored run that has the unconfirmed entry `id`.
+    pub fn load_run(&self, id: kumo_log::EntryId) -> Result<Option<kumo_log::Run>, LoadError> {
+        let tail = self.find_tail(&id.log);
+        tail.filter(|tail| (tail.lengths.confirmed..tail.lengths.stored).contains(&id.index))
+            .map(|tail| tail.load_run(id.index))
+            .transpose()
+    }
+
     /// The held end of each log of `writer` that has an unconfirmed, held entry.
     pub fn iter_writer_ends(&self, writer: PublicKey) -> impl Iterator<Item = Head> {
         self.iter_tails()

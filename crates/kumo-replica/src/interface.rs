@@ -239,6 +239,9 @@ pub enum Request {
         /// The greatest `checkpoint_count` of their replies.
         checkpoint_count: u64,
     },
+    /// Looks up the write that this disk has saved under an idempotency key, whatever its body. Answered with
+    /// [`Reply::Written`], or with [`Reply::Done`] if there is no record of one.
+    FindWrite(kumo_log::Hash),
     /// Answered with [`Reply::RepeatedWrites`].
     ListRepeatedWrites,
     /// Deletes an item of that list. Answered once durable.
@@ -343,7 +346,7 @@ pub enum RequestError {
     },
     /// This attempt is refused for the given cause, but the node may have lost an earlier one with the same key.
     #[error(
-        "{0}; this node has lost data, so an earlier attempt with this idempotency key may be saved: connect it to a hub, and retry with the same key"
+        "{0}; this node has lost data, so an earlier attempt with this idempotency key may be saved: connect it to a hub, and retry with the same key; if that is refused too, look for the write in the history"
     )]
     EarlierAttemptPossible(Box<RequestError>),
     /// The idempotency key was used with another body.
@@ -550,9 +553,9 @@ pub enum RequestError {
         "a bundle is only partly imported; import the whole bundle, or shut this node down and start it to do without the rest"
     )]
     ImportUnfinished,
-    /// The disk cannot be trusted, because this linked confirmer has only part of a bundle.
+    /// The disk cannot be trusted, because this linked member has only part of a bundle.
     #[error(
-        "hub {0:?} has imported only part of a bundle; import the whole bundle there, or shut that hub down and start it to do without the rest"
+        "{0:?} has imported only part of a bundle, or is linked to a node that has; import the whole bundle there, or shut that node down and start it to do without the rest; if it is a lost device, run `kumo storage acknowledge-loss` on the hub that it is linked to"
     )]
     PeerImportUnfinished(String),
     /// Trusting the disk would not remove this cause of a confirmer's fault.

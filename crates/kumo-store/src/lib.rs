@@ -14,6 +14,7 @@ mod history;
 mod mirror;
 mod removed_files;
 mod report;
+mod scrub;
 pub mod snapshot;
 mod storage;
 mod sync_job;
@@ -34,6 +35,7 @@ pub use history::{
 };
 pub use removed_files::RemovedFiles;
 pub use report::{DamagedRange, RecoveryReport};
+pub use scrub::find_damaged_file;
 pub use storage::{MirrorFilter, Storage, StorageConfig, StorageStamp};
 pub use sync_job::{SyncJob, SyncResult};
 pub use synced_end::PreviousRelease;

@@ -4,12 +4,14 @@
 //! the WAL's fsync, so the mirror never has a write whose dependencies were not durable. See `journal/mirror.md`.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use bytes::Bytes;
 use kumo_log::batch::{self, Batch, split_runs};
-use kumo_log::{LogId, Run, codec};
+use kumo_log::{EntryId, LogId, Run, codec};
+use kumo_order::TailSnapshot;
 
-use crate::error::StoreError;
+use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile, FrameScanner, HEADER_LENGTH, SECTOR_LENGTH, Scanned};
 use crate::wal::{RecordChange, WalPosition};
 
@@ -19,6 +21,9 @@ const MIRROR_FRAME: u8 = 7;
 pub(crate) const MIRROR_START: u64 = SECTOR_LENGTH;
 /// The most records that one frame copies to or from the mirror.
 pub(crate) const MAX_FRAME_RECORDS: usize = 8192;
+
+/// A replacement writes the runs that it has loaded once their entries have this many bytes.
+const MAX_LOADED_BYTES: usize = 4 << 20;
 
 /// The content of one frame.
 #[derive(Debug)]
@@ -30,11 +35,15 @@ pub(crate) struct MirrorWrite {
 }
 
 /// All that the mirror must hold at one sync.
-#[derive(Debug)]
 pub(crate) struct MirrorContent {
     pub wal_end: WalPosition,
     pub records: Vec<RecordChange>,
-    pub runs: Vec<Run>,
+    /// Has the runs of `first_ids`, which the sync job loads a few at a time.
+    pub tail: Box<TailSnapshot>,
+    /// The first unconfirmed entry of each mirrored log.
+    pub first_ids: Vec<EntryId>,
+    /// The runs that follow a lost entry.
+    pub detached_runs: Vec<Run>,
 }
 
 /// What a sync job does to the mirror.
@@ -60,19 +69,55 @@ pub(crate) struct MirrorOutcome {
     pub replacement_bytes: u64,
 }
 
+impl std::fmt::Debug for MirrorContent {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut fields = formatter.debug_struct("MirrorContent");
+        fields
+            .field("wal_end", &self.wal_end)
+            .finish_non_exhaustive()
+    }
+}
+
 impl MirrorContent {
-    pub fn into_writes(self) -> Vec<MirrorWrite> {
-        let batches =
-            split_runs(&self.runs).map(|runs| (Vec::new(), Batch::encode(runs).into_parts().0));
-        (self.records.chunks(MAX_FRAME_RECORDS))
-            .map(|records| (records.to_vec(), Bytes::new()))
-            .chain(batches)
-            .map(|(changes, batch)| MirrorWrite {
+    /// Passes the consecutive frames of the content to `visit`, and returns the offset after them.
+    pub fn encode_frames(self, mut visit: impl FnMut(&FrameBuffer)) -> Result<u64, StoreError> {
+        let mut end = MIRROR_START;
+        let mut encode = |changes: &[RecordChange], batch: Bytes| {
+            let write = MirrorWrite {
                 wal_end: self.wal_end,
-                changes,
+                changes: changes.to_vec(),
                 batch,
-            })
-            .collect()
+            };
+            let frames = encode_writes(end, &[write])?;
+            visit(&frames);
+            end = frames.get_end();
+            Ok::<_, StoreError>(())
+        };
+        for records in self.records.chunks(MAX_FRAME_RECORDS) {
+            encode(records, Bytes::new())?;
+        }
+        let mut encode_runs = |runs: Vec<Run>| {
+            split_runs(&runs).try_for_each(|runs| encode(&[], Batch::encode(runs).into_parts().0))
+        };
+        let (mut runs, mut byte_count) = (Vec::new(), 0);
+        for mut id in self.first_ids {
+            // The replacement then counts as refused, since the present mirror may have the only copy.
+            while let Some(run) = (self.tail.load_run(id))
+                .map_err(|error| io::Error::other(error.to_string()))
+                .context("read", "the runs to mirror")?
+            {
+                id.index = run.slice.end();
+                byte_count += run.slice.entries.byte_count();
+                runs.push(run);
+                if byte_count >= MAX_LOADED_BYTES {
+                    encode_runs(std::mem::take(&mut runs))?;
+                    byte_count = 0;
+                }
+            }
+        }
+        runs.extend(self.detached_runs);
+        encode_runs(runs)?;
+        Ok(end)
     }
 }
 

@@ -456,7 +456,10 @@ impl Storage {
 
     /// Applies `changes` atomically.
     pub fn change_records(&mut self, changes: Vec<RecordChange>) -> Result<(), StoreError> {
-        self.apply_change(|storage| storage.wal.change_records(changes))
+        let loss_changes = self.select_loss_changes(&changes);
+        self.apply_change(|storage| storage.wal.change_records(changes))?;
+        self.mirror_loss_changes(loss_changes);
+        Ok(())
     }
 
     /// Like [`change_records`](Self::change_records), but no power loss keeps a later checkpoint without `changes`. It

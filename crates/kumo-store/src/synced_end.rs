@@ -78,10 +78,7 @@ impl SyncedEndFile {
             result => result.map(Some),
         };
         let file = open_file(PATH)?;
-        let read_slot = |offset| -> Option<Slot> {
-            let (_, payload) = file.as_ref()?.read_frame(offset).ok()?;
-            Some(codec::decode_prefix("synced end", &payload).ok()?.0)
-        };
+        let read_slot = |offset| read_slot(file.as_ref()?, offset);
         let [first, second] = SLOT_OFFSETS.map(|offsets| {
             let ends = offsets.map(read_slot).into_iter().flatten();
             (ends.clone().count(), ends.max())
@@ -222,18 +219,30 @@ impl SyncedEndFile {
         end: SyncedEnd,
         content: MirrorContent,
     ) -> Result<(), StoreError> {
-        let frames = mirror::encode_writes(MIRROR_START, &content.into_writes())?;
-        let (slot, temporary_path) = ((end, frames.get_end()), format!("{PATH}{TEMPORARY_SUFFIX}"));
+        let temporary_path = format!("{PATH}{TEMPORARY_SUFFIX}");
+        let remove_file = |_: &StoreError| drop(file_system.remove_file(&temporary_path));
+        let mut result = create_file(file_system, &temporary_path);
+        // The encoding continues after a failed write, since the status reports the size that the disk has refused.
+        let write_frames = |frames: &FrameBuffer| {
+            if let Ok(Err(error)) = result.as_ref().map(|file| file.overwrite_frames(frames)) {
+                result = Err(error);
+            }
+        };
+        let slot = (
+            end,
+            content
+                .encode_frames(write_frames)
+                .inspect_err(remove_file)?,
+        );
         self.replacement_bytes = slot.1 + self.reserved_bytes;
-        let file = create_file(file_system, &temporary_path)?;
+        let file = result.inspect_err(remove_file)?;
         let file = (SLOT_OFFSETS.iter())
             .try_for_each(|offsets| write_slots(&file, offsets, slot))
-            .and_then(|()| file.overwrite_frames(&frames))
             .and_then(|()| file.write_zeros(slot.1..slot.1 + self.reserved_bytes))
             .and_then(|()| file.sync().map_err(StoreError::into_stopped))
             .and_then(|()| file.rename_to(file_system, PATH))
-            .inspect_err(|_| drop(file_system.remove_file(&temporary_path)))?;
-        (self.file, self.slot, self.mirror_end) = (Some(file), slot, frames.get_end());
+            .inspect_err(remove_file)?;
+        (self.file, self.slot, self.mirror_end) = (Some(file), slot, slot.1);
         self.valid_slot_count = SLOT_COUNT;
         sync_directory(file_system).map_err(StoreError::into_stopped)
     }
@@ -280,6 +289,18 @@ impl SyncedEndFile {
         self.mirror_end = frames.get_end();
         Ok(())
     }
+}
+
+fn read_slot(file: &FrameFile, offset: u64) -> Option<Slot> {
+    let (_, payload) = file.read_frame(offset).ok()?;
+    Some(codec::decode_prefix("synced end", &payload).ok()?.0)
+}
+
+/// The synced end of the WAL and of the mirror's frames, as the newest valid slot of `file` has them.
+pub(crate) fn read_synced_ends(file: &FrameFile) -> Option<(WalPosition, u64)> {
+    let slots = SLOT_OFFSETS.as_flattened().iter();
+    let ((position, _), mirror_end) = slots.filter_map(|offset| read_slot(file, *offset)).max()?;
+    Some((position, mirror_end))
 }
 
 /// Whether the file system accepted a write. A refusal is logged, and any other error is returned.

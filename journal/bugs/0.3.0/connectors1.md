@@ -13,3 +13,6 @@ A model tester found it on 2dee6307.
 - **Cost and limits.** A client's key takes about 11 bytes instead of 4 (computed). Open: under rules 5, and in a custom
   application that keeps request version 1, a wiped node still accepts another body. Under rules 5 it can also still take a
   collision for a retry.
+- **Why that stays.** Under request version 1 an entry has only 32 or 48 bits of key and body together. Another body under a used key, and a
+  new key, then leave the same entries on every node. So do a retry, and an equal write whose key has the same bits. A custom application selects
+  version 2 with `get_request_version`, under a new rules version, since its confirmed outcomes must not change.

@@ -4,5 +4,5 @@
 - **How it showed:** With a backlog of 240 MB, the peak was 737 MB instead of 190.
 - **Cause:** The replacement of disks4 loads and encodes every own unconfirmed run.
 - **Fix:** Such a start appends instead (disks4). During an upload, the mirror is replaced only once its unconfirmed part has about 16 MiB.
-- **Cost and limits:** The mirror shrinks later. Open: the replacement of a damaged mirror still loads the backlog, and the limit of 16 MiB has no test.
+- **Cost and limits:** The mirror shrinks later. The sync job loads and writes a replacement in parts of 4 MiB, also that of a damaged mirror. No test measures that memory, or the limit of 16 MiB.
 - **Test:** `crates/kumo-store/tests/storage/mirror.rs`: `a_write_that_only_the_wal_has_is_mirrored_without_space_for_a_second_mirror`

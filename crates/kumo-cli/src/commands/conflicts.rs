@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use reqwest::Method;
 use reqwest::header::HeaderValue;
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 
 use super::list::{CONFLICT_GROUPS, CONFLICTS, ConflictFilter, ListArguments, print_list};
 use super::write::{
@@ -94,6 +94,49 @@ impl OperationOptions {
     ) -> Result<()> {
         let operation = json!({"type": operation_type, "id": self.wait.resolve_id(id)?});
         self.write_operation(client, operation, is_json).await
+    }
+
+    /// Returns the receipt of the write that `--idempotency-key` has saved, if its first operation `is_same_write`. A
+    /// command cannot repeat a drafted body, since its first attempt has changed the view, and with it the draft.
+    pub async fn find_saved_receipt(
+        &self,
+        client: &Client,
+        is_same_write: impl FnOnce(&Value) -> bool,
+    ) -> Result<Option<Box<RawValue>>> {
+        let Some(key) = &self.idempotency_key else {
+            return Ok(None);
+        };
+        let request = client.build_request(Method::GET, "/v1/idempotency-keys");
+        // The write itself reports any failure, and a node of an earlier release lacks the route.
+        let Ok(receipts) = client
+            .fetch_json::<Value>(request.header("idempotency-key", key))
+            .await
+        else {
+            return Ok(None);
+        };
+        let receipt = &receipts["items"][0];
+        let path = format!("/v1/history?from={}&limit=1", receipt["position"]);
+        let history = client
+            .fetch_json::<Value>(client.build_request(Method::GET, &path))
+            .await;
+        let entry = history
+            .map(|mut page| page["items"][0].take())
+            .unwrap_or_default();
+        if entry["id"] != receipt["id"] || !is_same_write(&entry["operation"]) {
+            return Ok(None);
+        }
+        let id = receipt["id"].as_str().context("the receipt lacks its id")?;
+        let path = format!("/v1/operations/{}", encode_path_segment(id));
+        let request = client.build_request(Method::GET, &path).query(&self.wait);
+        Ok(Some(client.fetch_json(request).await?))
+    }
+
+    pub fn print_receipt(&self, receipt: Box<RawValue>, is_json: bool) -> Result<()> {
+        print_receipts(
+            receipt,
+            self.wait.get_expectation(Expectation::Applied),
+            is_json,
+        )
     }
 
     /// Saves `operation` with the annotations, and prints its receipt.

@@ -45,6 +45,27 @@ pub struct AmendArguments {
 }
 
 pub async fn amend_entry(client: &Client, arguments: AmendArguments, is_json: bool) -> Result<()> {
+    let AmendArguments { request, options } = &arguments;
+    let is_same_amendment = |batch: &serde_json::Value| {
+        let mut operations = batch["operations"].as_array().into_iter().flatten();
+        operations.any(|operation| {
+            operation["id"] == request.id
+                && operation["quantity"].as_i64().map(i64::unsigned_abs) == Some(request.quantity)
+                && [("item", &request.item), ("lot", &request.lot)]
+                    .iter()
+                    .all(|(field, name)| {
+                        (name.as_ref()).is_none_or(|name| {
+                            operation[field].as_str().unwrap_or_default() == name
+                        })
+                    })
+        })
+    };
+    if let Some(receipt) = options
+        .find_saved_receipt(client, is_same_amendment)
+        .await?
+    {
+        return options.print_receipt(receipt, is_json);
+    }
     let draft: AmendmentDraft = fetch_draft(
         client,
         "amendment",

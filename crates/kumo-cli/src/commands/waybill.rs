@@ -134,6 +134,17 @@ pub async fn run_waybill_command(
                     draft.missing_code_numbers
                 )
             })?;
+            let is_same_receipt = |saved: &Value| {
+                saved["type"] == operation["type"]
+                    && saved["shipment"] == operation["shipment"]
+                    && (arrived.iter())
+                        .all(|(goods, quantity)| has_arrival(saved, goods, *quantity))
+            };
+            if !dry_run
+                && let Some(receipt) = options.find_saved_receipt(client, is_same_receipt).await?
+            {
+                return options.print_receipt(receipt, is_json);
+            }
             let mut lines: Vec<Value> = serde_json::from_value(operation["lines"].take())?;
             let mut changed_indexes = std::collections::BTreeSet::new();
             for (goods, quantity) in arrived {
@@ -170,6 +181,18 @@ pub async fn run_waybill_command(
     }
 }
 
+fn is_line_of(line: &Value, goods: &str) -> bool {
+    let [item, lot] = ["item", "lot"].map(|field| line[field].as_str().unwrap_or_default());
+    goods == item || goods == format!("{item}@{lot}")
+}
+
+fn has_arrival(receipt: &Value, goods: &str, quantity: u64) -> bool {
+    let mut lines = receipt["lines"].as_array().into_iter().flatten();
+    (lines.find(|line| is_line_of(line, goods)))
+        .map_or(0, |line| line["quantity"].as_u64().unwrap_or(0))
+        == quantity
+}
+
 /// `goods` is `ITEM` or `ITEM@LOT`. Returns the index of its line.
 fn record_arrival(
     lines: &mut Vec<Value>,
@@ -177,10 +200,10 @@ fn record_arrival(
     quantity: u64,
     is_partial: bool,
 ) -> Result<usize> {
-    let mut matches = lines.iter_mut().enumerate().filter(|(_, line)| {
-        let [item, lot] = ["item", "lot"].map(|field| line[field].as_str().unwrap_or_default());
-        goods == item || goods == format!("{item}@{lot}")
-    });
+    let mut matches = lines
+        .iter_mut()
+        .enumerate()
+        .filter(|(_, line)| is_line_of(line, goods));
     let Some((index, line)) = matches.next() else {
         // Without the separator, the name is more likely a typo than other goods.
         let (item, lot) = goods.rsplit_once('@').with_context(|| format!("the waybill has no item {goods:?}; add other goods as ITEM@LOT, or as ITEM@ without a lot"))?;

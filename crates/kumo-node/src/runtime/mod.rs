@@ -22,6 +22,7 @@ mod local_index;
 mod peer_queue;
 mod priority;
 mod reconciliation;
+mod scrub;
 mod startup;
 
 use std::sync::Arc;
@@ -65,7 +66,7 @@ pub(crate) struct Shared {
     pub is_readable: AtomicBool,
     /// See [`Node::is_loading`](crate::Node::is_loading), which also ends with `is_readable`.
     pub is_loading: AtomicBool,
-    /// Whether damage has stopped the storage.
+    /// Whether damage has stopped the storage, or a scrub has found some.
     pub needs_restart: watch::Sender<bool>,
     /// Signals each published view, and each change of `is_readable` or `run_state`.
     pub changes: watch::Sender<()>,

@@ -21,7 +21,7 @@ use super::disk_watchdog::watch_disk;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
-use crate::damaged_inodes::isolate_damaged_inodes;
+use crate::damaged_inodes::{isolate_damaged_data_entries, isolate_damaged_inodes};
 use crate::directory::{RunMode, sync_directory};
 use crate::marker::{build_marker, has_unused_key_record, open_marker, record_key_use};
 use crate::origin::{detect_data_copy, record_data_origin, renew_data_origin};
@@ -42,6 +42,7 @@ pub(crate) fn start_runtime(
     // A node of an abandoned chain could otherwise supply the download of `recover follow`.
     transport_config.accepts_connections = directory.run_mode == RunMode::Member;
     directory.install_staged_data(identity, settings)?;
+    isolate_damaged_data_entries(&data_path)?;
     directory.prepare_data_path()?;
     sync_directory(directory.path())?;
 
@@ -250,6 +251,16 @@ fn start_threads(
     )?);
 
     let (shutdown_sender, shutdown) = crossbeam_channel::bounded(0);
+    let damage = replica.storage().recovery_report().wal_damage.iter();
+    let known_paths = Vec::from_iter(damage.map(|range| range.path.clone()));
+    let (scrub_shared, scrub_path, scrub_shutdown) =
+        (Arc::clone(shared), data_path.clone(), shutdown.clone());
+    threads.push(spawn_thread(
+        shared,
+        "kumo-scrub",
+        Priority::Background,
+        move || super::scrub::run_scrubs(&scrub_shared, &scrub_path, &known_paths, &scrub_shutdown),
+    )?);
     let run_renewal = move || renew_data_origin(&data_path, &shutdown);
     threads.push(spawn_thread(
         shared,

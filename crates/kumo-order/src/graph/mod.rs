@@ -167,10 +167,7 @@ impl Graph {
 
     /// Loads the stored run that has the entry `id`, if that is unconfirmed.
     pub fn load_run(&self, id: EntryId) -> Result<Option<Run>, LoadError> {
-        let tail = self.state.find_tail(&id.log);
-        tail.filter(|tail| (tail.lengths.confirmed..tail.lengths.stored).contains(&id.index))
-            .map(|tail| tail.load_run(id.index))
-            .transpose()
+        self.state.load_run(id)
     }
 
     /// The signed end of each stored run of `log` whose last entry is at one of `indexes`.

@@ -1,4 +1,4 @@
-//! Tells the linked confirmers that this one has lost data, and has imported only part of a backup.
+//! Tells the linked confirmers that this node has imported only part of a backup.
 //!
 //! They copy that part, and would otherwise elect a leader that confirms over the rest.
 
@@ -34,22 +34,39 @@ pub(crate) struct ImportNotices {
     /// The links whose peers have an unfinished import.
     importing_links: BTreeSet<LinkId>,
     send_at: Duration,
+    ignores_devices: bool,
 }
 
 impl ImportNotices {
+    /// From now on, only a confirmer's notice counts. A stolen key must not block the operator for good.
+    pub fn ignore_devices(&mut self) {
+        self.ignores_devices = true;
+    }
+
     pub fn advance(&mut self, context: &mut Context, readiness: &mut Readiness) {
         let Context {
             storage,
             peers,
             env,
         } = context;
-        readiness.importing_hub = (self.importing_links.iter())
-            .filter_map(|link| Some(peers.get(*link)?.key))
-            .find(|key| storage.is_confirmer(key));
-        // A failed import on an intact hub must not delay an election.
-        let is_unfinished = readiness.is_import_unfinished()
-            && RecordKind::DataLoss.is_present(storage)
-            && storage.is_confirmer(&env.key());
+        let has_lost_data = RecordKind::DataLoss.is_present(storage);
+        // A hub that the rest of the backup promotes is no confirmer of the partial chain.
+        let awaits_devices = has_lost_data && !self.ignores_devices;
+        let importing_keys =
+            || (self.importing_links.iter()).filter_map(|link| Some(peers.get(*link)?.key));
+        let importing_device =
+            importing_keys().find(|key| awaits_devices && !storage.is_confirmer(key));
+        readiness.importing_hub =
+            importing_device.or(importing_keys().find(|key| storage.is_confirmer(key)));
+        let is_unfinished = match storage.is_confirmer(&env.key()) {
+            // A failed import on an intact hub must not delay an election. A device has a link to only one hub.
+            true => {
+                (readiness.is_import_unfinished() && has_lost_data) || importing_device.is_some()
+            }
+            false => {
+                readiness.is_import_unfinished() && peers.local_status().quorum_distance.is_none()
+            }
+        };
         if !is_unfinished && self.notified_links.is_empty() {
             return;
         }

@@ -142,5 +142,6 @@ impl PeerLogEnds {
 fn list_sources(context: &Context) -> Vec<Source> {
     let peers = context.peers.iter().filter(|(_, peer)| is_reachable(peer));
     let keys = peers.map(|(_, peer)| Some(peer.key));
-    keys.chain([None]).collect()
+    let has_quorum = context.peers.local_status().quorum_distance.is_some();
+    keys.chain(has_quorum.then_some(None)).collect()
 }

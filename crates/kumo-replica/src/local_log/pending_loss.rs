@@ -15,6 +15,9 @@ use crate::{
 /// The delay before an empty entry that the disk refused is appended again.
 const BARRIER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The key suffix of the record with the id of [`LossRecovery::barrier`].
+const BARRIER_SUFFIX: &[u8] = b"b";
+
 /// How a disk lost data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum LossKind {
@@ -34,12 +37,21 @@ impl LossKind {
         vec![
             RecordChange::delete(&RecordKind::ChosenChain.build_key(&[])),
             RecordChange::put(&RecordKind::DataLoss.build_key(&[]), Vec::new()),
-            RecordChange::put(
-                &RecordKind::PendingLoss.build_key(&[]),
-                codec::encode(&self),
-            ),
+            self.build_record(),
+            build_barrier_deletion(),
         ]
     }
+
+    fn build_record(self) -> RecordChange {
+        RecordChange::put(
+            &RecordKind::PendingLoss.build_key(&[]),
+            codec::encode(&self),
+        )
+    }
+}
+
+fn build_barrier_deletion() -> RecordChange {
+    RecordChange::delete(&RecordKind::PendingLoss.build_key(BARRIER_SUFFIX))
 }
 
 /// Collects the evidence that ends a pending loss. No timeout does.
@@ -48,9 +60,11 @@ pub(crate) struct LossRecovery {
     pub peer_ends: PeerLogEnds,
     /// The checkpoint count at which this process first had every checkpoint that damage took.
     repaired_count: Option<u64>,
-    /// An empty entry of this process. Its checkpoint follows all that any hub had confirmed before the loss, whereas
-    /// a hub's own count may lag.
+    /// An empty entry from after the loss. Its checkpoint follows all that any hub had confirmed before the loss, whereas
+    /// a hub's own count may lag. Bundles may take days to carry it, so it outlasts the process.
     barrier: Option<EntryId>,
+    /// The checkpoint count at which this process began to serve clients.
+    first_count: Option<u64>,
     retry_at: Duration,
 }
 
@@ -60,7 +74,8 @@ impl LossRecovery {
         Self {
             peer_ends: PeerLogEnds::read(storage),
             repaired_count: None,
-            barrier: None,
+            barrier: RecordKind::PendingLoss.read(storage, BARRIER_SUFFIX),
+            first_count: None,
             retry_at: Duration::ZERO,
         }
     }
@@ -84,18 +99,29 @@ impl LossRecovery {
         {
             view_count >= *(self.repaired_count).get_or_insert(context.storage.checkpoint_count())
         } else {
-            context.peers.local_status().quorum_distance.is_some()
+            let has_quorum = context.peers.local_status().quorum_distance.is_some();
+            // A site without a link gets its checkpoints from bundles, directly or through a neighbour.
+            let gets_checkpoints = has_quorum
+                || self.barrier.is_some()
+                || readiness.has_imported_chain()
+                || view_count
+                    > *self
+                        .first_count
+                        .get_or_insert(context.storage.checkpoint_count());
+            gets_checkpoints
                 && self.peer_ends.poll_answers(context)
                 && self.poll_barrier(context, &reader, writer)
-                && (readiness.hub_checkpoint_count).is_some_and(|count| view_count >= count)
+                && (!has_quorum
+                    || (readiness.hub_checkpoint_count).is_some_and(|count| view_count >= count))
                 && self.peer_ends.find_missing_end(&reader).is_none()
         };
         if is_recovered {
-            readiness.pending_loss = None;
+            (readiness.pending_loss, self.barrier) = (None, None);
             context.env.wake_now();
             let mut changes = vec![
                 RecordChange::delete(&RecordKind::PendingLoss.build_key(&[])),
                 PeerLogEnds::build_record_deletion(),
+                build_barrier_deletion(),
             ];
             changes.extend((kind == LossKind::Restore).then(|| publish_loss_end(view, view_count)));
             if let Err(error) = context.storage.change_records(changes) {
@@ -132,6 +158,14 @@ impl LossRecovery {
                 self.retry_at = env.now() + BARRIER_RETRY_DELAY;
                 env.wake_at(self.retry_at);
                 self.barrier = (writer.write_control_entry(storage, env, &[], Payload::Empty)).ok();
+                let key = RecordKind::PendingLoss.build_key(BARRIER_SUFFIX);
+                if let Some(id) = self.barrier
+                    && let Err(error) = storage.put_record(&key, codec::encode(&id))
+                {
+                    tracing::warn!(
+                        "cannot record the entry whose confirmation ends the loss: {error}"
+                    );
+                }
             }
             _ => {}
         }
@@ -148,14 +182,17 @@ fn publish_loss_end(view: &ViewHandle, checkpoint_count: u64) -> RecordChange {
     )
 }
 
-/// Ends the reported losses, as an operator asks.
+/// Ends the reported losses, as an operator asks. The destroyed writes may have spent rights that no stored checkpoint
+/// has, so the node then recovers as after a restore.
 pub(crate) fn acknowledge_losses(
     storage: &mut ChainStorage,
     view: &ViewHandle,
+    readiness: &mut Readiness,
 ) -> Result<(), StoreError> {
     if !storage.list_losses().is_empty() {
         let record = publish_loss_end(view, storage.checkpoint_count());
-        storage.change_records(vec![record])?;
+        storage.change_records(vec![record, LossKind::Restore.build_record()])?;
+        readiness.pending_loss = Some(LossKind::Restore);
     }
     storage.acknowledge_losses()
 }

@@ -3,7 +3,7 @@
 use kumo_view::ViewKind;
 
 use super::{
-    idempotency::{IssuedKey, records::count_known_requests},
+    idempotency::{IssuedKey, has_earlier_attempt, records::count_known_requests},
     pending_loss::may_lack_own_writes,
     readiness::Readiness,
     writer::{LocalWriter, OwnLog},
@@ -16,7 +16,7 @@ pub(crate) fn qualify_refusal(
     Context { storage, env, .. }: &mut Context,
     writer: &mut LocalWriter,
     readiness: &Readiness,
-    (idempotency, operation_count): (Option<Idempotency>, usize),
+    idempotency: Option<Idempotency>,
     error: RequestError,
 ) -> RequestError {
     // An earlier attempt was evaluated on another view. A write without operations looks up a key for a refused one.
@@ -27,7 +27,8 @@ pub(crate) fn qualify_refusal(
             | RequestError::RowsTooLarge { .. }
             | RequestError::ItemCount(0)
     );
-    let Some(Idempotency { key, body }) = idempotency.filter(|_| depends_on_view) else {
+    let Some(idempotency @ Idempotency { key, .. }) = idempotency.filter(|_| depends_on_view)
+    else {
         return error;
     };
     // After a loss, the records of client keys return later than the entries.
@@ -36,15 +37,26 @@ pub(crate) fn qualify_refusal(
             .and_then(|view| view.count_requests(&env.key()).ok());
         !Idempotency::is_issued_key(&key) && count > Some(count_known_requests(storage))
     };
-    if !may_lack_own_writes(storage, writer, readiness) && !lacks_keys() {
+    // A line that left no trace in the view is evaluated again, and a lookup has no operations to evaluate.
+    let shows_attempt = || {
+        (writer.view().read(ViewKind::Latest)).is_some_and(|view| {
+            has_earlier_attempt(storage, &view, &env.key(), idempotency).unwrap_or(true)
+        })
+    };
+    let issued = IssuedKey::decode_unchecked(&key);
+    if !(may_lack_own_writes(storage, writer, readiness)
+        || (issued.as_ref()).is_some_and(|issued| issued.precedes_loss(storage))
+        || lacks_keys()
+        || shows_attempt())
+    {
         return error;
     }
     let log = (writer.get_appendable_writer(storage, env, OwnLog::Operations))
         .head()
         .log;
-    match IssuedKey::decode(&key, &env.key(), &body, operation_count) {
+    match issued {
         // This process has issued the key, and has a record of each write that it has saved.
-        Ok(Some(issued)) if issued.series == log.to_series() => error,
+        Some(issued) if issued.series == log.to_series() => error,
         _ => RequestError::EarlierAttemptPossible(Box::new(error)),
     }
 }

@@ -34,7 +34,7 @@ pub(crate) struct DiskReport {
     pub pending_loss: Option<LossKind>,
 }
 
-/// Mirrors this node's unconfirmed runs, the records that name its logs, and those that retries need.
+/// Mirrors this node's unconfirmed runs, the records that name its logs, those that retries need, and those of its losses.
 pub(crate) fn start_mirror(config: &ReplicaConfig, storage: &mut Storage) {
     storage.start_mirror(MirrorFilter {
         writer: config.keypair.public_key(),
@@ -52,6 +52,11 @@ pub(crate) fn start_mirror(config: &ReplicaConfig, storage: &mut Storage) {
                 KnownRequestCount,
                 KnownLog,
             ];
+            kinds.iter().any(|kind| key.first() == Some(&(*kind as u8)))
+        },
+        is_loss_record: |key| {
+            use RecordKind::{LossEnd, PendingLoss, UnfinishedImport};
+            let kinds = [LossEnd, PendingLoss, UnfinishedImport];
             kinds.iter().any(|kind| key.first() == Some(&(*kind as u8)))
         },
     });
@@ -80,7 +85,7 @@ pub(crate) fn inspect_disk(
     let is_shorter = stored_length.unwrap_or(0) < marker.confirmed_length();
     let is_replaced = match marker.matches_storage(storage) {
         Some(is_match) => !is_match,
-        None => config.is_data_copied && stored_length.is_some(),
+        None => config.is_data_copied,
     };
     let is_restored =
         is_replaced || (is_shorter && !is_damaged) || (is_empty && !marker.is_unused_key());

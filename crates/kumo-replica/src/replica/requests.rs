@@ -7,7 +7,10 @@ use crate::{
     confirmation::disk_trust::DiskTrust,
     context::{group_commit::Waiter, records::RecordKind},
     local_log::{
-        idempotency::repeats::{forget_repeated_write, list_repeated_writes},
+        idempotency::{
+            records::find_write,
+            repeats::{forget_repeated_write, list_repeated_writes},
+        },
         refusals::qualify_refusal,
         writer::Write,
     },
@@ -44,7 +47,9 @@ impl Replica {
                 crate::local_log::pending_loss::acknowledge_losses(
                     &mut context.storage,
                     &self.view,
+                    &mut self.readiness,
                 )?;
+                self.import_notices.ignore_devices();
                 if self
                     .loss_recovery
                     .describe_problem(&self.view, &self.readiness)
@@ -78,6 +83,11 @@ impl Replica {
                     store_required_count(storage, count.filter(|count| *count > own_count));
                 }
                 return result.map(Some);
+            }
+            Request::FindWrite(key) => {
+                return Ok(Some(
+                    find_write(&context.storage, key).unwrap_or(Reply::Done),
+                ));
             }
             Request::ListRepeatedWrites => {
                 Reply::RepeatedWrites(list_repeated_writes(&context.storage))
@@ -140,8 +150,13 @@ impl Replica {
                         write,
                     )
                     .map_err(|error| {
-                        let write = (idempotency, operations.len());
-                        qualify_refusal(context, &mut self.writer, &self.readiness, write, error)
+                        qualify_refusal(
+                            context,
+                            &mut self.writer,
+                            &self.readiness,
+                            idempotency,
+                            error,
+                        )
                     })
                     .map(Some);
             }

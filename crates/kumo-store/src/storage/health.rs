@@ -11,7 +11,7 @@ use crate::wal::RecordChange;
 use crate::{BackfillJob, HistoryRecord};
 
 /// The record that holds the [`Losses`].
-const LOSSES_KEY: &[u8] = b"\0losses";
+pub(super) const LOSSES_KEY: &[u8] = b"\0losses";
 /// The record that holds [`Losses::repairs`].
 const REPAIRS_KEY: &[u8] = b"\0repairs";
 /// Present from the first write after a loss until the caller has acted on that loss.
@@ -198,7 +198,7 @@ impl Storage {
     /// Adds the recovery report to the stored losses.
     pub(super) fn record_losses(&mut self) {
         let stored = self
-            .get_record(LOSSES_KEY)
+            .recover_record(LOSSES_KEY)
             .and_then(|bytes| codec::decode("losses", bytes).ok());
         self.losses = stored.unwrap_or_default();
         let repairs = self
@@ -254,7 +254,9 @@ impl Storage {
             if self.losses.is_unhandled {
                 changes.push(RecordChange::put(UNHANDLED_LOSS_KEY, Vec::new()));
             }
+            let loss_changes = self.select_loss_changes(&changes);
             self.run_write(|storage| storage.wal.change_records(changes))?;
+            self.mirror_loss_changes(loss_changes);
             self.sequence += 1;
             self.has_unsaved_losses = false;
         }

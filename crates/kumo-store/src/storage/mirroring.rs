@@ -8,7 +8,7 @@ use kumo_log::batch::Batch;
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_order::Graph;
 
-use super::Storage;
+use super::{Storage, health::LOSSES_KEY};
 use crate::error::StoreError;
 use crate::mirror::{
     self, MAX_FRAME_RECORDS, MIRROR_START, MirrorContent, MirrorOutcome, MirrorScan, MirrorUpdate,
@@ -18,7 +18,7 @@ use crate::wal::RecordChange;
 
 /// The mirror grows in steps of this fraction of a WAL segment, so that most fsyncs write no metadata.
 const ALLOCATIONS_PER_SEGMENT: u64 = 16;
-/// A complete mirror is not replaced while its unconfirmed part exceeds this many WAL segments, which would be loaded.
+/// A complete mirror is not replaced while its unconfirmed part exceeds this many WAL segments, which would be copied.
 const MAX_COPIED_SEGMENTS: u64 = 16;
 /// The most syncs between two attempts to replace the mirror.
 const MAX_RETRY_INTERVAL: u32 = 256;
@@ -30,6 +30,15 @@ pub struct MirrorFilter {
     pub writer: PublicKey,
     /// Whether the record with this key is mirrored. [`Storage::change_records`] leaves that to the next replacement.
     pub is_mirrored_record: fn(&[u8]) -> bool,
+    /// Whether the record with this key says that the disk has lost data. Each change of it is mirrored at once, since
+    /// further damage must not erase it.
+    pub is_loss_record: fn(&[u8]) -> bool,
+}
+
+impl MirrorFilter {
+    fn has_loss_record(&self, key: &[u8]) -> bool {
+        key == LOSSES_KEY || (self.is_loss_record)(key)
+    }
 }
 
 /// The core thread's knowledge of the mirror. Only sync jobs write frames.
@@ -131,7 +140,8 @@ impl Storage {
         let missing_records = Vec::from_iter(
             missing_records.map(|(key, value)| RecordChange::put(key, value.clone())),
         );
-        self.mirror.had_all_records = missing_records.is_empty();
+        self.mirror.had_all_records =
+            (missing_records.iter()).all(|change| filter.has_loss_record(&change.key));
         self.mirror.filter = Some(filter);
         self.mirror.record_bytes = self.count_record_bytes(filter);
         // A crash between the two fsyncs leaves a write in the WAL only. A replacement would need space for all others.
@@ -203,6 +213,38 @@ impl Storage {
         Ok(())
     }
 
+    /// The changes of loss records among `changes`.
+    pub(super) fn select_loss_changes(&self, changes: &[RecordChange]) -> Vec<RecordChange> {
+        let is_selected = |change: &&RecordChange| {
+            (self.mirror.filter).is_some_and(|filter| filter.has_loss_record(&change.key))
+        };
+        changes.iter().filter(is_selected).cloned().collect()
+    }
+
+    /// Has the next sync mirror `changes`, which the WAL has just taken. On a full disk, the next start does.
+    pub(super) fn mirror_loss_changes(&mut self, changes: Vec<RecordChange>) {
+        if !changes.is_empty() {
+            let byte_count = mirror::compute_max_frame_length(&changes, &[]);
+            match self.reserve_mirror_space(byte_count) {
+                Ok(()) => self.queue_mirror_write(changes, Bytes::new(), byte_count),
+                Err(error) => tracing::warn!("cannot mirror the record of a loss: {error}"),
+            }
+        }
+    }
+
+    /// The value of the record `key` at the start, which only the mirror has if damage took the WAL's last change of it.
+    pub(super) fn recover_record(&self, key: &[u8]) -> Option<&Bytes> {
+        match self.mirror.scan.records.get(key) {
+            Some((wal_end, value))
+                if self.report.has_lost_state()
+                    && self.wal.get_record_position(key) < Some(*wal_end) =>
+            {
+                value.as_ref()
+            }
+            _ => self.get_record(key),
+        }
+    }
+
     /// Whether every synced own run has a second copy. Only a disk that refuses writes keeps this false.
     pub fn is_mirror_complete(&self) -> bool {
         self.mirror.is_complete
@@ -238,8 +280,11 @@ impl Storage {
         &self,
         filter: MirrorFilter,
     ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
-        (self.iter_records(&[]))
-            .filter(move |(key, _)| **key == super::GENESIS_KEY || (filter.is_mirrored_record)(key))
+        (self.iter_records(&[])).filter(move |(key, _)| {
+            **key == super::GENESIS_KEY
+                || (filter.is_mirrored_record)(key)
+                || filter.has_loss_record(key)
+        })
     }
 
     fn count_record_bytes(&self, filter: MirrorFilter) -> u64 {
@@ -341,7 +386,7 @@ impl Storage {
             return None;
         }
         // If the WAL is damaged, the present mirror has the only copy.
-        let runs = (tail.load_runs(&self.wal, |writer| writer == filter.writer, usize::MAX))
+        let detached_runs = (tail.load_detached_runs(&self.wal, filter.writer))
             .inspect_err(|error| tracing::warn!("cannot read the runs to mirror: {error}"))
             .ok()?;
         let records = self
@@ -353,12 +398,23 @@ impl Storage {
             .collect();
         self.mirror.record_bytes = self.count_record_bytes(filter);
         self.mirror.is_replacement_due = false;
-        self.mirror.logs = runs.iter().map(|run| run.slice.log).collect();
+        let first_ids = Vec::from_iter(
+            (tail.graph.iter_logs())
+                .filter(|(_, header, _)| header.writer == filter.writer)
+                .map(|(log, _, lengths)| EntryId {
+                    log,
+                    index: lengths.confirmed,
+                }),
+        );
+        let detached_logs = detached_runs.iter().map(|run| run.slice.log);
+        self.mirror.logs = (first_ids.iter().map(|id| id.log).chain(detached_logs)).collect();
         self.mirror.entry_count = self.mirror.count_unconfirmed_entries(&tail.graph);
         Some(MirrorContent {
             wal_end: self.wal.get_end(),
             records,
-            runs,
+            tail: Box::new(tail.graph.snapshot()),
+            first_ids,
+            detached_runs,
         })
     }
 
@@ -367,7 +423,8 @@ impl Storage {
         let scan = std::mem::take(&mut self.mirror.scan);
         let changes: Vec<_> = (scan.records.iter())
             .filter(|(key, (wal_end, value))| {
-                self.get_record(key) != value.as_ref()
+                **key != LOSSES_KEY
+                    && self.get_record(key) != value.as_ref()
                     && self.wal.get_record_position(key) < Some(*wal_end)
             })
             .map(|(key, (_, value))| RecordChange {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(super) const DIRECTORY: &str = "wal";
+pub(crate) const DIRECTORY: &str = "wal";
 /// The frame kind whose payload is a [`Write`] followed by the batch's bytes.
 pub(super) const WRITE_FRAME: u8 = 1;
 /// The frame kind whose payload is a [`Watermark`].
@@ -83,10 +83,10 @@ pub(super) struct Watermark {
     pub previous_segment_length: u64,
 }
 
-pub(super) fn format_path(segment: u64) -> String {
+pub(crate) fn format_path(segment: u64) -> String {
     format!("{DIRECTORY}/{segment:016x}.wal")
 }
 
-pub(super) fn parse_name(name: &str) -> Option<u64> {
+pub(crate) fn parse_name(name: &str) -> Option<u64> {
     u64::from_str_radix(name.strip_suffix(".wal")?, 16).ok()
 }

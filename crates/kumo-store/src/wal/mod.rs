@@ -19,9 +19,10 @@ use crate::error::StoreError;
 use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
 use crate::sync_job::{SyncPoint, SyncTarget};
+pub(crate) use format::DIRECTORY;
 pub use format::RecordChange;
-pub(crate) use format::{BlockHeader, WalPosition};
-use format::{DIRECTORY, WATERMARK_FRAME, WRITE_FRAME, Watermark, Write};
+pub(crate) use format::{BlockHeader, WalPosition, format_path, parse_name};
+use format::{WATERMARK_FRAME, WRITE_FRAME, Watermark, Write};
 pub(crate) use recovery::WalScan;
 
 /// Segments grow with the WAL so that about this many files are open.

@@ -16,6 +16,7 @@ fn start_mirror(mut storage: Storage) -> Storage {
     storage.start_mirror(MirrorFilter {
         writer: FIXTURE.runs[0].header.writer,
         is_mirrored_record: |key| matches!(key, [b'k', _] | b"last"),
+        is_loss_record: |_| false,
     });
     storage
 }
@@ -309,4 +310,57 @@ fn no_power_loss_is_reported_as_damage_to_the_mirror() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_scrub_finds_damage_to_either_copy_while_the_storage_runs() {
+    for prefix in ["wal/", MIRROR_PATH] {
+        let (disk, mut storage) = create_mirrored_storage();
+        let scrub = |known_paths: &[String]| {
+            kumo_store::find_damaged_file(&disk, known_paths, |_| {}).unwrap()
+        };
+        for index in 0..20 {
+            save_entries(&mut storage, index..index + 1);
+            finish_maintenance(&mut storage);
+            assert_eq!(scrub(&[]), None);
+        }
+        let (path, _) = list_paths(&disk, prefix).swap_remove(0);
+        // The mirror's frames follow the sector of its slots.
+        let offset = if prefix == MIRROR_PATH { 4096 + 30 } else { 30 };
+        assert!(disk.flip_bit(&path, offset * 8));
+        assert_eq!(scrub(&[]), Some(path));
+
+        storage.close().unwrap();
+        let storage = restart_storage(&disk);
+        assert_eq!(get_stored_length(&storage), 20);
+        let damage = storage.recovery_report().wal_damage.iter();
+        assert_eq!(
+            scrub(&Vec::from_iter(damage.map(|range| range.path.clone()))),
+            None
+        );
+    }
+}
+
+#[test]
+fn further_damage_to_the_wal_keeps_the_report_of_destroyed_writes() {
+    let (disk, mut storage) = create_mirrored_storage();
+    save_entries(&mut storage, 0..4);
+    storage.close().unwrap();
+    let delete_files = |prefix| {
+        (list_paths(&disk, prefix).iter()).for_each(|(path, _)| disk.truncate_file(path, None))
+    };
+    delete_files(MIRROR_PATH);
+    let mut storage = restart_storage(&disk);
+    storage.sync_now().unwrap();
+    let expected_losses = storage.list_losses().to_vec();
+    assert!(!expected_losses.is_empty());
+    storage.close().unwrap();
+
+    delete_files("wal/");
+    let mut storage = restart_storage(&disk);
+    assert_eq!(storage.list_losses(), expected_losses);
+    storage.acknowledge_losses().unwrap();
+    storage.close().unwrap();
+    delete_files("wal/");
+    assert_eq!(restart_storage(&disk).list_losses(), [""; 0]);
 }

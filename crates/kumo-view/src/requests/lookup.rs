@@ -18,6 +18,21 @@ pub fn list_body_tags(
     Ok(tags)
 }
 
+/// Whether `rows` remember a write of `member` whose narrow tag has the low bits `tag`.
+pub fn has_narrow_tag(rows: &dyn Rows, member: &PublicKey, tag: u32) -> Result<bool, ViewError> {
+    // The first operation is a block of its own, and leaves no fingerprint if it is rejected.
+    for tag in [tag, tag.wrapping_add(1)] {
+        if tagged::has_narrow_block(
+            rows.get(&tagged::encode_bucket_key(member, tag))?
+                .as_deref(),
+            tag,
+        ) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether `rows` remember an operation of `member` with the number `sequence` in `series`.
 pub fn is_sequence_used(
     rows: &dyn Rows,

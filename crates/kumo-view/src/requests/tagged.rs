@@ -246,7 +246,11 @@ pub(super) fn iter_body_tags(
         .map(|block| block.tag.wrapping_sub(block.extension.into()))
 }
 
-fn encode_bucket_key(member: &PublicKey, tag: u32) -> [u8; 10] {
+pub(super) fn has_narrow_block(bucket: Option<&[u8]>, tag: u32) -> bool {
+    iter_blocks(bucket).any(|block| block.tag == tag && block.key_hash.is_none())
+}
+
+pub(super) fn encode_bucket_key(member: &PublicKey, tag: u32) -> [u8; 10] {
     let mut key = [(tag % BUCKET_COUNT) as u8; 10];
     key[..9].copy_from_slice(&encode_member_key(FINGERPRINT_PREFIX, member));
     key

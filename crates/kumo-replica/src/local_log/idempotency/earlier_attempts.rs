@@ -2,12 +2,19 @@
 
 use std::borrow::Cow;
 
-use kumo_log::{Entries, EntryId, Request};
+use kumo_log::{Entries, EntryId, PublicKey, Request};
 use kumo_sync::replication::LogRange;
-use kumo_view::{Fingerprint, Reason, ViewError, WideTag, WriteGuard, request_lookup};
+use kumo_view::{Fingerprint, Reason, ViewError, ViewReader, WideTag, WriteGuard, request_lookup};
 
-use super::{ClientKey, RequestEncoder, list_member_logs, records, untagged};
-use crate::{Reply, RequestError, context::storage::ChainStorage, local_log::writer::Write};
+use super::{
+    ClientKey, IssuedKey, RequestEncoder, hash_key, hash_request, list_member_logs, records,
+    untagged,
+};
+use crate::{
+    Idempotency, Reply, RequestError,
+    context::storage::ChainStorage,
+    local_log::writer::{MAX_WRITE_OPERATIONS, Write},
+};
 
 impl RequestEncoder {
     /// Returns the longest earlier attempt of `write`, if only its reloaded fingerprint shows that there was one.
@@ -193,4 +200,38 @@ pub(super) fn list_key_uses(
     Ok((tags.into_iter().map(|tag| tag == wide.tag))
         .chain(reloaded.map(|(_, has_body)| has_body))
         .collect())
+}
+
+/// Whether `view` or a reload shows an attempt of the write with `idempotency`, of which the disk has no record.
+pub(crate) fn has_earlier_attempt(
+    storage: &ChainStorage,
+    view: &ViewReader,
+    member: &PublicKey,
+    idempotency: Idempotency,
+) -> Result<bool, ViewError> {
+    let Idempotency { key, body } = idempotency;
+    if let Some(issued) =
+        IssuedKey::decode_with_any_count(&key, member, &body, MAX_WRITE_OPERATIONS)
+    {
+        // A rejected operation uses no number.
+        let mut uses = (issued.sequences).map(|sequence| {
+            request_lookup::is_sequence_used(view, member, issued.series, sequence)
+        });
+        return uses
+            .find(|is_used| !matches!(is_used, Ok(false)))
+            .unwrap_or(Ok(false));
+    }
+    let request_hash = hash_request(member, idempotency);
+    let wide = WideTag::from_hashes(&hash_key(member, &key), &request_hash);
+    let narrow = Request::from_client_hash(&request_hash, 1, 0, false);
+    let fingerprint = Fingerprint::from_operation(view.application(), narrow, &[]);
+    let narrow_tag = u32::from_le_bytes(std::array::from_fn(|index| request_hash.0[index]));
+    Ok(
+        (records::list_reloaded_uses(storage, wide).iter()).any(|(_, has_body)| *has_body)
+            || fingerprint.is_some_and(|(fingerprint, _)| {
+                !records::list_reloaded_attempts(storage, fingerprint).is_empty()
+            })
+            || request_lookup::list_body_tags(view, member, wide.key_hash)?.contains(&wide.tag)
+            || request_lookup::has_narrow_tag(view, member, narrow_tag)?,
+    )
 }

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use kumo_log::{Hash, PublicKey, codec};
+use kumo_store::Storage;
 
-use crate::RequestError;
+use crate::{RequestError, context::records::RecordKind};
 
 /// The first bytes of an issued key. The hash of a client's key has them with a probability of 2^-48.
 const PREFIX: &[u8] = b"issued";
@@ -50,6 +51,29 @@ impl IssuedKey {
             true => Ok(Some(issued)),
             false => Err(RequestError::IdempotencyMismatch),
         }
+    }
+
+    /// Like [`Self::decode`], if the number of operations is unknown. It tries each up to `max_count`.
+    pub fn decode_with_any_count(
+        key: &Hash,
+        member: &PublicKey,
+        body: &Hash,
+        max_count: usize,
+    ) -> Option<Self> {
+        key.0.starts_with(PREFIX).then(|| {
+            (1..=max_count).find_map(|count| Self::decode(key, member, body, count).ok().flatten())
+        })?
+    }
+
+    /// Returns the first operation's part of `key`, without checking it against a body. `None` for a client's key.
+    pub fn decode_unchecked(key: &Hash) -> Option<Self> {
+        Some(Self::decode_integers(key.0.strip_prefix(PREFIX)?, 1))
+    }
+
+    /// Whether the node may have issued this key before its last loss. The only copy of its write may then be on a peer
+    /// that the node has not reached.
+    pub fn precedes_loss(&self, storage: &Storage) -> bool {
+        RecordKind::LossEnd.read(storage, &[]) >= Some(self.checkpoint_count)
     }
 
     /// Returns the first operation's part of the key that `key` supersedes, if it does.

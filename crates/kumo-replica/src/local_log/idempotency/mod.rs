@@ -20,12 +20,9 @@ use kumo_view::{
     RequestPart, UNTAGGED_COUNT_OFFSET, ViewError, WideTag, WriteGuard, request_lookup,
 };
 
-pub(super) use self::issued_key::IssuedKey;
+pub(super) use self::{earlier_attempts::has_earlier_attempt, issued_key::IssuedKey};
 use super::writer::Write;
-use crate::{
-    Idempotency, RequestError,
-    context::{records::RecordKind, storage::ChainStorage},
-};
+use crate::{Idempotency, RequestError, context::storage::ChainStorage};
 
 /// Derives the request of each operation of one write.
 pub(super) enum RequestEncoder {
@@ -221,9 +218,9 @@ fn check_superseded_key(
     if request_lookup::is_sequence_used(guard.view(), member, key.series, key.sequences.start)? {
         return Err(RequestError::IdempotencyMismatch);
     }
-    // The only copy of a write from before a loss may be on a peer that this node has not reached.
-    let precedes_loss = RecordKind::LossEnd.read(storage, &[]) >= Some(key.checkpoint_count);
-    if (guard.may_lack_own_writes() || precedes_loss) && !is_key_unused(guard, key, next_sequence) {
+    if (guard.may_lack_own_writes() || key.precedes_loss(storage))
+        && !is_key_unused(guard, key, next_sequence)
+    {
         return Err(build_undecidable_error(storage, guard, key));
     }
     check_key_age(storage, guard, key, next_sequence)

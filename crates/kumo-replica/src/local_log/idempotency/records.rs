@@ -211,6 +211,21 @@ pub(crate) fn find_earlier_write(
     }
 }
 
+/// The reply to the write that has used `key` with any body, if there is a record of it.
+pub(crate) fn find_write(storage: &ChainStorage, key: Hash) -> Option<Reply> {
+    let suffix = Idempotency {
+        key,
+        body: Hash::default(),
+    }
+    .encode_record_key();
+    let record: IdempotencyRecord = RecordKind::Idempotency.read(storage, &suffix)?;
+    Some(Reply::Written {
+        first: record.first,
+        entry_count: record.entry_count,
+        is_retry: true,
+    })
+}
+
 /// The key, the first entry and the entry count of each write that this disk has saved under a client's key.
 pub(super) fn iter_client_writes(
     storage: &Storage,
