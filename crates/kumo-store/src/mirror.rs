@@ -39,7 +39,7 @@ pub(crate) struct MirrorContent {
     pub wal_end: WalPosition,
     pub records: Vec<RecordChange>,
     /// Has the runs of `first_ids`, which the sync job loads a few at a time.
-    pub tail: Box<TailSnapshot>,
+    pub tail: TailSnapshot,
     /// The first unconfirmed entry of each mirrored log.
     pub first_ids: Vec<EntryId>,
     /// The runs that follow a lost entry.
@@ -50,7 +50,7 @@ pub(crate) struct MirrorContent {
 #[derive(Debug, Default)]
 pub(crate) struct MirrorUpdate {
     /// Replaces the file. It includes `writes`.
-    pub replacement: Option<MirrorContent>,
+    pub replacement: Option<Box<MirrorContent>>,
     /// Appended, unless the replacement succeeds.
     pub writes: Vec<MirrorWrite>,
     /// Whether the file lacks nothing but `writes`.

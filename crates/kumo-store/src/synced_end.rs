@@ -189,7 +189,7 @@ impl SyncedEndFile {
             self.needs_first_release_flag = false;
         }
         let is_replaced = match update.replacement.take() {
-            Some(content) => is_accepted(self.replace_file(file_system, end, content))?,
+            Some(content) => is_accepted(self.replace_file(file_system, end, *content))?,
             None => false,
         };
         outcome.is_replacement_refused &= !is_replaced;

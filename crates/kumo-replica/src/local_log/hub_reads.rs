@@ -14,7 +14,7 @@ const MIN_CONFIRMERS_TO_AWAIT_QUORUM: usize = 3;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ReadGate {
     /// After a known loss, the confirmation of any entry of this process, which follows all that was confirmed before
-    /// the loss. No timeout ends this wait.
+    /// the loss. Without a quorum, only [`has_checkpoints_of_all_hubs`] ends this wait.
     AwaitingOwnEntry,
     /// After a reboot, which may be a restored image: the reports of a majority, or the end of the search for peers.
     AwaitingReports,
@@ -54,6 +54,7 @@ impl ReadGate {
                             (writer.durable_lengths().keys())
                                 .any(|log| reader.chain().get_log_length(log) > 0)
                         })
+                        && !has_checkpoints_of_all_hubs(context, view, readiness)
                 }
                 _ => !self.poll_completion(context, view, readiness),
             };
@@ -104,4 +105,32 @@ impl ReadGate {
         }
         matches!(self, Self::Open)
     }
+}
+
+/// Whether every other confirmer is linked and has no quorum, one of them serves reads, and none has a checkpoint that
+/// `view` lacks. That is so once the hubs have copied a backup from the one that imported it.
+fn has_checkpoints_of_all_hubs(
+    context: &mut Context,
+    view: &ViewHandle,
+    readiness: &Readiness,
+) -> bool {
+    let Context {
+        storage,
+        peers,
+        env,
+    } = context;
+    let Some(reader) = view.read(ViewKind::Confirmed) else {
+        return false;
+    };
+    let statuses = Vec::from_iter(peers.iter().filter_map(|(_, peer)| {
+        peer.status.filter(|status| {
+            storage.is_confirmer(&peer.key)
+                && !peer.is_diverged()
+                && status.quorum_distance.is_none()
+                && peer.checkpoint_count() <= reader.chain().checkpoint_count()
+        })
+    }));
+    statuses.len() + 1 >= storage.chain().confirmers().keys.len()
+        && statuses.iter().any(|status| !status.is_catching_up)
+        && env.is_due(readiness.search_deadline())
 }

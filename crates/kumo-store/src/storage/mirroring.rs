@@ -372,7 +372,7 @@ impl Storage {
     pub(super) fn begin_mirror_update(&mut self) -> MirrorUpdate {
         self.mirror.syncs_until_retry = self.mirror.syncs_until_retry.saturating_sub(1);
         MirrorUpdate {
-            replacement: self.collect_replacement(),
+            replacement: self.collect_replacement().map(Box::new),
             writes: std::mem::take(&mut self.mirror.pending_writes),
             is_complete: self.mirror.is_complete,
             reserved_bytes: std::mem::take(&mut self.mirror.pending_bytes),
@@ -412,7 +412,7 @@ impl Storage {
         Some(MirrorContent {
             wal_end: self.wal.get_end(),
             records,
-            tail: Box::new(tail.graph.snapshot()),
+            tail: tail.graph.snapshot(),
             first_ids,
             detached_runs,
         })
