@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Upgrades a cluster of each released program on loopback, one node at a time.
 
-The first cluster is idle. The second is under load, with open conflicts and an offline truck.
+One cluster is under load, with open conflicts and an offline truck. For a release up to 0.2.0,
+which does not connect to this one, an idle cluster precedes it. A later release also has shares.
 """
 
 import argparse
 import hashlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -19,18 +21,28 @@ from typing import Any
 from check_mixed_cluster import (
     HOST,
     HUB_COUNT,
+    TIMEOUT_SECONDS,
     Node,
     form_cluster,
     wait_for_convergence,
     wait_until,
 )
-from upgrade_workload import SUMMED_ITEMS, Workload, iterate_items, read_stock
+from upgrade_workload import SITES, SUMMED_ITEMS, Workload, iterate_items, read_stock
 
 # More than the 65,536 entries between two snapshots.
 SNAPSHOT_OPERATION_COUNT = 70_000
 BATCH_OPERATION_COUNT = 20
 # A node's first starts on the new program are killed after these times.
 KILL_DELAYS_SECONDS = [0.002, 0.005, 0.01, 0.02, 0.04, 0.08, 0.16]
+PROTECTED_ROW = {"site": "pharmacy", "item": "insulin"}
+PROTECTED_QUANTITY = 300
+RULES_VERSION = 6
+
+
+def is_link_compatible(program: list[str]) -> bool:
+    """Whether `program` is release 0.3.0 or later."""
+    version = subprocess.check_output([*program, "--version"], text=True).split()[1]
+    return tuple(map(int, version.split(".")[:2])) >= (0, 3)
 
 
 def hash_files(node: Node) -> dict[Path, str]:
@@ -70,7 +82,7 @@ def upgrade_node(node: Node, program: list[str], signal_number: int) -> None:
     try:
         node.run_command("serve")
     except RuntimeError as error:
-        assert "version is 2" in str(error), error
+        assert re.search(r"version is \d", str(error)), error
     else:
         raise AssertionError(f"the old program opened the migrated directory of {node.name}")
     assert hash_files(node) == expected_hashes, f"the old program changed a file of {node.name}"
@@ -101,9 +113,18 @@ def check_outdated_devices(hubs: list[Node], devices: list[Node], quantity: int)
     return quantity
 
 
+def add_peer(device: Node, hub: Node, peer: Node) -> None:
+    """Restarts `device`, whose only configured peer is `hub`, with `peer` as another."""
+    path = device.root / device.name / "kumo.toml"
+    device.stop_process()
+    path.write_text(path.read_text().replace(f'"{hub.listen}"', f'"{hub.listen}", "{peer.listen}"'))
+    device.start_process()
+
+
 def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     hubs, devices = nodes[:HUB_COUNT], nodes[HUB_COUNT:]
     form_cluster(nodes)
+    add_peer(devices[1], hubs[0], devices[0])
     quantity = sum(node.receive_stock(BATCH_OPERATION_COUNT, "--wait") for node in nodes)
     wait_for_convergence(nodes, quantity)
     expected_outcomes = read_confirmed_outcomes(hubs[0])
@@ -118,13 +139,19 @@ def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     wait_for_convergence(hubs, quantity)
     print("  the hubs are upgraded one at a time, without an operator or a lost write", flush=True)
 
-    backlog = devices[0].receive_stock(BATCH_OPERATION_COUNT)
+    backlog = sum(device.receive_stock(BATCH_OPERATION_COUNT) for device in devices)
+
+    def has_both_backlogs(device: Node) -> bool:
+        rows = device.fetch_json(f"stock?site={devices[1 - devices.index(device)].name}")
+        return sum(row["quantity"] for row in rows.get("items", [])) == 2 * BATCH_OPERATION_COUNT
+
+    wait_until("each old device has both backlogs", lambda: all(map(has_both_backlogs, devices)))
     quantity = check_outdated_devices(hubs, devices, quantity)
     print("  old devices keep writing, get no data, and are named", flush=True)
 
     upgrade_node(devices[0], program, signal.SIGKILL)
     wait_for_convergence([*hubs, devices[0]], quantity + backlog)
-    # Old devices link to each other, so the first would have carried an earlier backlog of the second.
+    # The bundle repeats the backlogs that the first device has carried.
     quantity += backlog + devices[1].receive_stock(BATCH_OPERATION_COUNT)
     devices[1].run_command("bundle", "export", "device.bundle")
     for name in ["device.bundle", "hub.bundle"]:
@@ -133,7 +160,7 @@ def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     upgrade_node(devices[1], program, signal.SIGINT)
     wait_for_convergence(nodes, quantity)
     wait_until("no hub names a member", lambda: not any(map(list_outdated_members, hubs)))
-    print("  their backlogs merge once, after an upgrade and by bundle", flush=True)
+    print("  their backlogs merge once, through an upgraded device and by bundle", flush=True)
 
     hubs[0].run_command("rules", "upgrade")
     quantity += sum(node.receive_stock(1, "--wait") for node in nodes)
@@ -184,6 +211,57 @@ def create_conflicts(workload: Workload, hub: Node, devices: list[Node]) -> None
         assert workload.write_operations(node, [{"type": "stock.issue"} | line for line in goods])
 
 
+def grant_shares(workload: Workload, hub: Node, devices: list[Node]) -> dict[str, int]:
+    """Protects an item at the site of `devices`, and returns the share of each by name."""
+    limits = [
+        {"type": "member.set_sites", "member": device.name, "sites": [*SITES, "clinic", "pharmacy"]}
+        for device in devices
+    ]
+    protection = {"type": "item.set", "item": "insulin", "protected": True}
+    receipt = {"type": "stock.receive", "quantity": PROTECTED_QUANTITY} | PROTECTED_ROW
+    assert workload.write_operations(hub, [*limits, protection, receipt])
+
+    def read_shares(node: Node) -> dict[str, int]:
+        rows = iterate_items(node, "reservations?item=insulin&")
+        return {row["holder"]: row["quantity"] for row in rows}
+
+    names = {device.name for device in devices}
+    wait_until(
+        "each device has its share", lambda: all(names <= set(read_shares(d)) for d in devices)
+    )
+    return read_shares(hub)
+
+
+def spend_shares(workload: Workload, devices: list[Node], shares: dict[str, int]) -> list[str]:
+    """Issues a quarter of the share of each of `devices`, and returns the ids of those entries."""
+    entry_ids = []
+    for device in devices if shares else []:
+        issue = {"type": "stock.issue", "quantity": shares[device.name] // 4} | PROTECTED_ROW
+        saved_ids = workload.write_operations(device, [issue])
+        assert saved_ids, f"{device.name} cannot spend its share: {device.fetch_json('status')}"
+        assert device.fetch_json(f"operations/{saved_ids[0]}")["guaranteed"], saved_ids
+        entry_ids += saved_ids
+    return entry_ids
+
+
+def check_spent_shares(workload: Workload, hub: Node, entry_ids: list[str]) -> None:
+    for entry_id in entry_ids:
+        receipt = hub.fetch_json(f"operations/{entry_id}")
+        assert (receipt["status"], receipt["outcome"]) == ("confirmed", "applied"), receipt
+    issued = sum(workload.saved_operations[entry_id]["quantity"] for entry_id in entry_ids)
+    (row,) = iterate_items(hub, "stock?site=pharmacy&")
+    assert row["quantity"] == PROTECTED_QUANTITY - issued and not row.get("needs_recount"), row
+
+
+def wait_for_confirmation(workload: Workload, nodes: list[Node]) -> None:
+    """Requires that a new write of each of `nodes` is confirmed."""
+    for node in nodes:
+        put = {"type": "kv.put", "key": node.name, "value": 1}
+        (entry_id,) = workload.write_operations(node, [put])
+        query = f"operations/{entry_id}?wait=confirmed&timeout_ms={TIMEOUT_SECONDS * 500}"
+        assert node.fetch_json(query).get("status") == "confirmed", node.fetch_json("status")
+
+
 def check_backup(device: Node, program: list[str], expected_stock: object) -> None:
     """Imports the old hub's bundle into the wiped `device`, which is offline."""
     device.stop_process()
@@ -199,6 +277,8 @@ def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
     online_nodes, workload = [*hubs, camp], Workload()
     form_cluster(nodes)
     write_until_snapshot(workload, hubs[0])
+    is_compatible = is_link_compatible(camp.program)
+    shares = grant_shares(workload, hubs[0], [camp, *truck]) if is_compatible else {}
     create_conflicts(workload, hubs[0], [camp, *truck])
     set_connectivity(camp, is_online=True)
     set_connectivity(spare, is_online=False)
@@ -211,12 +291,15 @@ def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
 
     workload.start_clients([*online_nodes, *truck])
     try:
+        issue_ids = spend_shares(workload, [camp, *truck], shares)
         for node in online_nodes:
             time.sleep(3)
             upgrade_node(node, program, signal.SIGKILL)
+            wait_for_confirmation(workload, online_nodes if is_compatible else [])
         time.sleep(3)
         hubs[0].run_command("rules", "upgrade")
         write_until_snapshot(workload, hubs[1])
+        issue_ids += spend_shares(workload, [camp, *truck], shares)
         time.sleep(3)
     finally:
         workload.stop_clients()
@@ -228,9 +311,14 @@ def check_loaded_upgrade(nodes: list[Node], program: list[str]) -> None:
     for device in truck:
         upgrade_node(device, program, signal.SIGKILL)
         workload.check_retry(device)
+        issue_ids += spend_shares(workload, [device], shares)
         set_connectivity(device, is_online=True)
     wait_for_equal_views([*online_nodes, *truck])
     workload.check_history(hubs[0])
+    versions = {node.fetch_json("status")["rules_version"] for node in [*online_nodes, *truck]}
+    assert versions == {RULES_VERSION}, versions
+    if shares:
+        check_spent_shares(workload, hubs[0], issue_ids)
     print(f"  each of {len(workload.saved_operations)} saved writes is confirmed once", flush=True)
 
     conflicts = list(iterate_items(hubs[0], "conflicts?"))
@@ -272,7 +360,8 @@ def main() -> None:
     arguments = parser.parse_args()
     for old_program in arguments.old_programs:
         print(f"from {old_program}:", flush=True)
-        run_cluster(check_idle_upgrade, 2, [old_program], [arguments.program])
+        if not is_link_compatible([old_program]):
+            run_cluster(check_idle_upgrade, 2, [old_program], [arguments.program])
         run_cluster(check_loaded_upgrade, 4, [old_program], [arguments.program])
 
 

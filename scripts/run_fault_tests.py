@@ -15,6 +15,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 ROOT = REPOSITORY / "fault_tests"
 TIMEOUT_SECONDS = 900
+# Fewer cases mean that a part of the list is lost.
+MIN_CASE_COUNT = 120
 NAMESPACE_COMMAND = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 # The further flags of each run, and its expected exit code.
 RUNS: dict[str, list[tuple[list[str], int]]] = {
@@ -56,6 +58,8 @@ def main() -> int:
         for state, names in suites[suite].items()
         for case in names
     ]
+    if len(cases) < MIN_CASE_COUNT:
+        sys.exit(f"cases.toml has {len(cases)} cases to run; expected at least {MIN_CASE_COUNT}")
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 4)) as executor:
         passed_count = sum(executor.map(lambda case: check_case(case[0], case[1], binary), cases))
     failed_count = len(cases) - passed_count

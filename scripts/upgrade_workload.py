@@ -21,6 +21,15 @@ SITES = ["depot", "north", "south"]
 SUMMED_ITEMS = ["rice", "oil", "soap"]
 WRITE_INTERVAL_SECONDS = 0.02
 PAGE_LIMIT = 1000
+# The reasons for which the precheck may refuse an operation of this workload.
+PRECHECK_CODES = {
+    "already_claimed",
+    "already_exists",
+    "concurrent_count",
+    "insufficient_stock",
+    "not_found",
+    "not_owner",
+}
 
 
 def send_request(
@@ -128,6 +137,7 @@ class Workload:
         status, content = send_request(node, "operations", body, key)
         assert status in (200, 409), f"{node.name}: {status}: {content}"
         if status == 409:
+            assert content["error"]["code"] in PRECHECK_CODES, f"{node.name}: {content}"
             return []
         entry_ids = [receipt["id"] for receipt in content["items"]]
         self.saved_operations.update(zip(entry_ids, operations, strict=True))

@@ -8,8 +8,8 @@ use serde_json::Value;
 
 use crate::{SetupError, directory::write_private_file};
 
-/// The version that this release writes. Releases up to 0.2.0 have version 1.
-pub(crate) const FORMAT_VERSION: u64 = 2;
+/// The version that this release writes. Releases up to 0.2.0 have version 1, and 0.3.0 has version 2.
+pub(crate) const FORMAT_VERSION: u64 = 3;
 
 /// Fails unless this release reads data of `version`.
 pub(crate) fn check_format_version(version: u64) -> Result<(), String> {
@@ -43,7 +43,8 @@ pub(crate) fn raise_format_version(path: &Path) -> Result<(), SetupError> {
 /// Turns `text`, the content of the file at `path`, into `identity` by overwriting one digit, which needs no disk space.
 fn overwrite_version(path: &Path, text: &str, identity: &Value) -> io::Result<()> {
     let digit = FORMAT_VERSION.to_string();
-    let mut offsets = text.match_indices('1').map(|(offset, _)| offset);
+    let mut offsets = (text.match_indices(|character: char| character.is_ascii_digit()))
+        .map(|(offset, _)| offset);
     let offset = offsets.find(|&offset| {
         let new_text = [&text[..offset], &digit, &text[offset + 1..]].concat();
         serde_json::from_str::<Value>(&new_text).is_ok_and(|value| value == *identity)
@@ -73,16 +74,16 @@ mod tests {
 
     #[test]
     fn overwriting_the_version_changes_one_byte() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let old_text = r#"{"key": "1a1", "genesis": {"version": 1}, "version": 1}"#;
-        let expected = r#"{"key": "1a1", "genesis": {"version": 1}, "version": 2}"#;
-        fs::write(file.path(), old_text).unwrap();
-        overwrite_version(
-            file.path(),
-            old_text,
-            &serde_json::from_str(expected).unwrap(),
-        )
-        .unwrap();
-        assert_eq!(fs::read_to_string(file.path()).unwrap(), expected);
+        let format_identity = |version: u64| {
+            format!(r#"{{"key": "1a2", "genesis": {{"version": 1}}, "version": {version}}}"#)
+        };
+        let expected = format_identity(FORMAT_VERSION);
+        for old_text in (1..FORMAT_VERSION).map(format_identity) {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(file.path(), &old_text).unwrap();
+            let identity = serde_json::from_str(&expected).unwrap();
+            overwrite_version(file.path(), &old_text, &identity).unwrap();
+            assert_eq!(fs::read_to_string(file.path()).unwrap(), expected);
+        }
     }
 }

@@ -35,6 +35,7 @@ fn running_nodes_are_driven_and_a_false_fault_declaration_fails() {
     sandbox.assert_command_fails("check --load-record record --faults faults", "violations");
 }
 
+/// Both programs are this one. The extended cases of `fault_tests/checks` start from the released ones.
 #[test]
 fn the_replay_follows_an_upgrade_of_the_rules_under_load() {
     let sandbox = Sandbox::new();
@@ -54,4 +55,22 @@ fn the_replay_follows_the_periods_of_rules_5_under_faults() {
     let report = Sandbox::new().run_json("check --rules-version 5 --period-entries 20 --seconds 4 --confirmers 1 --camps 1 --devices 2 --rate 100");
     assert_eq!(report["violation_count"], 0, "{report}");
     assert!(report["counts"]["entries"].as_u64() > Some(100), "{report}");
+    assert!(
+        !report["faults"].as_object().unwrap().is_empty(),
+        "{report}"
+    );
+}
+
+/// The first round of this seed wipes, restores and damages different devices.
+#[test]
+fn writes_with_both_kinds_of_key_are_repeated_after_each_kind_of_disk_loss() {
+    let report = Sandbox::new()
+        .run_json("check --seed 106 --seconds 8 --confirmers 3 --camps 2 --devices 6 --rate 200");
+    assert_eq!(report["violation_count"], 0, "{report}");
+    for key_kind in ["client", "issued"] {
+        for loss in ["wipe", "restore", "corruption"] {
+            let count = &report["counts"][format!("{key_kind}_key_retries_after_{loss}")];
+            assert!(count.as_u64() > Some(0), "{key_kind} {loss}: {report}");
+        }
+    }
 }

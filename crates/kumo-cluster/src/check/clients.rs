@@ -184,9 +184,15 @@ impl Client {
         }
     }
 
-    /// Retries while the result is unknown. Returns the last receipt.
+    /// Retries while the result is unknown. Returns the last receipt. Half of the writes have an issued key.
     async fn write_operations(&mut self, operations: Vec<Value>, query: &str) -> Option<Receipt> {
         let key = self.recorder.register_write(operations);
+        if !query.contains("precheck=false") {
+            self.recorder.record.lock().prechecked_writes.insert(key);
+        }
+        if key.is_multiple_of(2) {
+            self.recorder.request_issued_key(self.node, key).await;
+        }
         for _ in 0..MAX_ATTEMPT_COUNT {
             match self.send_write(Request::Write { key }, query).await {
                 Ok(receipt) => {
@@ -215,14 +221,7 @@ impl Client {
 
     /// Returns the last receipt, or whether the failure is a refusal.
     async fn send_write(&mut self, request: Request, query: &str) -> Result<Option<Receipt>, bool> {
-        let (key, lines) = match request {
-            Request::Write { key } => (key, self.recorder.record.lock().writes[&key].clone()),
-            Request::MismatchedRetry { key } => (key, vec![super::MISMATCHED_OPERATION.into()]),
-            _ => return Err(true),
-        };
-        let http_request = self.recorder.build_write(self.node, key, &lines, query);
-        let response = (self.recorder).send_request(self.node, request, false, http_request);
-        match response.await {
+        match self.recorder.send_write(self.node, request, query).await {
             Ok((lengths, Body::Entries(mut receipts))) => {
                 self.lengths = lengths;
                 Ok(receipts.pop())
@@ -258,7 +257,8 @@ impl Client {
             }
         };
         let path = format!("/v1/history?from={from}&limit={limit}&");
-        self.read_view(Request::History, &path, false).await;
+        self.read_view(Request::History { from }, &path, false)
+            .await;
     }
 
     /// Reads a random view. `path` ends where a query parameter can follow.

@@ -72,6 +72,11 @@ impl FaultKind {
         matches!(self, Wipe | Restore | Corruption | Replacement)
     }
 
+    /// Whether the fault destroys both copies of a write and of its idempotency key.
+    pub fn loses_keys(self) -> bool {
+        self.loses_disk() && self != FaultKind::Corruption
+    }
+
     pub fn ends_process(self) -> bool {
         use FaultKind::{Kill, PowerLoss, Shutdown};
         self.loses_disk() || matches!(self, Kill | Shutdown | PowerLoss)

@@ -12,6 +12,7 @@ mod operations;
 mod promises;
 mod record;
 mod recorder;
+mod retries;
 mod schedule;
 mod statuses;
 mod upgrade;
@@ -63,12 +64,12 @@ pub struct CheckArguments {
     /// Keeps the local nodes' data and logs in this new directory.
     #[arg(long)]
     directory: Option<PathBuf>,
-    /// Starts the local nodes on this `kumo` program of release 0.1.0, and upgrades them and then the
+    /// Starts the local nodes on this released `kumo` program, and upgrades them and then the
     /// rules under load, before the faults.
     #[arg(long, value_name = "PATH", conflicts_with_all = ["nodes", "hub_hosts", "load_record"])]
     upgrade_from: Option<PathBuf>,
-    /// The ledger's rules version of the new database [default: that of `kumo init`].
-    #[arg(long, conflicts_with_all = ["nodes", "upgrade_from", "load_record"], value_parser = clap::value_parser!(u32).range(1..=kumo_ledger::RULES_VERSION as i64))]
+    /// The ledger's rules version of the new database [default: that of `kumo init`, or 1 with --upgrade-from].
+    #[arg(long, conflicts_with_all = ["nodes", "load_record"], value_parser = clap::value_parser!(u32).range(1..=kumo_ledger::RULES_VERSION as i64))]
     rules_version: Option<u32>,
     /// The confirmed entries per period. For --nodes, it must be that of their database [default: 16777216].
     #[arg(long, conflicts_with_all = ["upgrade_from", "load_record"], value_parser = clap::value_parser!(u64).range(1..))]
@@ -138,8 +139,10 @@ impl CheckArguments {
         config.plan.has_single_founder = is_local;
         if let Some(path) = &self.upgrade_from {
             config.executable.clone_from(path);
-            config.plan.rules_version = 1;
-            config.plan.parameters = kumo_chain::Parameters::FIRST;
+            config.plan.rules_version = self.rules_version.unwrap_or(1);
+            if config.plan.rules_version < kumo_ledger::FIRST_PERIOD_RULES_VERSION {
+                config.plan.parameters = kumo_chain::Parameters::FIRST;
+            }
         }
         if !is_local {
             config.plan.secret = self.hosts.secret.clone().unwrap_or_default();
@@ -181,6 +184,7 @@ impl CheckArguments {
         followers::spawn_clients(&recorder, self.load.seed, &mut tasks);
         statuses::spawn_clients(&recorder, &mut tasks);
         admins.spawn_clients(self.load.seed, &mut tasks);
+        let retries = retries::spawn_clients(&recorder, timeout);
         tasks.spawn(print_progress(recorder.clone()));
         print_step(format_args!("started at Unix time {}", fault::read_clock()));
         let duration = Duration::from_secs(self.seconds);
@@ -204,7 +208,10 @@ impl CheckArguments {
             recorder.stop_clients();
             tasks.join_all().await;
             convergence::wait_for_convergence(&recorder, &admins, timeout).await?;
-            if convergence::repeat_postponed_requests(&recorder, timeout).await? {
+            // A wiped device that is removed answers only after the convergence has readmitted it.
+            retries.join_all().await;
+            let has_converged = recorder.record.lock().run_failures.is_empty();
+            if convergence::repeat_postponed_requests(&recorder, timeout).await? || has_converged {
                 convergence::wait_for_convergence(&recorder, &admins, timeout).await?;
             }
             print_step("reading the final order");

@@ -1,6 +1,6 @@
 //! Everything that a run observed: requests, responses, faults and the final state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use super::fault::{Fault, Interval};
 use crate::client::Digest;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// The lengths of the view that answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ pub enum ReceiptStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
-    /// One attempt to save [`Record::writes`]`[key]`, with `key` as its idempotency key.
+    /// One attempt to save [`Record::writes`]`[key]`. Its idempotency key is `key`, or [`Record::issued_keys`]`[key]`.
     Write {
         key: u64,
     },
@@ -84,7 +84,9 @@ pub enum Request {
         #[serde(with = "entry_id_text")]
         id: EntryId,
     },
-    History,
+    History {
+        from: u64,
+    },
     Digest,
     /// A digest of the confirmed view, which must have at least this length.
     BoundedDigest {
@@ -210,7 +212,13 @@ pub struct Status {
     pub snapshot_download: Option<Value>,
     pub confirmation_wait: Option<String>,
     pub problems: Vec<String>,
+    pub confirmer_state: Option<String>,
+    pub peers: Vec<Peer>,
 }
+
+/// A linked peer. Only their number is checked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {}
 
 /// A node's status at a Unix time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -231,6 +239,10 @@ pub struct Record {
     pub period_length: Option<u64>,
     /// The operations of each write, as JSON. Each has the note `KEY/LINE`.
     pub writes: BTreeMap<u64, Vec<String>>,
+    /// The idempotency key of each write that has one from its node.
+    pub issued_keys: BTreeMap<u64, String>,
+    /// The writes that were first sent with the precheck.
+    pub prechecked_writes: BTreeSet<u64>,
     /// In the order in which they ended.
     pub events: Vec<Event>,
     pub faults: Vec<Fault>,
@@ -255,6 +267,8 @@ enum Line {
     Key(PublicKey),
     PeriodLength(std::num::NonZeroU64),
     Write((u64, Vec<String>)),
+    IssuedKey((u64, String)),
+    PrecheckedWrite(u64),
     Event(Event),
     Fault(Fault),
     Status(StatusSample),
@@ -276,6 +290,8 @@ impl Record {
             write_lines(file, "fault", &self.faults)?;
             write_lines(file, "run_failure", &self.run_failures)?;
             write_lines(file, "write", &self.writes)?;
+            write_lines(file, "issued_key", &self.issued_keys)?;
+            write_lines(file, "prechecked_write", &self.prechecked_writes)?;
             write_lines(file, "event", &self.events)?;
             write_lines(file, "status", &self.statuses)?;
             write_lines(file, "entry", &self.history)?;
@@ -302,6 +318,8 @@ impl Record {
                 Line::Key(key) => record.keys.push(key),
                 Line::PeriodLength(length) => record.period_length = Some(length.get()),
                 Line::Write(write) => record.writes.extend([write]),
+                Line::IssuedKey(key) => record.issued_keys.extend([key]),
+                Line::PrecheckedWrite(key) => record.prechecked_writes.extend([key]),
                 Line::Event(event) => record.events.push(event),
                 Line::Fault(fault) => record.faults.push(fault),
                 Line::Status(sample) => record.statuses.push(sample),

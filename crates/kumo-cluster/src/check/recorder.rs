@@ -96,7 +96,18 @@ impl Recorder {
         key
     }
 
-    /// Builds a write of `lines` for `node`, with `key` as its idempotency key.
+    /// Asks `node` for the idempotency key of the write `key`. If that fails, the write keeps the client's key.
+    pub async fn request_issued_key(&self, node: usize, key: u64) {
+        let lines = self.record.lock().writes[&key].clone();
+        let request = self.build_post(node, "/v1/idempotency-keys", &lines);
+        if let Ok(body) = self.clients[node].fetch_json::<Value>(request).await
+            && let Some(text) = body["key"].as_str()
+        {
+            self.record.lock().issued_keys.insert(key, text.to_owned());
+        }
+    }
+
+    /// Builds a write of `lines` for `node`, with the idempotency key of the write `key`.
     pub fn build_write(
         &self,
         node: usize,
@@ -104,15 +115,36 @@ impl Recorder {
         lines: &[String],
         query: &str,
     ) -> RequestBuilder {
+        let issued_key = self.record.lock().issued_keys.get(&key).cloned();
+        self.build_post(node, &format!("/v1/operations?{query}"), lines)
+            .header("idempotency-key", issued_key.unwrap_or(key.to_string()))
+    }
+
+    fn build_post(&self, node: usize, path: &str, lines: &[String]) -> RequestBuilder {
         let media_type = match lines.len() {
             1 => "application/json",
             _ => "application/x-ndjson",
         };
         self.clients[node]
-            .build_request(Method::POST, format_args!("/v1/operations?{query}"))
+            .build_request(Method::POST, path)
             .header(CONTENT_TYPE, media_type)
-            .header("idempotency-key", key)
             .body(lines.join("\n"))
+    }
+
+    /// Sends and records `request`, which must be a write or a mismatched retry.
+    pub async fn send_write(
+        &self,
+        node: usize,
+        request: Request,
+        query: &str,
+    ) -> Result<(Lengths, Body), Failure> {
+        let (key, lines) = match request {
+            Request::Write { key } => (key, self.record.lock().writes[&key].clone()),
+            Request::MismatchedRetry { key } => (key, vec![super::MISMATCHED_OPERATION.into()]),
+            _ => panic!("{request:?} is no write"),
+        };
+        let http_request = self.build_write(node, key, &lines, query);
+        self.send_request(node, request, false, http_request).await
     }
 
     /// Sends `http_request`, which is `request` for `node`, and records it.
@@ -217,7 +249,7 @@ mod tests {
     #[test]
     fn success_needs_equal_lengths_in_headers_and_body() {
         let body = br#"{"items":[],"next":null,"confirmed_length":3,"length":5}"#;
-        let parse = |headers| parse_success(&Request::History, headers, body);
+        let parse = |headers| parse_success(&Request::History { from: 0 }, headers, body);
         assert!(parse(Some((3, 5))).is_ok());
         assert!(parse(Some((2, 5))).is_err());
         assert!(parse(None).is_err());

@@ -17,7 +17,7 @@ pub(super) struct Removal {
 
 pub(super) fn check_removed_members(index: &Index<'_>, report: &mut Report) {
     for (node, events) in index.events_by_node.iter().enumerate() {
-        for removal in list_removals(index, node) {
+        for removal in &index.removals_by_node[node] {
             report.add_count("removals_of_running_nodes", 1);
             let earlier = events
                 .iter()

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::Deserialize;
 
-use super::{Exemption, Index, Promise, Report};
+use super::{Exemption, Index, Promise, Report, retries};
 use crate::check::MISMATCHED_OPERATION;
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Entry, EntryKind, Event, Receipt, Request};
@@ -24,7 +24,7 @@ fn parse_labels(entry: &Entry) -> Labels<'_> {
     serde_json::from_str(json).unwrap_or_default()
 }
 
-fn parse_note(entry: &Entry) -> Option<(u64, usize)> {
+pub(super) fn parse_note(entry: &Entry) -> Option<(u64, usize)> {
     let note = parse_labels(entry).note?;
     let (key, line) = note.split(' ').next()?.split_once('/')?;
     Some((key.parse().ok()?, line.parse().ok()?))
@@ -103,9 +103,14 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
                 let copy_count =
                     &mut counts.entry(key).or_insert_with(|| vec![0; line_count])[line];
                 *copy_count += 1;
-                // From rules version 3 on, an entry records its request, so no disk loss lets it count twice.
+                // Only a release before 0.3.0, under rules 1 and 2, writes an entry without its request.
                 let is_applied_request = entry.reason.is_none()
-                    && (entry.request.is_some() || json.contains("\"observed_request\""));
+                    && (index
+                        .record
+                        .first_rules_version
+                        .is_none_or(|version| version > 2)
+                        || entry.request.is_some()
+                        || json.contains("\"observed_request\""));
                 if is_applied_request && !applied_lines.insert((key, line)) {
                     report.add_violation(Promise::Idempotency, format!("applied twice: {entry:?}"));
                 } else if *copy_count == 1 && entry.reason.as_deref() == Some("duplicate") {
@@ -121,7 +126,7 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
             {
                 report.add_count("automatic_operations", 1)
             }
-            // `check_later_requests` checks whether the node was allowed to save it.
+            // `retries` checks whether the node was allowed to save it.
             None if recorded.map(|(_, fingerprint)| fingerprint)
                 == fingerprint_written(&entry.writer, MISMATCHED_OPERATION).ok() => {}
             None => report.add_violation(Promise::P1, format!("no client sent {entry:?}")),
@@ -136,8 +141,7 @@ fn check_copies(index: &Index<'_>, report: &mut Report, attempts: &[&Event], cou
     let (start, end) = (first.interval.start, last.interval.end);
     let losses: Vec<_> = (index.list_disk_losses(first.node, Interval { start, end })).collect();
     // Idempotency keys are on the node's disk, so each loss between attempts allows one more copy.
-    let is_between = |fault: &&&crate::check::fault::Fault| fault.interval.start <= end;
-    let max_count = 1 + losses.iter().filter(is_between).count();
+    let max_count = 1 + retries::list_key_losses(index, attempts, end).count();
     let is_refused = |event: &&Event| event.response.as_ref().is_err_and(|f| f.is_refusal());
     let mut ids: Vec<_> = (attempts.iter())
         .filter_map(|event| Some(event.get_entries().first()?.id))
@@ -215,7 +219,7 @@ fn check_rejected_guarantee(
     }
 }
 
-/// A node remembers its entries and idempotency keys unless it has lost its disk.
+/// A node remembers its entries unless it has lost its disk.
 fn check_later_requests(index: &Index<'_>, report: &mut Report) {
     let mut start_times = HashMap::new();
     for attempts in index.attempts.values() {
@@ -223,22 +227,15 @@ fn check_later_requests(index: &Index<'_>, report: &mut Report) {
         start_times.extend(ids.map(|receipt| (receipt.id, attempts[0].interval.start)));
     }
     for event in &index.record.events {
-        let (promise, start) = match (&event.request, &event.response) {
-            (Request::MismatchedRetry { key }, Ok(_)) => {
-                let first = index.attempts.get(key).map(|all| all[0].interval.start);
-                (Promise::Idempotency, first)
-            }
-            (Request::Receipt { id }, Err(failure))
-                if matches!(failure.status, Some(404 | 410)) =>
-            {
-                (Promise::P1, start_times.get(id).copied())
-            }
-            _ => continue,
+        let (Request::Receipt { id }, Err(failure)) = (&event.request, &event.response) else {
+            continue;
         };
-        let Some(start) = start else { continue };
+        let (Some(&start), Some(404 | 410)) = (start_times.get(id), failure.status) else {
+            continue;
+        };
         let end = event.interval.end;
         if !index.has_fault(event.node, FaultKind::loses_disk, Interval { start, end }) {
-            index.report_event(report, promise, "the node forgot a saved write", event);
+            index.report_event(report, Promise::P1, "the node forgot a saved write", event);
         } else {
             report.add_exemption(Exemption::WriteForgottenWithDisk);
         }

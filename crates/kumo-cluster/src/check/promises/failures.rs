@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde_json::Value;
 
-use super::{Exemption, Index, Promise, Report};
+use super::{Exemption, Index, Promise, Report, catch_up, history_gaps, retries};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
 use crate::check::recorder::{
@@ -12,11 +12,30 @@ use crate::check::recorder::{
 };
 
 /// A node must accept writes this long after the end of a fault that stopped it.
-const RESTART_SECONDS: f64 = 15.0;
+pub(super) const RESTART_SECONDS: f64 = 15.0;
 /// The documented time within which `no_quorum` arrives.
 const NO_QUORUM_SECONDS: f64 = 10.0;
 /// A node that fast-forwarded to a snapshot must have its own outcomes this long after the end of a fault.
 const OUTCOME_SECONDS: f64 = 60.0;
+/// A view must show a stored checkpoint after this time.
+const VIEW_LAG_SECONDS: f64 = 10.0;
+/// The codes with which the precheck refuses an operation.
+const PRECHECK_CODES: [&str; 14] = [
+    "already_claimed",
+    "already_exists",
+    "concurrent_count",
+    "condition_failed",
+    "excess_quantity",
+    "insufficient_stock",
+    "lot_expired",
+    "lot_held",
+    "not_found",
+    "not_owner",
+    "overflow",
+    "site_not_allowed",
+    "unknown_item",
+    "unknown_site",
+];
 
 /// When a member lost and gained the writer role.
 #[derive(Default)]
@@ -108,7 +127,7 @@ impl FailedRequest<'_> {
             (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
             // It stands for `pruned`, which only a history read may get.
             (request, _, "catching_up") if failure.message.contains(RESTORING_OUTCOMES_TEXT) => {
-                matches!(request, History)
+                matches!(request, History { from } if history_gaps::may_lack_history(self.index, self.event, *from))
             }
             // `convergence` requires that the node answers postponed receipts and retries in the end.
             (Write { .. } | Receipt { .. }, _, "catching_up")
@@ -123,7 +142,7 @@ impl FailedRequest<'_> {
                 if failure.message.contains(WITHHELD_RECEIPT_TEXT) =>
             {
                 self.index.attempts[key][0].interval.start < start
-                    && (is_unresponsive || self.find_confirmed_length().is_none())
+                    && (is_unresponsive || self.may_refuse_reads())
             }
             // A node that lost its disk may have no view until it reaches a peer, and the view of a readmitted
             // writer may lack its role.
@@ -131,26 +150,43 @@ impl FailedRequest<'_> {
                 let last = self.find_last_success(|event| matches!(event.request, Write { .. }));
                 let time = last.map_or(0.0, |event| event.interval.start);
                 is_unresponsive
-                    || self.has_fault_since(time, FaultKind::loses_disk)
-                    || self.may_lack_writer_role()
+                    || (self.has_fault_since(time, FaultKind::loses_disk)
+                        && catch_up::is_within_time_limits(self.index, self.event, false))
+                    || self.may_await_grant()
+                    || self.may_have_lost_grant()
             }
-            (_, _, "catching_up") => is_unresponsive || self.find_confirmed_length().is_none(),
+            (_, _, "catching_up") => is_unresponsive || self.may_refuse_reads(),
+            (MismatchedRetry { .. }, Some(422), "idempotency_mismatch") => true,
+            // A node that has the key returns the first attempt's receipts, whatever its role and its view are.
+            (Write { key } | MismatchedRetry { key }, Some(400..500), _)
+                if retries::must_remember_key(self.index, *key, self.event) =>
+            {
+                false
+            }
             (Write { .. } | MismatchedRetry { .. }, _, "not_writer") => self.may_lack_writer_role(),
             (Membership { .. }, _, "no_quorum") => {
                 end - start <= NO_QUORUM_SECONDS || is_unresponsive
             }
             // A restore of a whole machine leaves no sign, and may precede the admin's appointment.
             (Membership { .. }, _, "not_admin") => self.find_confirmed_length().is_none(),
-            // After the loss of the key, a mismatched retry may have taken it.
-            (Write { key }, _, "idempotency_mismatch") => self.has_lost_disk_since_write(*key),
-            // A node that has lost the key takes the request for a new write, which may repeat a lost one.
-            (MismatchedRetry { key }, Some(409), "retry_undecidable") => {
-                self.has_lost_disk_since_write(*key)
+            (Write { key }, Some(422), "idempotency_mismatch") => {
+                retries::may_have_replaced_key(self.index, *key, self.event)
             }
-            (Write { .. }, Some(409), _)
-            | (MismatchedRetry { .. }, Some(422), _)
-            | (Membership { .. }, Some(404 | 409 | 422), _)
-            | (History, _, "pruned")
+            (Write { key } | MismatchedRetry { key }, Some(409), "retry_undecidable") => {
+                retries::may_be_undecidable(self.index, *key, self.event)
+            }
+            (Write { key }, Some(409), code) => {
+                let mut removals = self.index.removals_by_node[self.event.node].iter();
+                let is_revoked = code == "writer_revoked"
+                    && removals.any(|removal| removal.interval.start <= end)
+                    && self.may_lack_writer_role();
+                (PRECHECK_CODES.contains(&code) || is_revoked)
+                    && self.index.record.prechecked_writes.contains(key)
+            }
+            (History { from }, Some(410), "pruned") => {
+                history_gaps::may_be_pruned(self.index, self.event, *from)
+            }
+            (Membership { .. }, Some(404 | 409 | 422), _)
             | (BoundedDigest { .. }, _, "timeout") => true,
             // `durability` checks whether the node may have forgotten the entry.
             (Receipt { id }, Some(404), _) => self
@@ -166,9 +202,10 @@ impl FailedRequest<'_> {
         (self.index).has_fault(self.event.node, is_relevant, Interval { start, end })
     }
 
-    fn has_lost_disk_since_write(&self, key: u64) -> bool {
-        let first_attempt = self.index.attempts[&key][0];
-        self.has_fault_since(first_attempt.interval.start, FaultKind::loses_disk)
+    /// Whether the node has answered no read since its last disk loss, and may still be catching up.
+    fn may_refuse_reads(&self) -> bool {
+        self.find_confirmed_length().is_none()
+            && catch_up::is_within_time_limits(self.index, self.event, true)
     }
 
     fn find_last_success(&self, is_relevant: impl Fn(&Event) -> bool) -> Option<&Event> {
@@ -209,9 +246,7 @@ impl FailedRequest<'_> {
             // Without a receipt, the entries of a write are unknown. An entry that is never confirmed is in no snapshot.
             return !matches!(self.event.request, Request::Receipt { .. });
         };
-        let mut reads = (index.events_by_node[node].iter())
-            .filter(|event| event.is_read())
-            .filter_map(|event| Some((event.interval, event.get_lengths()?.confirmed_length)));
+        let mut reads = index.list_reads(node);
         let has_fault = |kinds: fn(FaultKind) -> bool, start, end| {
             index.has_fault(node, kinds, Interval { start, end })
         };
@@ -238,6 +273,56 @@ impl FailedRequest<'_> {
                 .filter(|_| !has_lost_disk)?
                 .confirmed_length,
         )
+    }
+
+    /// Whether the node may have stored a grant of the writer role that its view lacks. A read shows it soon afterwards.
+    fn may_await_grant(&self) -> bool {
+        let (index, node, start) = (self.index, self.event.node, self.event.interval.end);
+        let shown_length = self.find_confirmed_length().unwrap_or(0);
+        let later_read = (index.list_reads(node))
+            .find(|(read, _)| read.start > start + VIEW_LAG_SECONDS)
+            .filter(|(read, _)| {
+                let interval = Interval {
+                    start,
+                    end: read.end,
+                };
+                let is_stop = |kind: FaultKind| kind.ends_process() || kind == FaultKind::Pause;
+                !index.has_fault(node, is_stop, interval)
+            });
+        let later_length = later_read.map_or(u64::MAX, |(_, length)| length);
+        let grants = self
+            .writer_role
+            .iter()
+            .flat_map(|role| &role.grant_positions);
+        let mut grants = grants.filter(|grant| (shown_length..later_length).contains(grant));
+        self.may_lack_writer_role() && grants.any(|&grant| self.find_grant_time(grant) <= start)
+    }
+
+    /// Returns when the entry at `position` was first requested. The enrolment precedes all requests.
+    fn find_grant_time(&self, position: u64) -> f64 {
+        let changes = self.index.record.history[position as usize]
+            .parse_changes()
+            .unwrap_or_default();
+        let request = self.index.membership_events.iter().find(|event| {
+            matches!(&event.request, Request::Membership { changes: sent } if sent.last() == changes.last())
+        });
+        request.map_or(0.0, |event| event.interval.start)
+    }
+
+    /// Whether the node lacks the writer role, and checkpoints that it may have stored before a disk loss.
+    fn may_have_lost_grant(&self) -> bool {
+        let losses = self
+            .index
+            .list_faults(self.event.node, FaultKind::loses_disk);
+        let last_loss = losses
+            .filter(|loss| loss.interval.start <= self.event.interval.end)
+            .last();
+        self.may_lack_writer_role()
+            && last_loss.is_some_and(|loss| {
+                let lost_length = self.index.find_shown_length(loss.interval.end);
+                self.find_confirmed_length()
+                    .is_some_and(|length| length < lost_length)
+            })
     }
 
     /// Whether the node had not yet shown the grant that follows the last possible revocation.

@@ -2,11 +2,14 @@
 
 mod access;
 mod availability;
+mod catch_up;
 mod durability;
 mod failures;
+mod history_gaps;
 mod monotonicity;
 mod order;
 mod report;
+mod retries;
 mod revocations;
 mod stalls;
 #[cfg(test)]
@@ -19,7 +22,7 @@ use kumo_log::{EntryId, LogId};
 use serde_json::Value;
 
 use super::fault::{Fault, FaultKind, Interval};
-use super::record::{Entry, Event, Record, Request};
+use super::record::{Entry, Event, Record, Request, StatusSample};
 pub use report::Report;
 use report::{Exemption, Promise};
 
@@ -36,6 +39,7 @@ pub fn check_record(record: &Record) -> Report {
     let index = Index::new(record);
     if order::check_final_order(&index, &mut report) {
         durability::check_writes(&index, &mut report);
+        retries::check_retries(&index, &mut report);
         monotonicity::check_sessions(&index, &mut report);
         views::check_views(&index, &mut report);
         failures::check_failures(&index, &mut report);
@@ -53,6 +57,8 @@ struct Index<'a> {
     positions: HashMap<LogId, Vec<u64>>,
     events_by_node: Vec<Vec<&'a Event>>,
     faults_by_node: Vec<Vec<&'a Fault>>,
+    statuses_by_node: Vec<Vec<&'a StatusSample>>,
+    removals_by_node: Vec<Vec<access::Removal>>,
     /// The attempts of each write, by key.
     attempts: BTreeMap<u64, Vec<&'a Event>>,
     membership_events: Vec<&'a Event>,
@@ -71,6 +77,8 @@ impl<'a> Index<'a> {
             positions: HashMap::new(),
             events_by_node: vec![Vec::new(); record.nodes.len()],
             faults_by_node: record.nodes.iter().map(list_faults).collect(),
+            statuses_by_node: vec![Vec::new(); record.nodes.len()],
+            removals_by_node: Vec::new(),
             attempts: BTreeMap::new(),
             membership_events: Vec::new(),
             applied_changes: Vec::new(),
@@ -91,7 +99,32 @@ impl<'a> Index<'a> {
                 _ => {}
             }
         }
+        for sample in &record.statuses {
+            index.statuses_by_node[sample.node].push(sample);
+        }
+        index.removals_by_node =
+            Vec::from_iter((0..record.nodes.len()).map(|node| access::list_removals(&index, node)));
         index
+    }
+
+    /// Returns the greatest confirmed length that any node had shown by `time`.
+    fn find_shown_length(&self, time: f64) -> u64 {
+        let events = (self.record.events.iter()).take_while(|event| event.interval.end <= time);
+        let lengths = events.filter_map(|event| Some(event.get_lengths()?.confirmed_length));
+        lengths.max().unwrap_or(0)
+    }
+
+    /// Lists the successful reads of `node`, each with its confirmed length.
+    fn list_reads(&self, node: usize) -> impl Iterator<Item = (Interval, u64)> + Clone {
+        let reads = (self.events_by_node[node].iter()).filter(|event| event.is_read());
+        reads.filter_map(|event| Some((event.interval, event.get_lengths()?.confirmed_length)))
+    }
+
+    /// Lists the intervals in which `node` may have reached no hub: its faults, and its removals.
+    fn list_outages(&self, node: usize) -> impl Iterator<Item = Interval> {
+        let faults = self.list_faults(node, FaultKind::may_delay);
+        let removals = self.removals_by_node[node].iter();
+        (faults.map(|fault| fault.interval)).chain(removals.map(|removal| removal.interval))
     }
 
     /// Returns the entry `id` of the final order.

@@ -45,6 +45,26 @@ pub(super) fn may_apply_revocation(index: &Index<'_>, removal: &Removal, event: 
         && !is_readmission_overdue(index, removal, event)
 }
 
+/// Whether a hub can have told the node of `event` the final outcome `seen` during `removal`, and the node may still lack
+/// its readmission.
+pub(super) fn may_know_outcome(
+    index: &Index<'_>,
+    removal: &Removal,
+    event: &Event,
+    seen: &Receipt,
+) -> bool {
+    let precedes_readmission = |position: u64| {
+        let mut lengths = (index.record.checkpoints.iter()).map(|item| item.confirmed_length);
+        let end = lengths.find(|&length| length > position);
+        get_confirmed_length(event) <= Some(position) && Some(seen.position) < end
+    };
+    removal.interval.start <= event.interval.end
+        && removal
+            .readmission_position
+            .is_none_or(precedes_readmission)
+        && !is_readmission_overdue(index, removal, event)
+}
+
 /// Whether the node of `event` has shown the revocation at the same confirmed length, and has neither lost its
 /// disk nor been readmitted since.
 pub(super) fn must_apply_revocation(index: &Index<'_>, removal: &Removal, event: &Event) -> bool {

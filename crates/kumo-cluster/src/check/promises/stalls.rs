@@ -1,6 +1,6 @@
 //! While a saved write is not progressing, the status of its node names a true cause.
 
-use super::{Index, Promise, Report, access};
+use super::{Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Request, Status, StatusSample};
 
@@ -12,17 +12,13 @@ const MAX_SAMPLE_GAP_SECONDS: f64 = 3.0;
 const CONNECTION_PHRASES: [&str; 2] = ["uplink", "no peer is reachable"];
 
 pub(super) fn check_stalls(index: &Index<'_>, report: &mut Report) {
-    let mut samples_by_node = vec![Vec::new(); index.record.nodes.len()];
-    for sample in &index.record.statuses {
-        samples_by_node[sample.node].push(sample);
-    }
-    for (node, samples) in samples_by_node.iter().enumerate() {
+    for (node, samples) in index.statuses_by_node.iter().enumerate() {
         check_node(index, report, node, samples);
     }
 }
 
 fn check_node(index: &Index<'_>, report: &mut Report, node: usize, samples: &[&StatusSample]) {
-    let removals = access::list_removals(index, node);
+    let removals = &index.removals_by_node[node];
     let mut events = index.events_by_node[node].iter().peekable();
     // The length of the final order that has every write saved `EXPLANATION_SECONDS` ago.
     let mut required_length = 0;

@@ -90,8 +90,6 @@ struct Checker<'a, 'b> {
     remaining_row_visits: usize,
     /// The unconfirmed tails that were read completely.
     tails: Vec<order::Segment<'a>>,
-    /// By node.
-    removals: Vec<Vec<access::Removal>>,
 }
 
 pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
@@ -109,11 +107,8 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
         model: Model::from_record(index.record),
         remaining_row_visits: INITIAL_ROW_VISITS,
         tails: Vec::new(),
-        removals: (0..index.record.nodes.len())
-            .map(|node| access::list_removals(index, node))
-            .collect(),
     };
-    for (node, removals) in checker.removals.iter().enumerate() {
+    for (node, removals) in index.removals_by_node.iter().enumerate() {
         for removal in removals {
             revocations::check_revoked_outcomes(index, checker.report, node, removal);
         }
@@ -250,8 +245,9 @@ impl Checker<'_, '_> {
         event.get_entries().iter().all(|seen| {
             // A removed node learns the positions of its own entries without their checkpoints.
             let is_reported = seen.status == Some(ReceiptStatus::Confirmed)
-                && (self.removals[event.node].iter())
-                    .any(|removal| removal.interval.start <= event.interval.end)
+                && seen.position >= lengths.confirmed_length
+                && (self.index.removals_by_node[event.node].iter())
+                    .any(|removal| revocations::may_know_outcome(self.index, removal, event, seen))
                 && (self.index.find_entry(seen.id))
                     .is_some_and(|entry| entry.writer == self.index.record.nodes[event.node]);
             let is_confirmed = is_reported || seen.position < lengths.confirmed_length;
@@ -271,7 +267,7 @@ impl Checker<'_, '_> {
     fn check_tail(&mut self, event: &Event, lengths: Lengths) {
         let (index, start, page) = (self.index, lengths.confirmed_length, event.get_entries());
         let tail = &page[page.partition_point(|seen| seen.position < start)..];
-        if !matches!(event.request, Request::History)
+        if !matches!(event.request, Request::History { .. })
             || tail.first().is_none_or(|first| first.position != start)
         {
             return;
@@ -314,7 +310,7 @@ impl Checker<'_, '_> {
                     !model.apply_entry(entry, is_revoked, seen.reason.as_deref())
                 })
             };
-            let removals = &self.removals[event.node];
+            let removals = &index.removals_by_node[event.node];
             let is_explained = |removal: &access::Removal| {
                 revocations::may_apply_revocation(index, removal, event)
                     && find_difference(Some(removal)).is_none()

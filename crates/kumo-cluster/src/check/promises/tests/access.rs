@@ -4,7 +4,7 @@ use super::*;
 use crate::check::record::EntryKind;
 
 /// Confirms `change` in a checkpoint of its own.
-fn confirm_change(record: &mut Record, change: &Value) {
+pub(super) fn confirm_change(record: &mut Record, change: &Value) {
     let position = record.history.len() as u64;
     let id = create_id(HUB, position - 1);
     let mut entry = create_entry(id, position, json!({"changes": [change]}));
@@ -16,7 +16,7 @@ fn confirm_change(record: &mut Record, change: &Value) {
     });
 }
 
-fn create_put(name: &str, role: &str) -> Value {
+pub(super) fn create_put(name: &str, role: &str) -> Value {
     json!({"type": "member.put", "name": name, "roles": [role]})
 }
 
@@ -108,7 +108,7 @@ fn add_revoked_page(record: &mut Record, first_index: usize) {
             seen.reason = Some("writer_revoked".into());
         }
     }
-    record.add_success(OTHER_HUB, Request::History, [0, 2], page);
+    record.add_success(OTHER_HUB, Request::History { from: 0 }, [0, 2], page);
 }
 
 #[test]
@@ -216,4 +216,48 @@ fn only_a_disk_loss_takes_back_a_revocation() {
     };
     assert_passes(show_plain_page_after(FaultKind::Replacement));
     assert_violates(Promise::P4, show_plain_page_after(FaultKind::PowerLoss));
+}
+
+#[test]
+fn own_receipt_is_confirmed_past_the_confirmed_length_only_until_the_readmission() {
+    // The removal is at position 3, the revoked write at 4, the readmission at 5, and a later write at 6.
+    let show_receipt = |index: u64, shown_length: u64, kind| {
+        move |record: &mut Record| {
+            confirm_revoked_write(record);
+            let changes = [create_put(NAMES[OTHER_HUB], "writer")];
+            let mut entry = create_entry(create_id(HUB, 3), 5, json!({"changes": changes}));
+            (entry.kind, entry.reason) = (EntryKind::Membership, None);
+            let operation = create_operation(3, 0);
+            record.writes.insert(3, vec![operation.to_string()]);
+            for entry in [entry, create_entry(create_id(OTHER_HUB, 2), 6, operation)] {
+                record.checkpoints.push(Checkpoint {
+                    confirmed_length: entry.position + 1,
+                    cuts: vec![[(entry.id.log, entry.id.index + 1)].into()],
+                });
+                record.history.push(entry);
+            }
+            let receipt = create_entries(&[(create_id(OTHER_HUB, 2), 2)]);
+            record.add_success(OTHER_HUB, Request::Write { key: 3 }, [0, 3], receipt);
+            record.add_digest(HUB, [7; 2]);
+            record.add_fault(kind, 350.0, 490.0);
+            record.faults[0].nodes = vec![NAMES[OTHER_HUB].into()];
+            let (id, position) = (create_id(OTHER_HUB, index), 2 + 2 * index);
+            let receipt = create_entries(&[(id, position)]);
+            record.add_success(
+                OTHER_HUB,
+                Request::Receipt { id },
+                [shown_length, 7],
+                receipt,
+            );
+            let reason = record.history[position as usize].reason.clone();
+            let receipt = record.get_receipt(5);
+            (receipt.status, receipt.reason) = (Some(ReceiptStatus::Confirmed), reason);
+        }
+    };
+    assert_passes(show_receipt(1, 0, FaultKind::Partition));
+    // The readmission is overdue.
+    assert_violates(Promise::P2, show_receipt(1, 0, FaultKind::ClockJump));
+    // The entry follows the readmission.
+    assert_violates(Promise::P2, show_receipt(2, 0, FaultKind::Partition));
+    assert_violates(Promise::P2, show_receipt(2, 6, FaultKind::Partition));
 }

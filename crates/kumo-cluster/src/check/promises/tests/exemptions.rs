@@ -47,7 +47,7 @@ fn own_tail_that_lacks_a_dependency_is_counted() {
     assert_exemptions(&[(Exemption::TailWithStagedWrites, 1)], |record| {
         record.history[1].heads = vec![(create_id(OTHER_HUB, 0).log, 1)];
         let page = create_entries(&[(create_id(HUB, 0), 0)]);
-        record.add_success(HUB, Request::History, [0, 1], page);
+        record.add_success(HUB, Request::History { from: 0 }, [0, 1], page);
     });
 }
 
@@ -69,7 +69,12 @@ fn corruption_excuses_a_missing_dependency_only_until_a_later_write_is_confirmed
                 cuts: vec![[(dependency.log, 2), (own.log, 3)].into()],
             });
             record.add_fault(FaultKind::Corruption, start, start + 1.0);
-            record.add_success(HUB, Request::History, [3, 4], create_entries(&[(own, 3)]));
+            record.add_success(
+                HUB,
+                Request::History { from: 0 },
+                [3, 4],
+                create_entries(&[(own, 3)]),
+            );
         }
     };
     assert_passes(corrupt_at(350.0));

@@ -1,15 +1,20 @@
 //! Each test changes a correct record, and expects the violation of one promise.
 
 mod access;
+mod catch_up;
 mod exemptions;
+mod history_gaps;
+mod retries;
 mod stalls;
+
+use std::ops::Range;
 
 use kumo_ledger::Ledger;
 use kumo_view::reference::Replay;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::check::record::{Body, Checkpoint, Failure, Lengths, ReceiptStatus};
+use crate::check::record::{Body, Checkpoint, Failure, Lengths, ReceiptStatus, Status};
 use crate::client::Digest;
 
 const HUB: usize = 0;
@@ -93,6 +98,21 @@ impl Record {
         });
     }
 
+    /// Adds a sample of `node` for each of `seconds`.
+    fn add_statuses(&mut self, node: usize, seconds: Range<u32>, create: impl Fn(u32) -> Status) {
+        self.statuses.extend(seconds.map(|second| StatusSample {
+            node,
+            time: second.into(),
+            status: create(second),
+        }));
+    }
+
+    /// Moves the last event to the second from `start`.
+    fn move_last_event(&mut self, start: f64) {
+        let end = start + 1.0;
+        self.events.last_mut().unwrap().interval = Interval { start, end };
+    }
+
     fn get_receipt(&mut self, event: usize) -> &mut crate::check::record::Receipt {
         match &mut self.events[event].response {
             Ok((_, Body::Entries(entries))) => &mut entries[0],
@@ -172,6 +192,8 @@ fn assert_passes(change: impl FnOnce(&mut Record)) {
 #[test]
 fn correct_record_passes_also_after_saving_and_loading() {
     assert_passes(|record| {
+        record.issued_keys.insert(0, "kumo:0".into());
+        record.prechecked_writes.insert(0);
         record.add_digest(HUB, [3, 3]);
         record.add_fault(FaultKind::Kill, 500.0, 501.0);
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -306,7 +328,7 @@ fn changed_confirmed_answer_violates_p2() {
     });
     assert_violates(Promise::P2, |record| {
         let page = create_entries(&[(create_id(HUB, 0), 0)]);
-        record.add_success(HUB, Request::History, [3, 3], page);
+        record.add_success(HUB, Request::History { from: 0 }, [3, 3], page);
     });
     assert_violates(Promise::P2, |record| {
         let (key, rows) = ("a".into(), Body::Rows(json!([{"key": "a", "value": 1}])));
@@ -340,7 +362,7 @@ fn confirmed_length_may_decrease_only_after_a_disk_loss_and_on_a_hub_only_with_a
 fn write_before_what_its_node_saw_violates_p3() {
     assert_violates(Promise::P3, |record| {
         let page = create_entries(&[(create_id(HUB, 0), 1)]);
-        record.add_success(OTHER_HUB, Request::History, [0, 3], page);
+        record.add_success(OTHER_HUB, Request::History { from: 0 }, [0, 3], page);
         record.events.rotate_right(1);
         (
             record.events[0].interval.start,
@@ -358,7 +380,7 @@ fn only_a_disk_loss_lets_a_write_precede_what_its_node_had_shown() {
     let write_after = |kind| {
         move |record: &mut Record| {
             let page = create_entries(&[(create_id(HUB, 0), 1)]);
-            record.add_success(OTHER_HUB, Request::History, [0, 3], page);
+            record.add_success(OTHER_HUB, Request::History { from: 0 }, [0, 3], page);
             record.events.rotate_right(1);
             let (start, end) = (-9.0, -8.0);
             record.events[0].interval = Interval { start, end };
@@ -391,7 +413,7 @@ fn wrong_order_outcome_or_tentative_view_violates_p4() {
     let (first, second) = (create_id(OTHER_HUB, 0), create_id(HUB, 0));
     let read_tail = |record: &mut Record, ids: [EntryId; 2]| {
         let page = create_entries(&[(ids[0], 0), (ids[1], 1)]);
-        record.add_success(HUB, Request::History, [0, 2], page);
+        record.add_success(HUB, Request::History { from: 0 }, [0, 2], page);
     };
     assert_passes(|record| read_tail(record, [first, second]));
     assert_violates(Promise::P4, |record| read_tail(record, [second, first]));
@@ -467,6 +489,7 @@ fn read_may_fail_with_catching_up_only_until_a_restarted_node_has_answered_one()
 fn only_a_history_read_may_fail_because_a_hub_restores_outcomes() {
     let fail_read = |request, message: &'static str| {
         move |record: &mut Record| {
+            record.add_fault(FaultKind::Corruption, 150.0, 151.0);
             record.add_digest(HUB, [3, 3]);
             record.add_failure(request, Some(503), "catching_up");
             let event = record.events.last_mut().unwrap();
@@ -474,8 +497,11 @@ fn only_a_history_read_may_fail_because_a_hub_restores_outcomes() {
         }
     };
     let message = crate::check::recorder::RESTORING_OUTCOMES_TEXT;
-    assert_passes(fail_read(Request::History, message));
-    assert_violates(Promise::P5, fail_read(Request::History, "no view"));
+    assert_passes(fail_read(Request::History { from: 0 }, message));
+    assert_violates(
+        Promise::P5,
+        fail_read(Request::History { from: 0 }, "no view"),
+    );
     assert_violates(Promise::P5, fail_read(Request::Digest, message));
 }
 
@@ -617,6 +643,7 @@ fn recorded_request_counts_once_even_after_a_disk_loss() {
 #[test]
 fn refused_or_partly_saved_write_violates_atomicity() {
     assert_violates(Promise::Atomicity, |record| {
+        record.prechecked_writes.insert(1);
         record.events[1].response = Err(create_failure(Some(409), "not_found"));
     });
     assert_violates(Promise::Atomicity, |record| {

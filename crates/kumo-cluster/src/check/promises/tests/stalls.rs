@@ -1,7 +1,6 @@
 //! A stalled write needs a true cause in the status of its node.
 
 use super::*;
-use crate::check::record::{Status, StatusSample};
 
 /// The write of the first hub stays unconfirmed for `seconds`, during a fault of the other hub.
 fn stall_write(seconds: u32, kind: FaultKind, wait: Option<&str>) -> impl FnOnce(&mut Record) {
