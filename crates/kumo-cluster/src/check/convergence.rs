@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::admin::Admins;
 use super::record::{Body, Entry, Event, Failure, Request};
-use super::recorder::{MISSING_OUTCOME_TEXT, Recorder, WITHHELD_RECEIPT_TEXT};
+use super::recorder::{Recorder, WITHHELD_RECEIPT_TEXT};
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Page};
 use crate::tasks::map_concurrently;
 
@@ -96,8 +96,7 @@ fn find_postponed_request(event: &Event) -> Option<PostponedRequest> {
             Some(PostponedRequest::Receipt(id))
         }
         Request::Write { key }
-            if failure.message.contains(MISSING_OUTCOME_TEXT)
-                || failure.message.contains(WITHHELD_RECEIPT_TEXT) =>
+            if failure.is_outcome_skipped() || failure.message.contains(WITHHELD_RECEIPT_TEXT) =>
         {
             Some(PostponedRequest::Write(key))
         }
@@ -214,7 +213,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::check::recorder::NodeAddress;
+    use crate::check::recorder::{MISSING_OUTCOME_TEXT, NodeAddress};
 
     /// Postpones the first `postponed_count` requests, each of which ends with `}`, and answers the others.
     async fn serve_retries(listener: TcpListener, postponed_count: usize) {

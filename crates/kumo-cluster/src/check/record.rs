@@ -12,6 +12,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::fault::{Fault, Interval};
+use super::recorder::{MISSING_OUTCOME_TEXT, UNVERIFIED_ENTRY_TEXT};
 use crate::client::Digest;
 
 const FORMAT_VERSION: u32 = 2;
@@ -37,6 +38,13 @@ impl Failure {
     pub fn is_refusal(&self) -> bool {
         matches!(self.status, Some(400..500)) && self.code != "invalid_change"
             || self.code == "no_quorum"
+    }
+
+    /// Whether the response says that a snapshot skipped the entry, so that only a hub has its outcome.
+    pub fn is_outcome_skipped(&self) -> bool {
+        [MISSING_OUTCOME_TEXT, UNVERIFIED_ENTRY_TEXT]
+            .iter()
+            .any(|text| self.message.contains(text))
     }
 }
 

@@ -22,6 +22,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MALFORMED_RESPONSE: &str = "malformed_response";
 /// In the message of a `catching_up` that is about an outcome which a snapshot skipped, and not about the view.
 pub const MISSING_OUTCOME_TEXT: &str = "outcome is still being fetched";
+/// The same, if the entry was unconfirmed on this node when the snapshot replaced it.
+pub const UNVERIFIED_ENTRY_TEXT: &str = "no hub has compared it";
 /// In the message of the `catching_up` with which a node that refuses reads answers a retry.
 pub const WITHHELD_RECEIPT_TEXT: &str = "is saved, but this node is catching up";
 /// In the message of the `catching_up` that a hub sends instead of `pruned`.

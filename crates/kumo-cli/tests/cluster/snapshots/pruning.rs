@@ -1,11 +1,62 @@
 //! What devices and confirmers keep.
 
+use std::fs;
+use std::path::Path;
+
 use reqwest::Method;
 
 use super::{HUB, TestCluster, WIDE_KEY_COUNT, measure_directory};
 use crate::support::wait_until;
 
 const GONE: Option<u16> = Some(410);
+/// A period has up to 9 MB of history, and the segment that contains its start up to 6.5 MB more.
+const MAX_HISTORY_BYTES: u64 = 16 << 20;
+/// A view has 5 MB, and keeps its previous files after a fast-forward.
+const MAX_VIEW_BYTES: u64 = 12 << 20;
+/// The snapshot has 2.5 MB.
+const MAX_OTHER_BYTES: u64 = 3 << 20;
+
+/// Describes what the `data` directory of a device should no longer have once it has pruned position `start`. The
+/// limits do not depend on the number of periods.
+fn find_excess(data: &Path, start: u64) -> Option<String> {
+    let files = fs::read_dir(data.join("history")).unwrap().flatten();
+    let names = files.map(|file| file.file_name().into_string().unwrap());
+    let old_segments = Vec::from_iter(names.filter(|name| {
+        let position = name.split(['-', '.']).nth(1);
+        position.is_some_and(|text| u64::from_str_radix(text, 16).is_ok_and(|first| first <= start))
+    }));
+    let [history, view, total] =
+        ["history", "view", ""].map(|name| measure_directory(&data.join(name)));
+    let other = total.saturating_sub(history + view);
+    let has_excess = old_segments.len() > 1
+        || history > MAX_HISTORY_BYTES
+        || view > MAX_VIEW_BYTES
+        || other > MAX_OTHER_BYTES;
+    has_excess.then(|| format!("history {history}, view {view}, other {other}, {old_segments:?}"))
+}
+
+#[test]
+fn a_leaked_segment_or_file_is_an_excess() {
+    for (name, byte_count, is_excess) in [
+        ("history/0002-300.active", 1, false),
+        ("history/0000-0-1-100.sealed", 1, true),
+        ("history/0002-300.active", MAX_HISTORY_BYTES + 1, true),
+        ("view/leaked", MAX_VIEW_BYTES + 1, true),
+        ("leaked", MAX_OTHER_BYTES + 1, true),
+    ] {
+        let data = tempfile::tempdir().unwrap();
+        for (name, byte_count) in [("history/0001-100-2-300.sealed", 0), (name, byte_count)] {
+            let path = data.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::File::create(path).unwrap().set_len(byte_count).unwrap();
+        }
+        assert_eq!(
+            find_excess(data.path(), 0x200).is_some(),
+            is_excess,
+            "{name}"
+        );
+    }
+}
 
 fn read_history(test: &TestCluster, node: usize, position: u64) -> Result<String, Option<u16>> {
     let page = test.get_json(node, &format!("/v1/history?from={position}&limit=100"))?;
@@ -104,6 +155,9 @@ fn check_pruning(has_large_backlog: bool, prepare_return: fn(&TestCluster, usize
                 read_history(&test, device, start) == Err(GONE)
             });
             check_advised_position(&test, device);
+            let data = test.get_data_path(device, "");
+            let description = format!("the device has no excess: {:?}", find_excess(&data, start));
+            wait_until(&description, || find_excess(&data, start).is_none());
         }
         periods.push([HUB, LAGGING, FAST_FORWARDING].map(measure_disk));
     }

@@ -7,9 +7,7 @@ use serde_json::Value;
 use super::{Exemption, Index, Promise, Report, catch_up, history_gaps, retries};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
-use crate::check::recorder::{
-    MALFORMED_RESPONSE, MISSING_OUTCOME_TEXT, RESTORING_OUTCOMES_TEXT, WITHHELD_RECEIPT_TEXT,
-};
+use crate::check::recorder::{MALFORMED_RESPONSE, RESTORING_OUTCOMES_TEXT, WITHHELD_RECEIPT_TEXT};
 
 /// A node must accept writes this long after the end of a fault that stopped it.
 pub(super) const RESTART_SECONDS: f64 = 15.0;
@@ -73,7 +71,7 @@ pub(super) fn check_failures(index: &Index<'_>, report: &mut Report) {
                 index.report_event(report, Promise::P2, "malformed response", event);
             } else if !request.is_explained(failure) {
                 index.report_event(report, Promise::P5, "no fault explains the failure", event);
-            } else if failure.message.contains(MISSING_OUTCOME_TEXT) {
+            } else if failure.is_outcome_skipped() {
                 report.add_exemption(Exemption::OwnOutcomePostponed);
             }
         }
@@ -130,9 +128,7 @@ impl FailedRequest<'_> {
                 matches!(request, History { from } if history_gaps::may_lack_history(self.index, self.event, *from))
             }
             // `convergence` requires that the node answers postponed receipts and retries in the end.
-            (Write { .. } | Receipt { .. }, _, "catching_up")
-                if failure.message.contains(MISSING_OUTCOME_TEXT) =>
-            {
+            (Write { .. } | Receipt { .. }, _, "catching_up") if failure.is_outcome_skipped() => {
                 self.has_fault_since(start - OUTCOME_SECONDS, FaultKind::may_delay)
                     && !self.has_shown_outcome()
                     && self.may_have_skipped_entry()

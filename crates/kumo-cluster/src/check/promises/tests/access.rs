@@ -224,7 +224,8 @@ fn own_receipt_is_confirmed_past_the_confirmed_length_only_until_the_readmission
     let show_receipt = |index: u64, shown_length: u64, kind| {
         move |record: &mut Record| {
             confirm_revoked_write(record);
-            let changes = [create_put(NAMES[OTHER_HUB], "writer")];
+            let mut changes = [create_put(NAMES[OTHER_HUB], "writer")];
+            changes[0]["public_key"] = json!(kumo_log::PublicKey([0; 32]));
             let mut entry = create_entry(create_id(HUB, 3), 5, json!({"changes": changes}));
             (entry.kind, entry.reason) = (EntryKind::Membership, None);
             let operation = create_operation(3, 0);

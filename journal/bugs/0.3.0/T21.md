@@ -1,0 +1,9 @@
+# T21: the upgrade check lost the device that carries another's backlog
+
+A model found it by reading the diffs. The case was a race, because the two old devices linked only by chance.
+
+- **Fix:** one device has the other as a configured peer, and the script waits until each has both backlogs. The upgraded one delivers both. The other's bundle then
+  repeats them, and the stock must count each write once.
+- **Release 0.3.0:** the script also upgrades that release one node at a time. Every online node must confirm a write after each step. A camp and an offline truck spend
+  their shares before the upgrade, after the raise, and after the truck's own upgrade. That found [upgrade1](upgrade1.md).
+- **Open:** `.ci/run` does not run it, since a checkout may lack the released commits. It is the extended case `checks/upgrade`, once per release.
