@@ -113,18 +113,20 @@ def check_outdated_devices(hubs: list[Node], devices: list[Node], quantity: int)
     return quantity
 
 
-def add_peer(device: Node, hub: Node, peer: Node) -> None:
-    """Restarts `device`, whose only configured peer is `hub`, with `peer` as another."""
+def move_to_camp(device: Node, peer: Node) -> None:
+    """Restarts `device` at the site `camp`, with `peer` as another node of that site."""
     path = device.root / device.name / "kumo.toml"
     device.stop_process()
-    path.write_text(path.read_text().replace(f'"{hub.listen}"', f'"{hub.listen}", "{peer.listen}"'))
+    settings = path.read_text().replace(f'site = "{device.name}"', 'site = "camp"')
+    path.write_text(settings.replace("\npeers = [", f'\npeers = ["camp={peer.listen}", '))
     device.start_process()
 
 
 def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     hubs, devices = nodes[:HUB_COUNT], nodes[HUB_COUNT:]
     form_cluster(nodes)
-    add_peer(devices[1], hubs[0], devices[0])
+    move_to_camp(devices[0], devices[1])
+    move_to_camp(devices[1], devices[0])
     quantity = sum(node.receive_stock(BATCH_OPERATION_COUNT, "--wait") for node in nodes)
     wait_for_convergence(nodes, quantity)
     expected_outcomes = read_confirmed_outcomes(hubs[0])

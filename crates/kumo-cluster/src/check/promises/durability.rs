@@ -1,8 +1,10 @@
 //! Every acknowledged write is in the final order exactly once (P1), with the further promises on
 //! idempotency keys, batches and reservations.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::hash_map::Entry::{Occupied, Vacant};
+use std::collections::{BTreeMap, HashMap};
 
+use kumo_log::EntryId;
 use serde::Deserialize;
 
 use super::{Exemption, Index, Promise, Report, retries};
@@ -85,7 +87,8 @@ fn find_new_reservation(operation: &str) -> Option<String> {
 /// Checks that a client sent each operation of the order. Returns how often each line of each write
 /// is there.
 fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usize>> {
-    let mut applied_lines = HashSet::new();
+    // The first applied entry of each line, and the further ones that their node has not reversed.
+    let (mut applied_lines, mut repeats) = (HashMap::new(), BTreeMap::new());
     let mut counts: HashMap<u64, Vec<usize>> = HashMap::new();
     let history = index.record.history.iter();
     for entry in history.filter(|entry| entry.kind == EntryKind::Operation) {
@@ -111,8 +114,11 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
                         .is_none_or(|version| version > 2)
                         || entry.request.is_some()
                         || json.contains("\"observed_request\""));
-                if is_applied_request && !applied_lines.insert((key, line)) {
-                    report.add_violation(Promise::Idempotency, format!("applied twice: {entry:?}"));
+                if is_applied_request {
+                    match applied_lines.entry((key, line)) {
+                        Occupied(_) => _ = repeats.insert(entry.id, entry),
+                        Vacant(slot) => _ = slot.insert(entry),
+                    }
                 } else if *copy_count == 1 && entry.reason.as_deref() == Some("duplicate") {
                     report.add_violation(
                         Promise::Idempotency,
@@ -129,10 +135,38 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
             // `retries` checks whether the node was allowed to save it.
             None if recorded.map(|(_, fingerprint)| fingerprint)
                 == fingerprint_written(&entry.writer, MISMATCHED_OPERATION).ok() => {}
-            None => report.add_violation(Promise::P1, format!("no client sent {entry:?}")),
+            None => match find_reversed_retry(index, entry, &applied_lines) {
+                Some(id) if entry.reason.is_none() => {
+                    repeats.remove(&id);
+                    report.add_exemption(Exemption::RetryReversedByNode);
+                }
+                Some(_) => {}
+                None => report.add_violation(Promise::P1, format!("no client sent {entry:?}")),
+            },
         }
     }
+    for entry in repeats.values() {
+        report.add_violation(Promise::Idempotency, format!("applied twice: {entry:?}"));
+    }
     counts
+}
+
+/// Returns the entry that `reversal` reverses, if that is its writer's copy of an earlier one of `applied_lines`, under
+/// a client's key.
+fn find_reversed_retry(
+    index: &Index<'_>,
+    reversal: &Entry,
+    applied_lines: &HashMap<(u64, usize), &Entry>,
+) -> Option<EntryId> {
+    let operation: serde_json::Value =
+        serde_json::from_str(reversal.operation.as_ref()?.get()).ok()?;
+    let target = index.find_entry(operation["id"].as_str()?.parse().ok()?)?;
+    let (key, line) = parse_note(target)?;
+    let is_retry = operation["type"] == "entry.reverse"
+        && target.writer == reversal.writer
+        && !index.record.issued_keys.contains_key(&key)
+        && applied_lines.get(&(key, line))?.position < target.position;
+    is_retry.then_some(target.id)
 }
 
 /// `counts` has the number of entries of each line.

@@ -37,6 +37,7 @@ pub enum Exemption {
     WritePartlyLostWithDisk,
     WriteForgottenWithDisk,
     WriteRepeatedAfterDiskLoss,
+    RetryReversedByNode,
     GuaranteeEndedByDiskLoss,
     GuaranteeEndedByRemoval,
     LowerConfirmedLengthAfterDiskLoss,

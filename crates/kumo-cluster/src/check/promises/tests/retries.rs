@@ -176,3 +176,30 @@ fn lost_key_applies_one_write_also_if_the_entries_have_no_request() {
         }
     }
 }
+
+#[test]
+fn node_may_reverse_only_the_second_copy_of_an_applied_line() {
+    for (target_index, first_reason, expected) in [
+        (2, None, &[][..]),
+        (0, None, &[Promise::P1, Promise::Idempotency]),
+        (2, Some("not_found"), &[Promise::P1]),
+    ] {
+        let mut violated = list_violated(|record| {
+            record.add_fault(FaultKind::Wipe, 150.0, 151.0);
+            let items = [0, 1].map(|line| append_entry(record, create_operation(1, line)));
+            record.add_success(
+                HUB,
+                Request::Write { key: 1 },
+                [0, 5],
+                create_entries(&items),
+            );
+            let id = create_id(HUB, target_index).to_string();
+            append_entry(record, json!({"type": "entry.reverse", "id": id}));
+            record.history[1].reason = first_reason.map(Into::into);
+            (record.history[3].reason, record.history[5].reason) = (None, None);
+        });
+        // The replay rejects every operation of this record.
+        violated.retain(|promise| *promise != Promise::P4);
+        assert_eq!(violated, expected, "{target_index} {first_reason:?}");
+    }
+}
