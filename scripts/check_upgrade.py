@@ -125,8 +125,6 @@ def move_to_camp(device: Node, peer: Node) -> None:
 def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     hubs, devices = nodes[:HUB_COUNT], nodes[HUB_COUNT:]
     form_cluster(nodes)
-    move_to_camp(devices[0], devices[1])
-    move_to_camp(devices[1], devices[0])
     quantity = sum(node.receive_stock(BATCH_OPERATION_COUNT, "--wait") for node in nodes)
     wait_for_convergence(nodes, quantity)
     expected_outcomes = read_confirmed_outcomes(hubs[0])
@@ -141,16 +139,18 @@ def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:
     wait_for_convergence(hubs, quantity)
     print("  the hubs are upgraded one at a time, without an operator or a lost write", flush=True)
 
-    backlog = sum(device.receive_stock(BATCH_OPERATION_COUNT) for device in devices)
+    backlog = devices[0].receive_stock(BATCH_OPERATION_COUNT)
+    quantity = check_outdated_devices(hubs, devices, quantity)
+    print("  old devices keep writing, get no data, and are named", flush=True)
 
     def has_both_backlogs(device: Node) -> bool:
         rows = device.fetch_json(f"stock?site={devices[1 - devices.index(device)].name}")
         return sum(row["quantity"] for row in rows.get("items", [])) == 2 * BATCH_OPERATION_COUNT
 
+    backlog += devices[1].receive_stock(BATCH_OPERATION_COUNT)
+    move_to_camp(devices[0], devices[1])
+    move_to_camp(devices[1], devices[0])
     wait_until("each old device has both backlogs", lambda: all(map(has_both_backlogs, devices)))
-    quantity = check_outdated_devices(hubs, devices, quantity)
-    print("  old devices keep writing, get no data, and are named", flush=True)
-
     upgrade_node(devices[0], program, signal.SIGKILL)
     wait_for_convergence([*hubs, devices[0]], quantity + backlog)
     # The bundle repeats the backlogs that the first device has carried.

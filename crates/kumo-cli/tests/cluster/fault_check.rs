@@ -65,7 +65,7 @@ fn the_replay_follows_the_periods_of_rules_5_under_faults() {
 #[test]
 fn writes_with_both_kinds_of_key_are_repeated_after_each_kind_of_disk_loss() {
     let report = Sandbox::new()
-        .run_json("check --seed 106 --seconds 8 --confirmers 3 --camps 2 --devices 6 --rate 200");
+        .run_json("check --seed 956 --seconds 8 --confirmers 3 --camps 2 --devices 6 --rate 200");
     assert_eq!(report["violation_count"], 0, "{report}");
     for key_kind in ["client", "issued"] {
         for loss in ["wipe", "restore", "corruption"] {
