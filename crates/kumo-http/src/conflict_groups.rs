@@ -15,6 +15,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ApiResult};
+use super::error_codes::is_unsaved_key;
 use super::ledger::respond_with_page;
 use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES};
@@ -224,33 +225,21 @@ async fn close_group(
             idempotency,
         };
         // A write without operations only looks up the idempotency key.
-        let result = write_in_parts(&state.node, &operations, options, &mut writes)
-            .await
-            .map_err(|error| match error {
-                // The group's state answers this request, whether or not a lost attempt has closed it.
-                NodeError::Request(RequestError::EarlierAttemptPossible(cause))
-                    if !has_changed && matches!(*cause, RequestError::ItemCount(0)) =>
-                {
-                    (*cause).into()
-                }
-                error => error,
-            });
+        let result = write_in_parts(&state.node, &operations, options, &mut writes).await;
         match result {
             Err(error) if !writes.is_empty() => return Err(ApiError::from(error).mark_saved()),
-            Err(NodeError::Request(RequestError::ItemCount(0))) if has_saved_part => {
+            Err(error) if is_unsaved_key(&error) && has_saved_part => {
                 let message = "an earlier attempt closed only part of the group; list the groups for its remaining conflicts";
                 let error = ApiError::new(StatusCode::CONFLICT, CONDITION_FAILED.name(), message);
                 return Err(error.mark_possibly_saved());
             }
-            Err(NodeError::Request(RequestError::ItemCount(0))) if has_changed => {
+            Err(lookup) if is_unsaved_key(&lookup) && has_changed => {
                 let message = "the group's conflicts have changed since they were listed; check the new preview";
-                return Err(ApiError::new(
-                    StatusCode::CONFLICT,
-                    CONDITION_FAILED.name(),
-                    message,
-                ));
+                let error = ApiError::new(StatusCode::CONFLICT, CONDITION_FAILED.name(), message);
+                return Err(error.with_doubt_of(&lookup));
             }
-            Err(NodeError::Request(RequestError::ItemCount(0))) => {
+            // The group's state answers this request, whether or not a lost attempt has closed it.
+            Err(error) if is_unsaved_key(&error) => {
                 return lengths.respond(Receipts::default());
             }
             // A concurrent entry has closed one of the conflicts.

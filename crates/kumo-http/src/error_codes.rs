@@ -10,6 +10,29 @@ use kumo_view::ViewError;
 
 use super::error::ApiError;
 
+/// Whether `error` answers a write without operations, which has looked up its idempotency key and found no entry.
+pub fn is_unsaved_key(error: &NodeError) -> bool {
+    match error {
+        NodeError::Request(RequestError::EarlierAttemptPossible(cause)) => {
+            matches!(**cause, RequestError::ItemCount(0))
+        }
+        error => matches!(error, NodeError::Request(RequestError::ItemCount(0))),
+    }
+}
+
+impl ApiError {
+    /// Says that an earlier attempt may be saved, if `lookup`, for which [`is_unsaved_key`] holds, does.
+    pub fn with_doubt_of(self, lookup: &NodeError) -> Self {
+        if !lookup.is_possibly_saved() {
+            return self;
+        }
+        let detail =
+            "this node has lost data, so an earlier attempt with this idempotency key may be saved";
+        self.with_detail(Some(detail.to_owned()))
+            .mark_possibly_saved()
+    }
+}
+
 impl From<NodeError> for ApiError {
     fn from(error: NodeError) -> Self {
         let is_possibly_saved = error.is_possibly_saved();

@@ -359,10 +359,9 @@ pub async fn post_operations(
         role_refusal,
     ) {
         (Ok(saved), _) => saved,
-        (
-            Err(kumo_node::NodeError::Request(kumo_node::RequestError::ItemCount(0))),
-            Some(refusal),
-        ) => return Err(refusal.0.into()),
+        (Err(error), Some(refusal)) if crate::error_codes::is_unsaved_key(&error) => {
+            return Err(ApiError::from(refusal.0).with_doubt_of(&error));
+        }
         (Err(NodeError::Request(RequestError::EarlierAttemptPossible(_))), Some(refusal)) => {
             return Err(ApiError::from(refusal.0).mark_possibly_saved());
         }

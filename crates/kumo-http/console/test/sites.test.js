@@ -29,7 +29,7 @@ const NEWEST_RULES_ONLY = { skip: RULES_VERSION < 5 };
 beforeEach(startFixture);
 afterEach(stopFixture);
 
-test("the device's own site hides no hub, loss or conflict", async () => {
+test("the device's own site hides no hub, loss or conflict", NEWEST_RULES_ONLY, async () => {
   await openConsole([
     buildReceive(device.site, "rice", 100),
     buildReceive("north", "oil", 100),

@@ -5,6 +5,7 @@ use std::io::Read;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use crate::lost_disks::{back_up, restore_backup};
 use crate::support::{TestNode, build_issue, build_receive, send_request};
 
 fn add_account(node: &TestNode, account: Value) -> Value {
@@ -79,6 +80,54 @@ fn retry_of_a_clerk_returns_its_receipt() {
         post("first").expect_ok()["id"]
     );
     post("second").assert_error(403, "forbidden", "clerk");
+}
+
+#[test]
+fn restored_node_names_the_cause_of_a_refusal_that_only_looks_up_its_key() {
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("tablet", &["writer", "admin"]);
+    hub.write_confirmed(&[
+        json!({"type": "task.create", "task": "t", "site": "north", "title": ""}),
+    ]);
+    device.wait_for_same_view(&hub);
+    let claim = json!({"type": "task.claim", "task": "t"});
+    assert!(hub.terminate());
+    let conflict = device.write(claim.clone());
+    assert!(device.terminate());
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.write_confirmed(&[claim]);
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_for_same_view(&hub);
+    assert!(device.terminate());
+    back_up(&device, "node/data");
+    device.start(&["--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    device.write_confirmed(&[build_receive("north", "rice", 1)]);
+    assert!(device.terminate());
+    restore_backup(&device, "node/data");
+    drop(hub);
+    device.start(&[]);
+    device.wait_until_ready();
+    let path = format!(
+        "/v1/conflict-groups/{}/resolve",
+        conflict["id"].as_str().unwrap()
+    );
+    let request = device
+        .build_request(Method::POST, &path)
+        .header("Idempotency-Key", "group");
+    let response = send_request(request.json(&json!({"instance": 1})));
+    response.assert_error(409, "condition_failed", "conflicts have changed");
+    assert_eq!(response.body["error"]["possibly_saved"], true);
+
+    let request = device
+        .build_anonymous_request(Method::POST, "/v1/operations")
+        .header("Idempotency-Key", "first")
+        .bearer_auth(sign_in(&device).as_str().unwrap())
+        .json(&json!({"type": "task.complete", "task": "t", "operator": "amina"}));
+    let response = send_request(request);
+    response.assert_error(403, "forbidden", "a clerk does not have this node's roles");
+    assert_eq!(response.body["error"]["possibly_saved"], true);
 }
 
 #[test]
