@@ -221,6 +221,15 @@ fn a_new_name_that_mixes_alphabets_and_looks_like_another_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the precheck passed")]
+fn known_issue_a_name_in_one_alphabet_can_look_like_a_name_in_another() {
+    let mut view = View::new();
+    let receive = |item| build_stock("receive", json!({"item": item, "quantity": 1}));
+    view.write("ana", receive("cap"));
+    view.assert_refused("ana", receive("\u{441}\u{430}\u{440}"), "unknown_item");
+}
+
+#[test]
 fn the_catalogue_is_searched_for_similar_names_only_with_a_precheck() {
     let mut view = View::new();
     view.write(

@@ -99,6 +99,22 @@ fn a_pruned_relay_takes_no_write_from_a_device_of_another_chain_without_terms() 
 }
 
 #[test]
+#[should_panic(expected = "the relay has taken the write of another chain")]
+fn known_issue_a_pruned_relay_takes_a_write_without_a_term_if_the_newest_log_ends_agree() {
+    let mut relay = create_node(RELAY);
+    install_chain(&mut relay, &[1, 2, 3, 4, 5, 6, 7]);
+    let link = link_device(
+        &mut relay,
+        &mut DivergenceMonitor::default(),
+        &[9, 2, 3, 4, 5],
+    );
+    assert!(
+        !send_run(&mut relay, link, 5),
+        "the relay has taken the write of another chain"
+    );
+}
+
+#[test]
 fn a_relay_that_is_behind_takes_a_write_without_a_term_only_after_its_checkpoints() {
     for (nonces, is_shared) in [([1, 2, 3], true), ([1, 8, 9], false)] {
         let (mut relay, mut monitor) = (create_node(RELAY), DivergenceMonitor::default());

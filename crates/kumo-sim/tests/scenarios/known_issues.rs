@@ -271,3 +271,24 @@ fn known_issue_a_node_that_never_held_a_losing_branch_omits_the_entries_behind_i
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "the view trails the stored checkpoints by more than 1 s")]
+fn known_issue_a_view_whose_thread_gets_no_cpu_trails_its_node() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        let [hub, device] = [0, 1];
+        cluster.set_view_delay(device, std::time::Duration::from_secs(60));
+        confirm_write(cluster, hub)?;
+        let count = cluster.chain().checkpoint_count();
+        cluster.run_until(TIMEOUT, |cluster| {
+            get_status(cluster, device).checkpoint_count == count
+        })?;
+        run_seconds(cluster, 2)?;
+        assert_eq!(
+            read_view(cluster, device).chain().checkpoint_count(),
+            count,
+            "the view trails the stored checkpoints by more than 1 s"
+        );
+        Ok(())
+    });
+}

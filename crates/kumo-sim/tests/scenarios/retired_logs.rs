@@ -162,6 +162,24 @@ fn a_device_takes_the_entries_of_a_retired_log_only_after_asking_a_hub() -> Test
 }
 
 #[test]
+#[should_panic(expected = "the offline device refuses the entry of an old log")]
+fn known_issue_a_device_without_a_hub_takes_no_entry_of_a_forgotten_generation() {
+    let cluster = &mut start_with_short_generations().unwrap();
+    let batch = sign_operation(&mut open_log(cluster, 1), &[], b"late");
+    retire_logs(cluster).unwrap();
+    wipe_node(cluster, RELAY).unwrap();
+    cluster.isolate_nodes(&[RELAY]);
+    cluster.import_batch(RELAY, &batch).unwrap().ok();
+    run_seconds(cluster, 30).unwrap();
+    let result = cluster.import_batch(RELAY, &batch).unwrap();
+    assert_eq!(
+        result,
+        Ok(()),
+        "the offline device refuses the entry of an old log"
+    );
+}
+
+#[test]
 fn an_entry_that_depends_on_a_retired_log_is_confirmed() -> TestResult {
     let cluster = &mut start_with_short_generations()?;
     let write = confirm_write(cluster, BUSY)?;

@@ -572,3 +572,32 @@ fn a_clone_of_the_sponsor_does_not_remove_its_candidate() -> TestResult {
     assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the candidate keeps its access")]
+fn known_issue_a_candidate_keeps_its_access_while_its_sponsor_is_gone() {
+    let cluster = &mut start_with_pending_promotion().unwrap();
+    cluster.wipe_disk(LAPTOP);
+    run_seconds(cluster, 120).unwrap();
+    assert!(!cluster.is_member(SPARE), "the candidate keeps its access");
+}
+
+#[test]
+#[should_panic(expected = "the clone has removed the candidate")]
+fn known_issue_an_undetected_clone_of_the_sponsor_removes_its_candidate() {
+    let cluster = &mut start_with_laptop().unwrap();
+    let clone = cluster.clone_node(LAPTOP);
+    cluster.pause_node(SPARE);
+    let changes = build_changes(cluster, &[(SPARE, CONFIRMER_ROLES)]);
+    cluster.change_membership(LAPTOP, changes).unwrap();
+    cluster
+        .run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))
+        .unwrap();
+    cluster.isolate_nodes(&[LAPTOP]);
+    cluster.start_node(clone).unwrap();
+    run_seconds(cluster, 60).unwrap();
+    assert!(
+        cluster.is_member(SPARE),
+        "the clone has removed the candidate"
+    );
+}
