@@ -114,12 +114,16 @@ def check_outdated_devices(hubs: list[Node], devices: list[Node], quantity: int)
 
 
 def move_to_camp(device: Node, peer: Node) -> None:
-    """Restarts `device` at the site `camp`, with `peer` as another node of that site."""
+    """Runs `device` at the site `camp` with `peer` as its only peer, until its next restart."""
     path = device.root / device.name / "kumo.toml"
     device.stop_process()
-    settings = path.read_text().replace(f'site = "{device.name}"', 'site = "camp"')
-    path.write_text(settings.replace("\npeers = [", f'\npeers = ["camp={peer.listen}", '))
+    own_settings = path.read_text()
+    path.write_text(
+        f'listen = "{device.listen}"\napi = "{device.api}"\nsite = "camp"\n'
+        f'peers = ["camp={peer.listen}"]\ndiscovery = false\nconfigured_peers_only = true\n'
+    )
     device.start_process()
+    path.write_text(own_settings)
 
 
 def check_idle_upgrade(nodes: list[Node], program: list[str]) -> None:

@@ -2,9 +2,9 @@
 
 A model found it by reading the diffs. The case was a race, because the two old devices linked only by chance.
 
-- **Fix:** the devices share a site, and the script waits until each has both backlogs. The upgraded one delivers both. The other's bundle then
+- **Fix:** the devices run at one site with each other as their only peer, and the script waits until each has both backlogs. The upgraded one delivers both. The other's bundle then
   repeats them, and the stock must count each write once.
-- **Failed attempt:** a configured peer at another site. Release 0.1.0 counts a refused handshake as contact with a hub, and then does not dial that peer.
+- **Failed attempts:** a further configured peer, at another site or at the same one. An old device takes its handshake with an upgraded hub for an uplink, and then may not dial that peer.
 - **Release 0.3.0:** the script also upgrades that release one node at a time. Every online node must confirm a write after each step. A camp and an offline truck spend
   their shares before the upgrade, after the raise, and after the truck's own upgrade. That found [upgrade1](upgrade1.md).
 - **Open:** `.ci/run` does not run it, since a checkout may lack the released commits. It is the extended case `checks/upgrade`, once per release.
