@@ -10,6 +10,7 @@ A model found it among the exceptions that release 0.3.0 documents.
 - **Rejected on paper.** Waiting at every site, or for every writer: one spare tablet in a box would stop deliveries that it cannot know of.
   A share of the whole row for each device needs no acknowledgement, but a device that leaves before it returns the excess stops all others.
 - **Tests.** `share_holders.rs` in the ledger tests, from `nobody_gets_stock_that_an_offline_device_may_issue_as_unprotected` on.
+  `fault_tests/record/unaware_device_spends_shared_stock.py`.
 - **Cost.** Availability: a site's existing stock needs `override_escrow` until all its devices have synchronized, which takes about 2 s if they
   are connected. One entry and one row per device and protection of existing stock. Until a site's first grant, its owner's precheck reads
   the policies and the open conflicts.
