@@ -5,7 +5,7 @@ mod acknowledgments;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
-use kumo_ledger::audit::CardLine;
+use kumo_ledger::audit::{CardLine, PrunedTargets};
 use kumo_ledger::operation::{Line, MovementKind, Target};
 use kumo_ledger::query::{self, ShipmentItem};
 use kumo_ledger::rows::{DecisionRow, decode_record};
@@ -88,13 +88,23 @@ fn read_decision_row(reader: &ViewReader, id: EntryId) -> Result<Option<Decision
 }
 
 impl Amendment {
-    /// Finds the only line that `request` selects.
-    pub fn load(reader: &ViewReader, request: &AmendmentRequest) -> Result<Self> {
+    /// Finds the only line that `request` selects. `pruned_targets` has its entry if the node has pruned that.
+    pub fn load(
+        reader: &ViewReader,
+        request: &AmendmentRequest,
+        pruned_targets: &PrunedTargets,
+    ) -> Result<Self> {
         let id: EntryId = request.id.parse()?;
-        let entry = (reader.read_operation(id)?)
-            .with_context(|| format!("entry {id} is no operation in this node's view"))?;
-        let mut target = Target::from_entry(&entry.bytes);
-        let writer = reader.describe_writer(entry.writer, reader.chain().checkpoint_count());
+        let bytes = match pruned_targets.get(&id) {
+            Some(entry) => entry.bytes.clone(),
+            None => {
+                (reader.read_operation(id)?)
+                    .with_context(|| format!("entry {id} is no operation in this node's view"))?
+                    .bytes
+            }
+        };
+        let mut target = Target::from_entry(&bytes);
+        let writer = reader.describe_writer(Default::default(), reader.chain().checkpoint_count());
         if let Some(row) = read_decision_row(reader, id)? {
             target.apply_amendments(&row.amended_lines);
         }
@@ -223,12 +233,13 @@ impl Amendment {
     }
 
     /// Gives the line `quantity`. A receipt that expected the mistyped goods is amended too, which repairs its loss.
-    /// `receipt_card` has the lines of [that card](Self::find_receipt_card).
+    /// `receipt_card` has the lines of [that card](Self::find_receipt_card), and `pruned_targets` [that receipt](Self::find_receipt_id).
     pub fn build_draft(
         self,
         reader: &ViewReader,
         quantity: u64,
         receipt_card: &[CardLine],
+        pruned_targets: &PrunedTargets,
     ) -> Result<AmendmentDraft> {
         ensure!(
             quantity <= kumo_ledger::MAX_QUANTITY,
@@ -242,7 +253,7 @@ impl Amendment {
         if let Some(transit) = self.find_received_transit(quantity)
             && transit.quantity + change != 0
         {
-            let receipt = self.load_receipt(reader, transit, receipt_card)?;
+            let receipt = self.load_receipt(reader, transit, receipt_card, pruned_targets)?;
             let expected = receipt.expected + transit.quantity + change;
             ensure!(
                 expected >= 0,
@@ -266,13 +277,9 @@ impl Amendment {
         })
     }
 
-    /// Loads the last receipt of the dispatched line that is not reversed.
-    fn load_receipt(
-        &self,
-        reader: &ViewReader,
-        transit: &Transit,
-        card: &[CardLine],
-    ) -> Result<Self> {
+    /// Returns the last receipt of the dispatched line in `card` that is not reversed.
+    pub fn find_receipt_id(&self, card: &[CardLine]) -> Option<EntryId> {
+        let transit = self.transit.as_ref()?;
         let is_receipt = |line: &&CardLine| {
             RECEIPT_TYPES.contains(&&*line.operation_type)
                 && line.shipment.as_ref() == Some(&transit.shipment)
@@ -281,17 +288,27 @@ impl Amendment {
                     .is_none_or(|positions| positions.contains(&line.position))
                 && (card.iter()).all(|other| other.reverses.as_ref() != Some(&line.origin.id))
         };
-        let line = card.iter().rfind(is_receipt).context(
+        card.iter().rfind(is_receipt)?.origin.id.parse().ok()
+    }
+
+    fn load_receipt(
+        &self,
+        reader: &ViewReader,
+        transit: &Transit,
+        card: &[CardLine],
+        pruned_targets: &PrunedTargets,
+    ) -> Result<Self> {
+        let id = self.find_receipt_id(card).context(
             "the goods have been returned or were received elsewhere; reverse that entry first",
         )?;
         let request = AmendmentRequest {
-            id: line.origin.id.clone(),
+            id: id.to_string(),
             quantity: 0,
             item: Some(self.item.clone()),
             lot: Some(self.lot.clone()),
             site: Some(transit.destination.clone()),
         };
-        Self::load(reader, &request)
+        Self::load(reader, &request, pruned_targets)
     }
 
     fn build_operation(&self, field: &str, figure: i64) -> Value {

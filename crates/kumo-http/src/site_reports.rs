@@ -10,7 +10,7 @@ use kumo_documents::amendment::{Amendment, AmendmentDraft, AmendmentRequest};
 use kumo_documents::collect_items;
 use kumo_documents::report::{self, REPORT_COLUMNS, ReportLine};
 use kumo_ledger::audit::{
-    CardLine, CardSearch, LotOutflows, LotSearch, MovementItem, PeriodSearch,
+    CardLine, CardSearch, LotOutflows, LotSearch, MovementItem, PeriodSearch, TargetSearch,
 };
 use kumo_ledger::names::clean_name;
 use kumo_ledger::query::{self, HandoffItem, PageRequest, StockItem};
@@ -270,8 +270,13 @@ pub async fn draft_amendment(
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let reader = parameters?.read.open_view(&state).await?;
     let (rows, quantity) = (reader.clone(), request.quantity);
+    let ids = Vec::from_iter(request.id.parse().ok());
+    let targets = state
+        .node
+        .search_history(&reader, TargetSearch { ids })
+        .await?;
     let mut amendment = Cost::Heavy
-        .run(move || Amendment::load(&rows, &request).map_err(convert_document_error))
+        .run(move || Amendment::load(&rows, &request, &targets).map_err(convert_document_error))
         .await?;
     if let Some(names) = amendment.find_own_card() {
         let card = read_card(&state.node, &reader, names).await?;
@@ -284,9 +289,14 @@ pub async fn draft_amendment(
         Some(names) => read_card(&state.node, &reader, names).await?,
         None => Vec::new(),
     };
+    let ids = Vec::from_iter(amendment.find_receipt_id(&card));
+    let targets = state
+        .node
+        .search_history(&reader, TargetSearch { ids })
+        .await?;
     respond_from_view(reader, Cost::Heavy, move |reader| {
         amendment
-            .build_draft(reader, quantity, &card)
+            .build_draft(reader, quantity, &card, &targets)
             .map_err(convert_document_error)
     })
     .await

@@ -165,7 +165,7 @@ impl Node {
     /// Returns `operations` as the application completes them from history, or its refusal.
     pub(crate) async fn check_write(
         &self,
-        mut operations: Vec<Vec<u8>>,
+        operations: Vec<Vec<u8>>,
         precheck: bool,
     ) -> Result<Result<Vec<Vec<u8>>, RequestError>, NodeError> {
         let needs_check = |reader: &ViewReader| {
@@ -175,6 +175,28 @@ impl Node {
         let Some(reader) = self.read_stored_view(ViewKind::Latest).filter(needs_check) else {
             return Ok(Ok(operations));
         };
+        let (rows, data_directory) = (reader.clone(), self.data_path().to_owned());
+        let (queries, mut operations) =
+            run_blocking(&self.search_permits().write_checks, move || {
+                let context = SearchContext {
+                    reader: &rows,
+                    data_directory: &data_directory,
+                    cancellation: &false.into(),
+                };
+                Ok((
+                    get_service(&rows)?.list_write_queries(&operations, context)?,
+                    operations,
+                ))
+            })
+            .await?;
+        let mut answers = Vec::new();
+        for query in queries {
+            // Without an answer, the application refuses the operation.
+            let Ok(answer) = self.fetch_answer(&reader, query.into()).await else {
+                break;
+            };
+            answers.push(answer);
+        }
         let (now_ms, clock) = self.shared().clock.read_system_clocks();
         let is_only_confirmer = reader.chain().confirmers().keys[..] == [self.public_key()];
         let now_ms = (clock.is_confirmed || is_only_confirmer).then_some(now_ms);
@@ -185,9 +207,8 @@ impl Node {
                 data_directory: &data_directory,
                 cancellation: &false.into(),
             };
-            if precheck
-                && let Some((index, refusal)) =
-                    get_service(&reader)?.find_refusal(&operations, context)?
+            if let Some((index, refusal)) =
+                get_service(&reader)?.apply_answers(&mut operations, precheck, &answers, context)?
             {
                 let (reason, message) = (refusal.reason, Some(refusal.message));
                 return Ok(Err(RequestError::Rejected {

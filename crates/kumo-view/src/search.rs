@@ -114,11 +114,22 @@ pub trait HistoryService: Send + Sync {
         false
     }
 
-    /// Runs before [`check_write`](Self::check_write) if the write has a precheck. Returns the index of an operation
-    /// that an index of history refuses.
-    fn find_refusal(
+    /// Returns the queries for [`search_confirmed`](Self::search_confirmed) whose answers a write of `operations` needs.
+    fn list_write_queries(
         &self,
         _operations: &[Vec<u8>],
+        _context: SearchContext<'_>,
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
+        Ok(Vec::new())
+    }
+
+    /// Runs before [`check_write`](Self::check_write), with those `answers` that the node could get. Completes
+    /// `operations` from them. With `precheck`, returns the index of an operation that an index of history refuses.
+    fn apply_answers(
+        &self,
+        _operations: &mut [Vec<u8>],
+        _precheck: bool,
+        _answers: &[Vec<u8>],
         _context: SearchContext<'_>,
     ) -> Result<Option<(usize, crate::Refusal)>, ViewError> {
         Ok(None)

@@ -1,6 +1,8 @@
 //! Under rules version 5, a clerk's mistake is flagged or can be repaired, and the stock card stays true.
 
 mod deliveries;
+mod previews;
+mod pruned_entries;
 
 use serde_json::{Value, json};
 

@@ -37,6 +37,9 @@ impl Amendment {
         else {
             return Ok(Vec::new());
         };
+        if reader.chain().genesis().rules_version >= kumo_ledger::RULES_VERSION_6 {
+            return Ok(Vec::new());
+        }
         let names = [site, &self.item, &self.lot].map(String::as_bytes);
         let value = reader.get(&Table::Loss.encode_key(&names))?;
         let balance: i64 = value.as_deref().map_or(Ok(0), decode_record)?;

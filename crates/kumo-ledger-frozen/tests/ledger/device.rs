@@ -1,10 +1,10 @@
 //! Devices that write on their own views, and merge each other's entries.
 
+mod cards;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use kumo_ledger_frozen::audit::{may_affect_stock, may_change_stock, replay_movements};
-use kumo_ledger_frozen::formats::{RowOverlay, decode_key};
 use kumo_ledger_frozen::query::{
     self, ConflictGroupItem, ConflictItem, GroupAction, HandoffItem, StockItem,
 };
@@ -361,41 +361,6 @@ impl Device {
         )
         .unwrap()
         .items
-    }
-
-    /// Returns the sum of the changes on the stock card, from a replay of only the entries and rows that affect stock.
-    pub fn compute_card_balance(&self, site: &str, item: &str) -> i64 {
-        let (mut overlay, mut movements) = (RowOverlay::default(), Vec::new());
-        for (entry, writer, outcome) in self
-            .order
-            .iter()
-            .filter(|(entry, ..)| may_change_stock(&entry.bytes))
-        {
-            let context = Context::new(entry.id, writer);
-            overlay.begin_entry(&entry.bytes);
-            match outcome.reason() {
-                None => movements.extend(replay_movements(&context, &entry.bytes, &mut overlay)),
-                Some(reason) if !entry.writer_applied => {
-                    Ledger.record_expected_rejection(&entry.bytes, reason, &context, &mut overlay)
-                }
-                Some(reason)
-                    if Ledger.record_rejection(&entry.bytes, reason, &context, &mut overlay) =>
-                {
-                    let row = overlay
-                        .rows
-                        .entry(kumo_view::Conflict::encode_key(entry.id).to_vec())
-                        .or_default();
-                    kumo_view::Conflict::new(&context, &entry.bytes, reason)
-                        .write_value(row.insert(Vec::new()));
-                }
-                Some(_) => {}
-            }
-            for key in overlay.keys.iter().filter(|key| !may_affect_stock(key)) {
-                overlay.rows.remove(key);
-            }
-        }
-        movements.retain(|movement| decode_key::<3>(&movement.key).unwrap()[..2] == [site, item]);
-        movements.iter().map(|movement| movement.change).sum()
     }
 }
 

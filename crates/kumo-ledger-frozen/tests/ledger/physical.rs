@@ -319,7 +319,7 @@ impl World {
             let row = rows.iter().find(|row| row.site == site && row.item == item);
             let quantity = row.map_or(0, |row| row.quantity);
             assert_eq!(
-                hub.compute_card_balance(site, item),
+                hub.sample_card_balance(site, item),
                 quantity as i64,
                 "card of {site} {item}"
             );

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kumo_log::EntryId;
 use kumo_view::{Conflict, Refusal, Rows, SearchContext, ViewError, ViewReader};
 
+use super::pruned_targets::PrunedTargets;
 use super::scan::{get_operation, load_stored_entry};
 use super::service::select_postings;
 use crate::operation::{Action, DecisionKind, Target, visit_operations};
@@ -13,7 +14,9 @@ use crate::reason::{NOT_FOUND, VOID_ENTRY_PROBLEM};
 use crate::rows::{DecisionRow, decode_record};
 use crate::tag;
 
-fn list_target_ids(bytes: &[u8]) -> Vec<EntryId> {
+pub(super) const PRUNED_PROBLEM: &str = "may have a decision that this node no longer stores; reach a hub, or reverse or amend it on a hub";
+
+pub(super) fn list_target_ids(bytes: &[u8]) -> Vec<EntryId> {
     let mut ids = Vec::new();
     if matches!(
         bytes.first(),
@@ -44,17 +47,22 @@ fn get_period(reader: &ViewReader) -> i64 {
 pub fn needs_check(operations: &[Vec<u8>], reader: &ViewReader) -> bool {
     (operations.iter()).any(|bytes| !list_target_ids(bytes).is_empty())
         && !crate::has_earlier_rules(reader)
-        && get_period(reader) >= 2
 }
 
 /// Returns the index of the first of `operations` to refuse.
 pub fn find_refusal(
     operations: &[Vec<u8>],
+    pruned_targets: &PrunedTargets,
     context: SearchContext<'_>,
 ) -> Result<Option<(usize, Refusal)>, ViewError> {
     for (index, bytes) in operations.iter().enumerate() {
         for id in list_target_ids(bytes) {
-            if let Some(problem) = find_problem(id, context)? {
+            let problem = match pruned_targets.get(&id) {
+                Some(_) if has_decision_row(id, context.reader)? => None,
+                Some(target) => target.problem.as_deref(),
+                None => find_problem(id, context)?,
+            };
+            if let Some(problem) = problem {
                 let message = format!("entry {id} {problem}");
                 return Ok(Some((
                     index,
@@ -69,14 +77,19 @@ pub fn find_refusal(
     Ok(None)
 }
 
-fn find_problem(
+pub(super) fn has_decision_row(id: EntryId, reader: &ViewReader) -> Result<bool, ViewError> {
+    let row = reader.get(&DecisionRow::encode_key(id))?;
+    let row: Option<DecisionRow> = row.as_deref().map(decode_record).transpose()?;
+    Ok(row.is_some_and(|row| !row.is_expired(get_period(reader))))
+}
+
+pub(super) fn find_problem(
     id: EntryId,
     context: SearchContext<'_>,
 ) -> Result<Option<&'static str>, ViewError> {
-    let (reader, period) = (context.reader, get_period(context.reader));
-    let row = reader.get(&DecisionRow::encode_key(id))?;
-    let row: Option<DecisionRow> = row.as_deref().map(decode_record).transpose()?;
-    if row.is_some_and(|row| !row.is_expired(period))
+    let reader = context.reader;
+    if get_period(reader) < 2
+        || has_decision_row(id, reader)?
         || reader.get(&Conflict::encode_key(id))?.is_some()
     {
         return Ok(None);
@@ -143,9 +156,7 @@ fn find_problem(
         match result {
             Ok(None) => {}
             Err(ViewError::Pruned(_)) => {
-                return Ok(Some(
-                    "may have a decision that this node no longer stores; reverse or amend it on a hub",
-                ));
+                return Ok(Some(PRUNED_PROBLEM));
             }
             result => return result,
         }

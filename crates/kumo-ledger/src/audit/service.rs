@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CardSearch, PeriodSearch, UnmarkedSearch, WriterSearch, dated_counts, earlier_writes,
-    forgotten_decisions, stale_counts,
+    forgotten_decisions, pruned_targets, stale_counts,
 };
 use crate::postings::{ExtractQuery, IndexRequest, RunLengths};
 
@@ -25,6 +25,7 @@ pub(super) enum Query {
     Unmarked(UnmarkedSearch),
     /// Its answer has a run in this version of the index's format.
     ExtractV1(ExtractQuery),
+    Targets(super::TargetSearch),
 }
 
 pub(crate) fn encode_extract_query(query: ExtractQuery) -> Vec<u8> {
@@ -46,6 +47,7 @@ impl HistoryService for LedgerHistory {
             Query::Period(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Lot(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::Writer(search) => encode_message(&search.search_confirmed(end, context.reader)?),
+            Query::Targets(search) => encode_message(&search.search_confirmed(end, context)?),
             Query::ExtractV1(query) => query.build_answer(end, context)?,
             Query::Unmarked(search) => {
                 encode_message(&search.search_range(0..end, Default::default(), context)?)
@@ -112,13 +114,33 @@ impl HistoryService for LedgerHistory {
             || forgotten_decisions::needs_check(operations, reader)
     }
 
-    fn find_refusal(
+    fn list_write_queries(
         &self,
         operations: &[Vec<u8>],
         context: SearchContext<'_>,
-    ) -> Result<Option<(usize, kumo_view::Refusal)>, ViewError> {
+    ) -> Result<Vec<Vec<u8>>, ViewError> {
         match forgotten_decisions::needs_check(operations, context.reader) {
-            true => forgotten_decisions::find_refusal(operations, context),
+            true => pruned_targets::list_queries(operations, context),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    fn apply_answers(
+        &self,
+        operations: &mut [Vec<u8>],
+        precheck: bool,
+        answers: &[Vec<u8>],
+        context: SearchContext<'_>,
+    ) -> Result<Option<(usize, kumo_view::Refusal)>, ViewError> {
+        if !forgotten_decisions::needs_check(operations, context.reader) {
+            return Ok(None);
+        }
+        let targets = pruned_targets::decode_answers(answers)?;
+        for bytes in &mut *operations {
+            pruned_targets::embed_targets(bytes, &targets, context.reader)?;
+        }
+        match precheck {
+            true => forgotten_decisions::find_refusal(operations, &targets, context),
             false => Ok(None),
         }
     }

@@ -237,6 +237,13 @@ impl<'a> Target<'a> {
             timestamp: None,
         }
     }
+
+    /// Records the entry's `timestamp_ms`, unless that is out of range.
+    pub(crate) fn with_timestamp(mut self, timestamp_ms: i64) -> Self {
+        self.timestamp = (u64::try_from(timestamp_ms.div_euclid(1000)).ok())
+            .filter(|&timestamp| timestamp <= crate::MAX_TIME);
+        self
+    }
 }
 
 /// An operation that only an admin may write.

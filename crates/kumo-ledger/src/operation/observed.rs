@@ -221,7 +221,7 @@ impl<'a> Operation<'a> {
 }
 
 impl Target<'_> {
-    fn encode(&self, output: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         write_integer(output, tag::LIST_LENGTH, self.operations.len() as u64);
         for operation in &self.operations {
             write_integer(output, operation.type_tag, 0);

@@ -148,13 +148,22 @@ impl Replay<'_> {
             None => self.collect_losses(operation),
             Some(_) => self.losses.clear(),
         }
+        for effect in effects.iter().filter(|effect| effect.is_remainder) {
+            let names: [String; 3] = decode_key(&effect.key)?;
+            let [site, item, lot] = names.each_ref().map(String::as_bytes);
+            let posting = Posting {
+                loss: effect.loss,
+                ..posting
+            };
+            self.add_loss(operation, posting, StockKey { site, item, lot }, None)?;
+        }
         // Only the bytes of a movement have its observed counts.
         let effects = if posting.decision.is_none() && matches!(operation.action, Action::Move(_)) {
             &[]
         } else {
             effects
         };
-        for effect in effects {
+        for effect in effects.iter().filter(|effect| !effect.is_remainder) {
             let names: [String; 3] = decode_key(&effect.key)?;
             let [site, item, lot] = names.each_ref().map(String::as_bytes);
             let earlier_sum =
@@ -252,7 +261,7 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// Adds the loss of a receipt at another site to `stock`, the row of its shipment's destination.
+    /// Adds the loss of a receipt at another site, or of an early acceptance, to `stock`, the row of its shipment's destination.
     fn add_loss(
         &mut self,
         operation: &Operation<'_>,

@@ -147,8 +147,8 @@ impl IndexRequest<'_> {
     }
 
     /// Returns the postings from position `start` on. `base` has the rows at `start`, and `row_histories` are from
-    /// [`PostingIndex::export_row_histories`].
-    pub(crate) fn replay_suffix<'a>(
+    /// a search of the earlier entries.
+    pub fn replay_suffix<'a>(
         &'a self,
         start: u64,
         base: &'a dyn Rows,

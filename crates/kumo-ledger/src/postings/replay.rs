@@ -19,7 +19,7 @@ use super::merge::PostingWriter;
 use super::replay_rows::{PREFETCH_DISTANCE, ReplayRows};
 use super::run::{Run, RunWriter, convert_io_error};
 use super::{Header, Posting, PostingFlags, PostingIndex, Section, Source, get_item_key};
-use crate::operation::{Action, Operation, visit_operations};
+use crate::operation::{Action, Operation, is_known_duplicate, visit_operations};
 use crate::rows::{StockRow, Table, decode_key};
 use crate::{Executor, Ledger, StockEffect, tag};
 
@@ -164,6 +164,12 @@ impl<'a> Replay<'a> {
         if self.rows.has_earlier_rules {
             return self.add_earlier_postings(&entry, context);
         }
+        if (entry.outcome.reason()).is_some_and(|reason| {
+            !entry.is_applied_by_writer
+                && is_known_duplicate(entry.operation, reason, entry.rules_version)
+        }) {
+            return Ok(());
+        }
         let mut operations = std::mem::take(&mut self.operations);
         operations.clear();
         if visit_operations(entry.operation, |operation| {
@@ -183,10 +189,13 @@ impl<'a> Replay<'a> {
             };
             let mut executor = Executor::new(entry.operation, context, &mut self.rows);
             executor.is_receipt_posted = Some(&is_receipt_posted);
-            let has_only_movements = operations
-                .iter()
-                .all(|operation| matches!(operation.action, Action::Move(_)));
-            executor.effects = (!has_only_movements).then_some(&mut effects);
+            let needs_effects = operations.iter().any(|operation| {
+                !matches!(operation.action, Action::Move(_))
+                    || operation.as_dispatch().is_some()
+                    || (operation.type_tag == tag::HANDOFF_ACCEPT
+                        && operation.observed.instance.is_none())
+            });
+            executor.effects = needs_effects.then_some(&mut effects);
             // A check may fail on a row that the replay does not keep.
             let _ = executor.apply_entry();
             failure.take().map_or(Ok(()), Err)?;

@@ -206,6 +206,7 @@ impl<'a> ReplayRows<'a> {
                 Receipts,
                 PolicyCounts,
                 Loss,
+                LossParts,
                 Reservation,
                 Task,
                 Value,

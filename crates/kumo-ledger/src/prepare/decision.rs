@@ -93,66 +93,74 @@ impl Preparer<'_> {
         })
     }
 
-    /// Returns the bytes of the entry that `decision` means, or none if the writer cannot decide that entry. If the
-    /// node stores the entry, it also returns its timestamp in Unix seconds.
-    pub(super) fn find_target(
+    /// Returns the entry that `decision` means, which has no operations if the writer cannot decide it. It borrows `buffer`.
+    pub(super) fn find_target<'b>(
         &mut self,
-        decision: &Decision<'_>,
-    ) -> Result<(Vec<u8>, Option<u64>), ViewError> {
+        decision: &Decision<'b>,
+        buffer: &'b mut Vec<u8>,
+    ) -> Result<Target<'b>, ViewError> {
         let (id, key) = (decision.id, Conflict::encode_key(decision.id));
         let entry = (self.view.read_operation)(id);
-        let timestamp = (entry.as_ref().ok())
-            .and_then(|entry| u64::try_from(entry.as_ref()?.timestamp_ms.div_euclid(1000)).ok())
-            .filter(|&timestamp| timestamp <= crate::MAX_TIME);
+        let timestamp_ms =
+            (entry.as_ref().ok()).and_then(|entry| Some(entry.as_ref()?.timestamp_ms));
+        let decode_target = |bytes: Vec<u8>| {
+            let buffer = buffer;
+            *buffer = bytes;
+            let target = Target::from_entry(buffer);
+            timestamp_ms
+                .into_iter()
+                .fold(target, Target::with_timestamp)
+        };
         let slot = self.executor.transaction.resolve_key(&key);
         if let Some(value) = self.executor.transaction.get(slot) {
-            return Ok((Conflict::decode(&key, value)?.operation.to_vec(), timestamp));
+            return Ok(decode_target(
+                Conflict::decode(&key, value)?.operation.to_vec(),
+            ));
         }
         if matches!(decision.kind, DecisionKind::Correct | DecisionKind::Resolve) {
-            return Ok(Default::default());
+            return Ok(Target::from_entry(&[]));
         }
-        let problem = match entry {
+        let target = match entry {
             Ok(Some(entry))
                 if entry.outcome.is_applied() || self.find_decision_row(decision).is_some() =>
             {
-                let operations = Target::from_entry(&entry.bytes).operations;
-                if operations.is_empty() {
-                    "neither moves nor counts goods"
-                } else if operations
-                    .iter()
-                    .any(|operation| matches!(operation.action, Action::EndHandoff(_)))
-                {
-                    "does not record the route of its handoff; adjust the stock instead"
-                } else {
-                    return Ok((entry.bytes, timestamp));
-                }
+                Ok(decode_target(entry.bytes))
             }
-            Ok(Some(_)) => "is rejected",
-            Ok(None) => "is not in this node's view",
-            Err(ViewError::Pruned(_)) => {
-                "is no longer stored on this node; reverse or amend it on a hub"
-            }
+            Ok(Some(_)) => Err("is rejected"),
+            Ok(None) => Err("is not in this node's view"),
+            // The node's check of the write has replaced any target of the client by that of a hub.
+            Err(ViewError::Pruned(_)) => (decision.target.clone()).ok_or(
+                "is no longer stored on this node; reach a hub, or reverse or amend it on a hub",
+            ),
             Err(error) => return Err(error),
+        };
+        let is_handoff_end =
+            |operation: &Operation<'_>| matches!(operation.action, Action::EndHandoff(_));
+        let problem = match target {
+            Ok(target) if target.operations.is_empty() => "neither moves nor counts goods",
+            Ok(target) if target.operations.iter().any(is_handoff_end) => {
+                "does not record the route of its handoff; adjust the stock instead"
+            }
+            Ok(target) => return Ok(target),
+            Err(problem) => problem,
         };
         self.executor
             .reject(NOT_FOUND, || format!("entry {id} {problem}"));
-        Ok(Default::default())
+        Ok(Target::from_entry(&[]))
     }
 
     pub(super) fn observe_decision<'b>(
         &mut self,
         decision: &mut Decision<'b>,
-        target_bytes: &'b [u8],
-        timestamp: Option<u64>,
+        mut target: Target<'b>,
         observed: &mut Observed,
     ) -> Result<(), ViewError> {
+        let target_length: usize = (target.operations.iter())
+            .map(|operation| operation.fields.len() + 2)
+            .sum();
         // A correction without its target still finds an open conflict. A void needs its rows if that is closed.
         let has_room = decision.kind != DecisionKind::Correct
-            || self.output.len() + target_bytes.len() <= MAX_EMBEDDING_BYTES;
-        let mut target = Target {
-            timestamp,
-            ..Target::from_entry(target_bytes)
-        };
+            || self.output.len() + target_length <= MAX_EMBEDDING_BYTES;
         decision.target = (has_room && !target.operations.is_empty()).then(|| target.clone());
         let row = self.find_decision_row(decision);
         row.iter()

@@ -90,7 +90,8 @@ impl Preparer<'_> {
         type_value: u64,
     ) -> Result<(), ViewError> {
         // The operation borrows names from these.
-        let (transit, lots, target_bytes);
+        let (transit, lots);
+        let mut target_bytes = Vec::new();
         let planned_quantity = operation
             .observed
             .counter
@@ -131,9 +132,8 @@ impl Preparer<'_> {
                 self.observe_count(count, observed);
             }
             Action::Decide(decision) => {
-                let timestamp;
-                (target_bytes, timestamp) = self.find_target(decision)?;
-                self.observe_decision(decision, &target_bytes, timestamp, observed)?;
+                let target = self.find_target(decision, &mut target_bytes)?;
+                self.observe_decision(decision, target, observed)?;
                 decision::embed_ended_offers(decision, self.bytes);
             }
             Action::SetPolicy(policy) if is_statement => self.observe_statement(policy, observed),

@@ -5,6 +5,7 @@
 
 mod evidence;
 mod plan;
+mod reader;
 mod records;
 mod replay;
 mod variances;
@@ -17,7 +18,7 @@ use kumo_clock::WriterClock;
 use kumo_view::{ConfirmedHistory, HubClocks, Reconciler, ViewError};
 
 pub(crate) use self::evidence::{attach_evidence, build_clock_operation, read_evidence};
-use crate::operation::visit_operations;
+use crate::operation::{Action, visit_operations};
 use crate::postings::{IndexRequest, PostingIndex, RunLengths, encode_key_range, visit_stock_keys};
 use crate::rows::{RecountCauses, StockRow, Table};
 
@@ -34,7 +35,7 @@ const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// After more new entries, reading the whole stock table is faster than reading their rows.
 const MAX_OBSERVED_ENTRIES: u64 = 1 << 17;
 
-/// A row with more postings since its last counts stays flagged. They take about 45 MB.
+/// The postings of a row take at most about 45 MB. Beyond that, those with the same order and quantity are summed.
 const MAX_POSTING_COUNT: usize = 1 << 18;
 
 /// The counters of a row that a reconcile depends on.
@@ -57,7 +58,7 @@ impl RowVersion {
     }
 }
 
-/// A row that has the cause [`RecountCauses::CONCURRENT`].
+/// A row that has the cause [`RecountCauses::CONCURRENT`], or whose count has cleared that before a reconcile.
 #[derive(Clone)]
 struct WatchedRow {
     /// It includes the line that the last replay planned.
@@ -80,7 +81,7 @@ pub struct StockReconciler {
 }
 
 impl StockReconciler {
-    /// Returns a reconciler that replays at most `max_posting_count` postings of a row, instead of 2^18.
+    /// Returns a reconciler that keeps at most `max_posting_count` postings of a row in memory, instead of 2^18.
     pub fn with_posting_limit(max_posting_count: usize) -> Self {
         Self {
             max_posting_count: Some(max_posting_count),
@@ -88,12 +89,28 @@ impl StockReconciler {
         }
     }
 
-    fn observe_row(&mut self, key: &[u8], row: &StockRow, period: i64, now: Duration) {
+    /// `has_new_count` is set under rules version 6, if an entry since the last call has counted the row.
+    fn observe_row(
+        &mut self,
+        key: &[u8],
+        row: &StockRow,
+        has_new_count: bool,
+        period: i64,
+        now: Duration,
+    ) {
         let is_unchanged =
             |watched: &WatchedRow| RowVersion::new(row, watched.version.period) == watched.version;
         // A replay cannot improve a row that has only other causes, and would misplace a stale count.
-        if !row.causes.contains(RecountCauses::CONCURRENT) {
-            self.rows.remove(key);
+        let needs_variances =
+            row.causes.is_empty() && has_new_count && row.last_count.has_unknown_variance();
+        if !row.causes.contains(RecountCauses::CONCURRENT) && !needs_variances {
+            if self
+                .rows
+                .get(key)
+                .is_some_and(|watched| watched.changed_at.is_none())
+            {
+                self.rows.remove(key);
+            }
         } else if !self.rows.get(key).is_some_and(is_unchanged) {
             self.rows.insert(
                 key.to_vec(),
@@ -120,7 +137,7 @@ impl StockReconciler {
                     && row.causes.contains(RecountCauses::CONCURRENT)
                 {
                     self.rows.extend(old_rows.remove_entry(key));
-                    self.observe_row(key, &row, history.writer.periods.current(), now);
+                    self.observe_row(key, &row, false, history.writer.periods.current(), now);
                 }
                 ControlFlow::Continue(())
             })
@@ -133,12 +150,15 @@ impl StockReconciler {
         positions: Range<u64>,
         now: Duration,
     ) -> Result<(), ViewError> {
-        let (mut keys, mut sampled_clocks) = (BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut sampled_clocks) = (BTreeMap::<_, bool>::new(), BTreeSet::new());
         history.order.visit_entries(positions, &mut |entry| {
             // A malformed entry changes no row, so what it names is only read in vain.
             let _ = visit_operations(entry.operation, |operation| {
                 visit_stock_keys(operation, &mut |stock| {
-                    _ = keys.insert(Table::Stock.encode_key(&stock.names()))
+                    *keys
+                        .entry(Table::Stock.encode_key(&stock.names()))
+                        .or_default() |= matches!(operation.action, Action::Count(_))
+                        && entry.rules_version >= crate::RULES_VERSION_6;
                 });
             });
             let evidence =
@@ -149,10 +169,11 @@ impl StockReconciler {
             }));
             Ok(())
         })?;
-        for key in &keys {
+        for (key, &has_new_count) in &keys {
             self.observe_row(
                 key,
                 &read_row(history, key)?,
+                has_new_count,
                 history.writer.periods.current(),
                 now,
             );
@@ -214,11 +235,9 @@ impl Reconciler for StockReconciler {
                 .is_some_and(|time| time + MERGE_END_INTERVAL <= now)
         }) {
             let row = read_row(history, &key)?;
-            rows.extend(
-                row.causes
-                    .contains(RecountCauses::CONCURRENT)
-                    .then_some((key, row)),
-            );
+            let needs_replay = row.causes.contains(RecountCauses::CONCURRENT)
+                || (row.causes.is_empty() && row.last_count.has_unknown_variance());
+            rows.extend(needs_replay.then_some((key, row)));
         }
         let request = IndexRequest {
             history: history.order,
@@ -246,7 +265,7 @@ impl Reconciler for StockReconciler {
             }
             plan => plan?,
         };
-        for (key, row) in rows {
+        for (key, row) in rows.into_iter().filter(|(_, row)| !row.causes.is_empty()) {
             let mut version = RowVersion::new(&row, history.writer.periods.current());
             // An entry that invalidates the line raises `flags` as the line would, so a row that stays flagged is replayed again.
             if plan.reconciled_keys.contains(&key) {

@@ -1,28 +1,24 @@
 //! Turns the replays of rows into `stock.reconcile` operations.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use foldhash::HashMap;
-use kumo_clock::{ClockMap, WriterClock};
+use kumo_clock::WriterClock;
 use kumo_log::EntryId;
 use kumo_log::codec::encode_zigzag;
 use kumo_log::field::{write_bytes, write_integer};
 use kumo_view::{ConfirmedHistory, Conflict, HubClocks, Outcome, OutcomeCode, ViewError};
 
 use super::RowVersion;
+use super::reader::{HistoryReader, RowHistory, describe_period};
 use super::records::{PostingRecord, Progress, RowRecords};
 use super::replay::{Change, Estimate, Timeline};
 use super::variances::divide_delta;
 use crate::operation::{Action, decode_operations, get_writer_period};
 use crate::postings::{PostingIndex, get_item_key};
 use crate::reason::CONCURRENT_COUNT;
-use crate::rows::{RecountCauses, StockRow, Table, WriterPeriod, decode_key};
+use crate::rows::{RecountCauses, StockRow, Table, decode_key};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TIME, tag};
-
-/// The entries whose clock evidence is read: two default periods. An older entry is unverified.
-const EVIDENCE_ENTRY_COUNT: u64 = 1 << 25;
 
 /// The result of replaying some rows.
 #[derive(Default)]
@@ -39,6 +35,8 @@ pub(super) struct Plan {
     /// The rows whose entries have a certain order, and the concurrent counts that their replays have read.
     certain_keys: BTreeSet<Vec<u8>>,
     count_ids: BTreeSet<EntryId>,
+    /// Whether the index has no gap.
+    has_all_postings: bool,
     /// Whether a line may give a part of its delta to earlier counts.
     divides_deltas: bool,
 }
@@ -53,57 +51,20 @@ pub(super) fn plan_reconciles(
     hub_clocks: &HubClocks,
     max_posting_count: usize,
 ) -> Result<Plan, ViewError> {
-    let (mut clocks, mut sources) = (ClockMap::new(&hub_clocks.samples), HashMap::default());
-    for (position, source) in index
-        .list_sources(history.order.length().saturating_sub(EVIDENCE_ENTRY_COUNT))?
-        .into_iter()
-        .rev()
-    {
-        source
-            .evidence
-            .inspect(|&evidence| clocks.insert_evidence(source.writer, evidence));
-        sources.insert(position, source);
-    }
-    let (mut plan, mut item_reader, mut source_reader) = (
-        Plan {
-            divides_deltas: first_checkpoint.is_none()
-                && history.writer.rules_version >= crate::RULES_VERSION_6,
-            ..Plan::default()
-        },
-        index.create_item_reader(),
-        index.create_source_reader(),
-    );
+    let mut reader = HistoryReader::new(history, index, hub_clocks, max_posting_count)?;
+    let mut plan = Plan {
+        has_all_postings: first_checkpoint.is_none(),
+        divides_deltas: first_checkpoint.is_none()
+            && history.writer.rules_version >= crate::RULES_VERSION_6,
+        ..Plan::default()
+    };
     for rows in rows.chunk_by(|(first, _), (second, _)| get_item_key(first) == get_item_key(second))
     {
-        let lots = rows
+        for ((key, row), row_history) in rows
             .iter()
-            .map(|(key, _)| decode_key(key).map(|[_, _, lot]| lot))
-            .collect::<Result<Vec<_>, _>>()?;
-        let (mut records, mut open_count) = (
-            Vec::from_iter(rows.iter().map(|_| RowRecords::default())),
-            rows.len(),
-        );
-        item_reader.visit_postings_backwards(
-            get_item_key(&rows[0].0),
-            &mut |header, posting| {
-                if let Ok(index) = lots.binary_search_by_key(&posting.lot, String::as_bytes)
-                    && records[index].progress == Progress::Open
-                {
-                    if records[index].needs_posting(header, posting, max_posting_count) {
-                        let source = match sources.entry(header.source) {
-                            Entry::Occupied(entry) => entry.into_mut(),
-                            Entry::Vacant(entry) => {
-                                entry.insert(source_reader.read_source(header)?)
-                            }
-                        };
-                        records[index].add_posting(header, posting, source);
-                    }
-                    open_count -= usize::from(records[index].progress != Progress::Open);
-                }
-                Ok(open_count > 0)
-            },
-        )?;
-        for ((key, row), records) in rows.iter().zip(records) {
+            .zip(reader.read_item(rows, plan.divides_deltas)?)
+        {
+            let records = &row_history.records;
             if first_checkpoint.is_some_and(|index| !records.starts_after(index)) {
                 plan.deferred_keys.insert(key.clone());
             } else if records.progress != Progress::Failed
@@ -111,13 +72,7 @@ pub(super) fn plan_reconciles(
                     .find_start()
                     .is_none_or(|start| start >= history.writer.periods.rules_start())
             {
-                plan.add_row(
-                    history,
-                    key,
-                    row,
-                    records,
-                    Timeline::new(&clocks, hub_clocks),
-                )?;
+                plan.add_row(history, key, row, row_history, reader.create_timeline())?;
             }
         }
     }
@@ -131,29 +86,26 @@ impl Plan {
         history: &ConfirmedHistory<'_>,
         key: &[u8],
         row: &StockRow,
-        mut records: RowRecords,
+        RowHistory {
+            records,
+            variance_records,
+        }: RowHistory,
         mut timeline: Timeline<'_>,
     ) -> Result<(), ViewError> {
-        let (mut changes, mut posted_changes) = (Vec::new(), Vec::new());
-        for mut posting in std::mem::take(&mut records.postings) {
-            posting.change.origin.follows_every_count =
-                !row.has_missed_count(posting.observed_counts, describe_period(history, &posting));
-            if is_in_effect(history, row, &records, &posting)? {
-                changes.push(posting.change);
-                let is_posted = posting.outcome.is_applied()
-                    || records.corrected_ids.contains(&posting.change.origin.id);
-                posted_changes.extend(is_posted.then_some(posting.change));
-            } else if is_open_conflict(history, posting.change.origin.id)? {
-                // Its correction will post it, so its order must be certain too.
-                changes.push(Change {
-                    delta: 0,
-                    ..posting.change
-                });
-            }
-        }
+        let [changes, mut posted_changes] = list_changes(history, row, &records)?;
         let mut estimate = match timeline.estimate_balance(&records.counts, &changes) {
             Some(estimate) => estimate,
             None if row.was_counted() => return Ok(()),
+            // The rules may have forgotten the earlier decision.
+            None if records.has_repeated_decision
+                && self.has_all_postings
+                && !records.has_earlier_posting =>
+            {
+                Estimate {
+                    balance: changes.iter().map(|change| i128::from(change.delta)).sum(),
+                    is_certain: true,
+                }
+            }
             // The rules could not tell whether a collected row had a count.
             None => Estimate {
                 balance: row.balance.into(),
@@ -179,7 +131,12 @@ impl Plan {
         let unverified_clocks = std::mem::take(&mut timeline.unverified_clocks);
         let mut earlier_parts = Vec::new();
         if self.divides_deltas {
-            let (counts, variances) = (&records.counts, &records.variances);
+            if let Some(records) = &variance_records {
+                [_, posted_changes] = list_changes(history, row, records)?;
+            }
+            let RowRecords {
+                counts, variances, ..
+            } = variance_records.as_ref().unwrap_or(&records);
             earlier_parts = divide_delta(
                 &mut timeline,
                 counts,
@@ -189,6 +146,11 @@ impl Plan {
             );
         }
         let is_order_certain = estimate.is_certain;
+        let is_confirmed = is_order_certain && estimate.balance == row.balance.into();
+        // A row without a flag needs a line only for the variances of its counts.
+        if row.causes.is_empty() && (earlier_parts.is_empty() || !is_confirmed) {
+            return Ok(());
+        }
         if history.writer.rules_version >= crate::RULES_VERSION_6 {
             let variance = i128::from(row.last_count.variance()) + estimate.balance
                 - i128::from(row.balance)
@@ -336,14 +298,28 @@ fn encode_line(
     Ok(line)
 }
 
-/// Returns the period that the correction of the entry of `posting` would use.
-fn describe_period(history: &ConfirmedHistory<'_>, posting: &PostingRecord) -> WriterPeriod {
-    let periods = &history.writer.periods;
-    let period = periods.find_period(posting.change.origin.checkpoint_count);
-    WriterPeriod {
-        period,
-        is_outdated: periods.is_period_outdated(period),
+/// Returns the changes that the balance needs if they follow the last count, and those of them that an entry has posted.
+fn list_changes(
+    history: &ConfirmedHistory<'_>,
+    row: &StockRow,
+    records: &RowRecords,
+) -> Result<[Vec<Change>; 2], ViewError> {
+    let (mut changes, mut posted_changes) = (Vec::new(), Vec::new());
+    for posting in &records.postings {
+        let id = posting.change.origin.id;
+        if is_in_effect(history, row, records, posting)? {
+            changes.push(posting.change);
+            let is_posted = posting.outcome.is_applied() || records.corrected_ids.contains(&id);
+            posted_changes.extend(is_posted.then_some(posting.change));
+        } else if is_open_conflict(history, id)? {
+            // Its correction will post it, so its order must be certain too.
+            changes.push(Change {
+                delta: 0,
+                ..posting.change
+            });
+        }
     }
+    Ok([changes, posted_changes])
 }
 
 /// Whether the balance must include `posting` if it followed the last count.

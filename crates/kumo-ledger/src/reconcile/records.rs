@@ -11,6 +11,7 @@ use kumo_log::{EntryId, PublicKey};
 use kumo_view::{Outcome, Reason};
 
 use super::replay::{Change, Count, CountTime, Origin};
+use super::variances::MAX_DIVIDED_COUNTS;
 use crate::postings::{Header, IMPORT_REASON, LOSS_TAG, Posting, PostingFlags, Source};
 use crate::rows::RECORDING_MARGIN_SECONDS;
 use crate::{Ledger, reason, tag};
@@ -20,6 +21,8 @@ pub(super) struct PostingRecord {
     pub change: Change,
     pub outcome: Outcome,
     pub observed_counts: u64,
+    /// What its entry states, which for a merged chain differs from [`Origin::checkpoint_count`].
+    pub checkpoint_count: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -59,13 +62,58 @@ pub(super) struct RowRecords {
     seen_checkpoints: Option<(u64, u64)>,
     /// The first checkpoint that may have a rejected attempt of an entry that the counts' writers had not seen.
     first_attempt_index: Option<u64>,
+    /// Whether `counts` lacks one that a later count's writer had seen.
+    has_superseded_count: bool,
+    /// From this checkpoint on, `counts` has those too, up to [`MAX_DIVIDED_COUNTS`].
+    variance_start: Option<u64>,
+    /// Until a count precedes this checkpoint, `variance_start` extends to what the writer of each posting had seen.
+    previous_count_index: Option<u64>,
+    /// Whether an entry has a posted void, which an earlier decision on it may have made wrong.
+    pub has_repeated_decision: bool,
+    /// Whether a posting of earlier rules is omitted.
+    pub has_earlier_posting: bool,
 }
 
 impl RowRecords {
     /// The first checkpoint that the row needs, once it has a count.
     pub fn find_start(&self) -> Option<u64> {
         let (min_seen, _) = (self.seen_checkpoints).filter(|_| self.open_date_ms.is_none())?;
-        Some(min_seen.min(self.first_attempt_index.unwrap_or(min_seen)))
+        let starts = self
+            .first_attempt_index
+            .into_iter()
+            .chain(self.get_variance_start());
+        Some(starts.fold(min_seen, u64::min))
+    }
+
+    fn get_variance_start(&self) -> Option<u64> {
+        (self.variance_start.map(|start| {
+            if self.previous_count_index.is_some() {
+                0
+            } else {
+                start
+            }
+        }))
+        .filter(|_| self.counts.len() < MAX_DIVIDED_COUNTS)
+    }
+
+    /// Returns empty records that also collect the counts which the writers of these may have missed, if there can be any.
+    /// `recent_count` is the number of the row's counts in two periods.
+    pub fn create_variance_records(&self, recent_count: u64) -> Option<Self> {
+        // The writers of these counts may have seen the row before a reconcile of an earlier one.
+        let needs_previous_count = recent_count > self.counts.len() as u64;
+        let start = self
+            .find_start()
+            .filter(|_| self.progress != Progress::Failed);
+        let seen_counts =
+            (self.postings.iter()).map(|posting| posting.change.origin.checkpoint_count);
+        let variance_start = seen_counts.fold(start.unwrap_or(0), u64::min);
+        (needs_previous_count || self.has_superseded_count || Some(variance_start) < start).then(
+            || Self {
+                variance_start: Some(variance_start),
+                previous_count_index: needs_previous_count.then_some(variance_start),
+                ..Self::default()
+            },
+        )
     }
 
     /// Sets `progress` for the preceding `posting`, and returns whether the row needs that.
@@ -87,6 +135,7 @@ impl RowRecords {
         } else if self.postings.len() >= max_posting_count {
             self.progress = Progress::Failed;
         } else if posting.flags.contains(PostingFlags::EARLIER_RULES) {
+            self.has_earlier_posting = true;
             // A count of earlier rules is no base of a replay, so no date may precede it.
             let end_ms = header.compute_time_ms(RECORDING_MARGIN_SECONDS as i64);
             let may_precede = |PostingRecord { change, .. }: &PostingRecord| {
@@ -109,7 +158,14 @@ impl RowRecords {
         self.progress == Progress::Open
     }
 
-    pub fn add_posting(&mut self, header: &Header, posting: &Posting<'_>, source: &Source) {
+    /// A checkpoint that `is_in_gap` may have the entries of a merged chain.
+    pub fn add_posting(
+        &mut self,
+        header: &Header,
+        posting: &Posting<'_>,
+        source: &Source,
+        is_in_gap: bool,
+    ) {
         if posting.type_tag == LOSS_TAG {
             return;
         }
@@ -120,6 +176,8 @@ impl RowRecords {
         let occurred_at_ms = (posting.flags)
             .contains(PostingFlags::HAS_DATE)
             .then(|| header.compute_time_ms(posting.time_offset));
+        self.has_repeated_decision |=
+            (posting.decision).is_some_and(|decision| self.void_ids.contains(&decision.target_id));
         if let Some(amendment) = posting.decision.filter(|decision| decision.is_amendment()) {
             let key = (amendment.target_id, occurred_at_ms);
             let delta = self.amended_deltas.entry(key).or_default();
@@ -127,22 +185,33 @@ impl RowRecords {
             return;
         }
         if let Some(decision) = posting.decision {
-            let ids = if decision.is_void() {
-                &mut self.void_ids
-            } else {
-                &mut self.corrected_ids
-            };
-            ids.insert(decision.target_id);
+            if decision.is_void() {
+                self.void_ids.insert(decision.target_id);
+            } else if !posting.flags.contains(PostingFlags::NO_EFFECT) {
+                self.corrected_ids.insert(decision.target_id);
+            }
             return;
         }
         if is_reconcile {
             return;
         }
-        let (origin, outcome, flags) = (
+        let (mut origin, outcome, flags) = (
             build_origin(header, posting, source),
             posting.outcome.decode(&Ledger),
             posting.flags,
         );
+        let checkpoint_count = origin.checkpoint_count;
+        // Its writer may have counted the checkpoints of another chain, so only clocks give its order.
+        if is_in_gap {
+            (origin.checkpoint_count, origin.is_ordered_by_date) = (0, posting.counted.is_some());
+        }
+        if let Some(start) = self
+            .variance_start
+            .as_mut()
+            .filter(|_| self.previous_count_index.is_some())
+        {
+            *start = origin.checkpoint_count.min(*start);
+        }
         // A removed writer's retry of a request of earlier rules is not marked as a duplicate.
         self.has_duplicate |= matches!(
             outcome,
@@ -165,13 +234,17 @@ impl RowRecords {
                     .extend(outcome.reason().map(|_| origin));
                 // All that its writer had seen precedes the dates of the later counts.
                 let end_ms = header.compute_time_ms(RECORDING_MARGIN_SECONDS as i64);
-                if !flags.contains(PostingFlags::UNCONFIRMED_CLOCK)
+                if !(flags.contains(PostingFlags::UNCONFIRMED_CLOCK) || is_in_gap)
                     && self
                         .open_date_ms
                         .take_if(|date_ms| end_ms < *date_ms)
                         .is_some()
                 {
-                    return self.add_seen_count(origin.checkpoint_count);
+                    self.add_seen_count(origin.checkpoint_count);
+                    self.has_superseded_count = true;
+                    if !self.needs_variance(&origin) {
+                        return;
+                    }
                 }
                 // Only a confirmed clock can be compared with a date.
                 let is_verifiable =
@@ -208,6 +281,7 @@ impl RowRecords {
                 },
                 outcome,
                 observed_counts: posting.observed_counts,
+                checkpoint_count,
             }),
         }
     }
@@ -224,12 +298,17 @@ impl RowRecords {
             .extend((variance != 0).then(|| (header.compute_time_ms(offset), variance)));
     }
 
+    fn needs_variance(&self, count: &Origin) -> bool {
+        (self.get_variance_start()).is_some_and(|start| count.checkpoint_index >= start)
+    }
+
     /// Adds `count`, unless it is void or a later count's writer had seen it.
     fn add_count(&mut self, count: Count) {
         let origin = count.origin;
-        if (self.seen_checkpoints).is_some_and(|(_, max_seen)| origin.checkpoint_index < max_seen)
-            || self.void_ids.contains(&origin.id)
-        {
+        let is_superseded =
+            (self.seen_checkpoints).is_some_and(|(_, max_seen)| origin.checkpoint_index < max_seen);
+        self.has_superseded_count |= is_superseded;
+        if (is_superseded && !self.needs_variance(&origin)) || self.void_ids.contains(&origin.id) {
             return;
         }
         if origin.is_ordered_by_date {
@@ -238,6 +317,8 @@ impl RowRecords {
         } else {
             self.add_seen_count(origin.checkpoint_count);
         }
+        self.previous_count_index
+            .take_if(|index| origin.checkpoint_index < *index);
         self.counts.push(count);
     }
 

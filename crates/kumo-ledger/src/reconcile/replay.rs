@@ -217,6 +217,12 @@ impl<'a> Timeline<'a> {
         estimate
     }
 
+    /// Returns whether the goods of `change` moved after `count`, if every order that the clocks allow says so.
+    pub fn find_certain_order(&mut self, count: &Count, change: &Change) -> Option<bool> {
+        let order = self.order_change(count, change);
+        order.is_certain.then_some(order.is_later)
+    }
+
     /// Whether the goods of `change` moved after `count`.
     fn order_change(&mut self, count: &Count, change: &Change) -> Order {
         let order = self.order_change_by_times(count, change);

@@ -1,7 +1,9 @@
 //! Divides a reconcile's delta among a row's counts, so that each has the variance that it found.
 
 use super::replay::{Change, Count, Timeline};
-use crate::postings::MAX_RECENT_COUNTS;
+
+/// The variances of earlier counts are part of that of the first of these.
+pub(super) const MAX_DIVIDED_COUNTS: usize = 64;
 
 /// Returns the `timestamp_ms` of each count before the last, and the part of the delta that belongs to it, unless that is 0.
 ///
@@ -15,7 +17,7 @@ pub(super) fn divide_delta(
 ) -> Vec<(i64, i128)> {
     let mut counts = Vec::from_iter(counts);
     counts.sort_by_key(|count| count.origin.timestamp_ms);
-    counts.drain(..counts.len().saturating_sub(MAX_RECENT_COUNTS));
+    counts.drain(..counts.len().saturating_sub(MAX_DIVIDED_COUNTS));
     let (mut parts, mut previous_sum) = (Vec::new(), 0);
     for (count, next) in counts.iter().zip(counts.iter().skip(1)) {
         let time_ms = count.origin.timestamp_ms;

@@ -239,6 +239,11 @@ impl LastCount {
         self.outflow_bits = DOUBTFUL_HISTORY;
     }
 
+    /// Whether the count may have followed concurrent entries, and no other doubt.
+    pub fn has_unknown_variance(&self) -> bool {
+        self.outflow_bits == MAX_OUTFLOW_BITS
+    }
+
     pub fn has_doubtful_history(&self) -> bool {
         self.outflow_bits == DOUBTFUL_HISTORY
     }

@@ -229,7 +229,10 @@ impl Executor<'_> {
                 decision_count: decision_count + 1,
                 is_void,
                 omitted_indexes,
-                amended_lines,
+                // The correction of an early acceptance may have amended it.
+                amended_lines: self
+                    .read_decision_row(slot)
+                    .map_or(amended_lines, |row| row.amended_lines),
             };
             self.transaction.put(slot, &codec::encode(&row));
         }
@@ -387,6 +390,8 @@ impl Executor<'_> {
                     posting,
                     Some(repost.target_index),
                 );
+            } else if repost.sign > 0 {
+                self.settle_early_acceptance(slot, operation, Some(repost));
             }
         }
         if repost.sign > 0
@@ -489,6 +494,15 @@ impl Executor<'_> {
                 && row.has_missed_count(posting.observed_counts, repost.writer_period)
             {
                 causes |= RecountCauses::CONCURRENT | RecountCauses::DECISION;
+            }
+            // Only history tells whether an earlier decision has changed what this one undoes.
+            if !is_counted
+                && repost.sign < 0
+                && repost.writer_period.is_outdated
+                && repost.flags_every_row
+                && this.has_rules_6()
+            {
+                causes |= RecountCauses::CONCURRENT;
             }
             if repost.sign > 0 && posting.delta < 0 && !is_counted {
                 causes |= repost.outflow_causes;

@@ -5,6 +5,7 @@ use kumo_log::codec;
 use kumo_view::Slot;
 
 use super::Executor;
+use super::decision::Repost;
 use crate::operation::{
     Action, EARLIER_RULES_PERIOD, Line, Lines, Movement, MovementKind, Operation, Shipment,
 };
@@ -12,9 +13,14 @@ use crate::rows::{AmendedLine, DecisionRow, EarlyAcceptance, TransitLine, Transi
 use crate::tag;
 
 impl Executor<'_> {
-    /// Runs after the transit posting of `operation`. `slot` has its transit row.
+    /// Runs after the transit posting of `operation`. `slot` has its transit row. A correction passes its `repost`.
     #[inline]
-    pub(super) fn settle_early_acceptance(&mut self, slot: Slot, operation: &Operation<'_>) {
+    pub(super) fn settle_early_acceptance(
+        &mut self,
+        slot: Slot,
+        operation: &Operation<'_>,
+        repost: Option<Repost>,
+    ) {
         if operation.type_tag != tag::HANDOFF_ACCEPT || operation.observed.instance.is_some() {
             return;
         }
@@ -27,13 +33,16 @@ impl Executor<'_> {
         };
         if !self.has_rules_6()
             || receipt.options.is_additional
-            || self.writer_period.period == EARLIER_RULES_PERIOD
+            || repost
+                .map_or(self.writer_period, |repost| repost.writer_period)
+                .period
+                == EARLIER_RULES_PERIOD
         {
             return;
         }
         let acceptance = EarlyAcceptance {
-            id: self.context.id,
-            target_index: self.target_index,
+            id: repost.map_or(self.context.id, |repost| repost.target_id),
+            target_index: repost.map_or(self.target_index, |repost| repost.target_index),
         };
         let value = self.transaction.get(slot).unwrap_or_default().to_vec();
         let mut row = TransitRow::decode(&value).unwrap_or_default();
@@ -41,7 +50,23 @@ impl Executor<'_> {
             row.early_acceptance = Some(acceptance);
             return self.transaction.put(slot, &row.encode());
         }
-        self.end_accepted_line(slot, shipment.name, acceptance, posting, None);
+        self.end_accepted_line(
+            slot,
+            shipment.name,
+            acceptance,
+            posting,
+            repost.map(|repost| repost.target_index),
+        );
+    }
+
+    /// Leaves the rest of the line in transit, because an amendment has stated what the acceptance of `name` expected.
+    pub(super) fn forget_early_acceptance(&mut self, name: &[u8]) {
+        if let Some((slot, value)) = self.copy_transit(name)
+            && let Ok(mut row) = TransitRow::decode(&value)
+            && row.early_acceptance.take().is_some()
+        {
+            self.transaction.put(slot, &row.encode());
+        }
     }
 
     /// Returns the early acceptance in the transit row in `slot` with its line, if `movement` is a dispatch.
@@ -68,7 +93,7 @@ impl Executor<'_> {
     }
 
     /// Adds what remains in transit of the line of `posting` to the `expected` of `acceptance`, which has posted that.
-    /// A correction passes the `target_index` of its dispatch.
+    /// A correction passes the `target_index` of its current operation.
     #[cold]
     pub(super) fn end_accepted_line(
         &mut self,
@@ -118,6 +143,7 @@ impl Executor<'_> {
             [&old, &new].map(|receipt| receipt.lines[0].compute_loss(self.context.rules_version()));
         if let Some(effect) = self.record_effect(new.lines[0].get_key(to), [0; 2]) {
             (effect.loss, effect.target_index) = (new_loss - old_loss, target_index);
+            effect.is_remainder = true;
         }
         // `decision_count` stays, so that a decision of the acceptance's writer contradicts nothing.
         row.amended_lines.push(AmendedLine {

@@ -67,6 +67,8 @@ pub struct StockEffect {
     pub loss: i64,
     /// Whether a decision undoes all or a part of its target's movement.
     pub is_negation: bool,
+    /// Whether it is only the `loss` that an offer and its early acceptance leave.
+    pub is_remainder: bool,
 }
 
 type ReceiptLookup<'a> = dyn Fn(kumo_log::EntryId, usize, &Operation<'_>) -> bool + 'a;
@@ -508,6 +510,7 @@ impl<'a> Executor<'a> {
             applied_delta,
             loss: 0,
             is_negation: false,
+            is_remainder: false,
         });
         effects.last_mut()
     }

@@ -112,7 +112,7 @@ impl Executor<'_> {
                     Some((acceptance, posting)) => {
                         self.end_accepted_line(slot, shipment.name, acceptance, posting, None)
                     }
-                    None => self.settle_early_acceptance(slot, operation),
+                    None => self.settle_early_acceptance(slot, operation, None),
                 }
                 self.mark_return(shipment, movement);
             }

@@ -125,3 +125,53 @@ fn an_amendment_that_follows_a_rejected_count_reaches_the_balance() {
     scenario.write_after(60, FIRST, amendment, None);
     assert_eq!(scenario.reconcile_row(&[FIRST]), (190, true));
 }
+
+#[test]
+fn a_reversal_that_merges_two_periods_after_another_decision_is_reconciled() {
+    for (is_counted, is_amended) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut scenario = Scenario::new();
+        if is_counted {
+            scenario.write_after(60, FIRST, build_count(100), None);
+        }
+        scenario.reconcile_row(&[FIRST]);
+        scenario.fleet.start_period();
+        scenario.reconcile_row(&[FIRST]);
+        let id = scenario
+            .write_after(60, FIRST, build_issue(), None)
+            .to_string();
+        scenario.reconcile_row(&[FIRST, SECOND]);
+        let reversal = json!({"type": "entry.reverse", "id": id});
+        let amendment = json!({"type": "entry.amend", "id": id, "item": "rice", "quantity": 3});
+        scenario.write_after(60, SECOND, reversal.clone(), None);
+        scenario.write_after(
+            60,
+            FIRST,
+            if is_amended { amendment } else { reversal },
+            None,
+        );
+        scenario.fleet.upload_entries(FIRST);
+        (0..2).for_each(|_| scenario.fleet.start_period());
+        assert_eq!(scenario.reconcile_row(&[SECOND]), (100, true));
+    }
+}
+
+#[test]
+fn a_reconcile_does_not_post_a_repeated_receipt_that_its_correction_has_omitted() {
+    let mut scenario = Scenario::new();
+    scenario.write_after(60, 1, build_issue(), None);
+    scenario.write_after(60, FIRST, build_count(70), None);
+    scenario.fleet.exchange_entries(FIRST, SECOND);
+    let acceptance = json!({"type": "handoff.accept", "handoff": "S", "from": "depot", "to": "camp", "item": "rice", "quantity": 5});
+    let [_, id] =
+        [FIRST, SECOND].map(|node| scenario.write_after(60, node, acceptance.clone(), None));
+    for node in [FIRST, SECOND] {
+        scenario.fleet.synchronize_with_hub(node);
+    }
+    scenario.write_after(
+        60,
+        SECOND,
+        json!({"type": "conflict.correct", "id": id.to_string()}),
+        None,
+    );
+    assert_eq!(scenario.reconcile_row(&[SECOND, 1]), (75, true));
+}

@@ -11,6 +11,7 @@ mod fleet;
 mod index_batches;
 mod late_movements;
 mod scenarios;
+mod variances;
 mod waybill_numbers;
 mod world;
 

@@ -446,7 +446,7 @@ fn a_reader_refuses_to_replay_more_than_its_memory_limit_until_the_index_is_stor
 }
 
 #[test]
-fn a_row_past_the_posting_limit_stays_flagged() {
+fn a_row_past_the_posting_limit_is_reconciled_unless_as_many_are_close_to_its_count() {
     let mut scenario = Scenario::new();
     scenario.fleet.nodes[0].reconciler = StockReconciler::with_posting_limit(100);
 
@@ -476,8 +476,19 @@ fn a_row_past_the_posting_limit_stays_flagged() {
     let rows = items.map(|(item, _)| read_row(scenario.fleet.confirmed_view(), "camp", item));
     assert_eq!(
         rows.map(|row| (row.balance, row.needs_recount())),
-        [(40, false), (40, false), (40, false), (240, true)]
+        [(40, false), (40, false), (40, false), (120, false)]
     );
+
+    for _ in 0..120 {
+        scenario.write_after(
+            0,
+            FIRST,
+            json!({"type": "stock.receive", "site": "camp", "item": "rice", "quantity": 1}),
+            None,
+        );
+    }
+    scenario.write_after(1, SECOND, build_count(220), None);
+    assert_eq!(scenario.reconcile_row(&[FIRST, SECOND]), (340, true));
 }
 
 #[test]

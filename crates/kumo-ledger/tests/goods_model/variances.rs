@@ -149,6 +149,8 @@ fn run_history(seed: u64, rules_version: u32) -> Result<(), String> {
             .received += 1000;
     }
     (0..NODE_COUNT).for_each(|node| history.fleet.synchronize_with_hub(node));
+    // A leader observes every entry from its start on.
+    history.fleet.run_reconciler(0);
     for _ in 0..[6, 12, 30][seed as usize % 3] {
         history.fleet.now_ms += HOUR_MS;
         let random = &mut history.fleet.random;

@@ -148,7 +148,8 @@ fn amendment_flags_its_row_if_the_new_quantity_fits_the_variance_of_a_recent_cou
 
 #[test]
 #[should_panic(expected = "the reversal used the original quantity")]
-fn known_issue_a_reversal_two_periods_after_an_amendment_undoes_the_original_figures() {
+fn known_issue_a_reversal_two_periods_after_an_amendment_undoes_the_original_figures_until_its_reconcile()
+ {
     let mut view = View::new().with_stock(100);
     let issue = view.write("ana", build_issue(40));
     view.write("ana", build_amendment(&issue, 4));

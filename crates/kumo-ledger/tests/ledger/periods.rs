@@ -46,7 +46,10 @@ fn reversal_flags_once_its_decision_row_may_have_expired() {
     let issue = view.write("ana", build_issue(10));
     view.start_periods(2);
     view.write("ana", build_decision("entry.reverse", &issue));
-    assert_eq!(view.get_state("north"), (100, RecountCauses::DECISION));
+    assert_eq!(
+        view.get_state("north"),
+        (100, RecountCauses::DECISION | RecountCauses::CONCURRENT)
+    );
 }
 
 #[test]

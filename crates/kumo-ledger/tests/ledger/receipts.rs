@@ -275,6 +275,26 @@ fn correction_of_an_offer_ends_the_handoff_of_a_short_early_acceptance() {
 }
 
 #[test]
+fn correction_of_a_short_early_acceptance_ends_its_handoff() {
+    let mut view = View::new().with_stock(30);
+    view.write(
+        "bo",
+        json!({"type": "task.create", "task": "t", "site": "south", "title": ""}),
+    );
+    let claim = json!({"type": "task.claim", "task": "t"});
+    let batch = view.write_offline(
+        "bo",
+        build_batch([build_handoff("accept", "S", 27), claim.clone()]),
+    );
+    view.write("ana", build_batch([build_handoff("offer", "S", 30), claim]));
+    assert_eq!(view.merge(&batch), "already_claimed");
+    view.write("ana", build_decision("conflict.correct", &batch));
+    assert_eq!((view.list_transit("S"), view.get_loss()), (vec![], Some(3)));
+    view.write("ana", build_decision("entry.reverse", &batch));
+    assert_eq!((view.list_transit("S"), view.get_loss()), (vec![30], None));
+}
+
+#[test]
 fn early_part_leaves_the_rest_in_transit() {
     let additional = merge_objects(
         build_handoff("accept", "S", 27),

@@ -268,15 +268,19 @@ fn reversal_of_a_writer_includes_its_corrected_movements() {
 }
 
 #[test]
-fn reversal_of_a_writer_fails_on_a_device_that_lacks_its_entries() {
+fn reversal_of_a_writer_needs_a_hub_on_a_device_that_lacks_its_entries() {
     let hub = TestNode::start_founder();
     hub.write_confirmed(&[build_receive("camp", "rice", 40)]);
     let tablet = hub.start_member("tablet", &["writer"]);
     tablet.write_confirmed(&[build_issue("camp", "rice", 10)]);
     hub.write_until_snapshot();
-    let laptop = hub.start_member("laptop", &["writer"]);
+    let mut laptop = hub.start_member("laptop", &["writer"]);
     let command = ["reverse", "--writer", "tablet", "--from", "0", "--confirm"];
-    laptop.assert_command_fails(&command, b"", "on a hub");
+    laptop.disconnect();
+    laptop.assert_command_fails(&command, b"", "a hub");
+    laptop.reconnect(&hub);
+    assert_eq!(laptop.run_json(&command)["reversed_count"], 1);
+    assert_eq!(laptop.get_quantities(""), json!({"camp/rice/": 40}));
 }
 
 #[test]

@@ -317,7 +317,7 @@ impl World {
             .unwrap()
             .items;
         let (actual, expected) = (
-            self.devices[0].compute_card_balance(key.0, key.1),
+            self.devices[0].sample_card_balance(key.0, key.1),
             rows.first().map_or(0, |row| row.quantity),
         );
         match actual == expected as i64 {

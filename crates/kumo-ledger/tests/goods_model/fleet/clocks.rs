@@ -23,18 +23,16 @@ impl MachineClock {
             .start_process(Some(self.boot_count.to_string()), ClockId(random_id));
     }
 
-    /// Returns the wall clock and the state at the physical time `now_ms`.
+    /// Returns the corrected wall clock and the state at the physical time `now_ms`.
     pub(super) fn read_at(&mut self, now_ms: i64) -> (i64, ClockState) {
         let time_ms = now_ms + (now_ms - START_MS) * self.drift_ppm / 1_000_000;
         let wall_clock_ms = time_ms + self.wall_error_ms;
         let boot_clock_ms = time_ms - self.boot_origin_ms;
-        (
+        let state = self.tracker.read_clock(SystemReading {
+            boot_clock_ms,
             wall_clock_ms,
-            self.tracker.read_clock(SystemReading {
-                boot_clock_ms,
-                wall_clock_ms,
-            }),
-        )
+        });
+        (wall_clock_ms + state.correction_ms, state)
     }
 }
 

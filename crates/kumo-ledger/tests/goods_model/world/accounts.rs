@@ -11,7 +11,7 @@ use super::shipments::Truck;
 use super::{FIRST_DELIVERY_SEED, Feature, RecordKind, RowKey, World, iter_row_keys};
 use crate::fleet::{FIRST_PERIOD_RULES_VERSION, Precheck};
 
-fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
+pub(super) fn read_loss(view: &Replay<'_>, (site, item): RowKey) -> i64 {
     let key = Table::Loss.encode_key(&[site.as_bytes(), item.as_bytes(), b""]);
     (view.rows().get(&key)).map_or(0, |value| decode_record(value).unwrap())
 }
@@ -191,6 +191,11 @@ fn rows_transit_and_losses_are_right_after_deliveries() {
     ] {
         assert!(statistics.0[name] > 100, "{name}: {}", statistics.0[name]);
     }
+}
+
+#[test]
+fn rows_transit_and_losses_are_right_after_diversions_and_short_early_acceptances() {
+    crate::check_seeds(super::FIRST_DIVERSION_SEED..super::FIRST_DIVERSION_SEED + 300);
 }
 
 #[test]

@@ -43,6 +43,18 @@ impl World {
                     "the postings of {item} at {site} add up to {sum}, and its balance is {balance}"
                 ));
             }
+            let lost: i64 = expected
+                .get(&key)
+                .into_iter()
+                .flatten()
+                .map(|totals| totals.lost)
+                .sum();
+            let loss = super::accounts::read_loss(self.fleet.confirmed_view(), (site, item));
+            if self.acknowledgments.is_empty() && self.has_only_current_rules() && lost != loss {
+                return Err(format!(
+                    "the report of {item} at {site} has lost {lost}, and its loss row {loss}"
+                ));
+            }
             if has_files
                 && self
                     .read_report(empty_directory, RunLengths::default(), &[site, item])
@@ -67,6 +79,15 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Earlier rules book excess goods as a negative loss, and a forgotten decision can withdraw a loss twice.
+    fn has_only_current_rules(&self) -> bool {
+        use super::Feature::*;
+        self.fleet.max_rules_version > crate::fleet::FIRST_PERIOD_RULES_VERSION
+            && ![EarlierRules, Rules5, ShortPeriods]
+                .iter()
+                .any(|&feature| self.has_feature(feature))
     }
 
     fn read_report(&self, data_directory: &Path, lengths: RunLengths, names: &[&str]) -> Report {
