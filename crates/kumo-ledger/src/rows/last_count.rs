@@ -239,9 +239,9 @@ impl LastCount {
         self.outflow_bits = DOUBTFUL_HISTORY;
     }
 
-    /// Whether the count may have followed concurrent entries, and no other doubt.
+    /// Whether the count may have followed a balance that was in doubt.
     pub fn has_unknown_variance(&self) -> bool {
-        self.outflow_bits == MAX_OUTFLOW_BITS
+        self.outflow_bits >= MAX_OUTFLOW_BITS
     }
 
     pub fn has_doubtful_history(&self) -> bool {

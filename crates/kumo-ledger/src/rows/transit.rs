@@ -13,7 +13,7 @@ use crate::shipment_code::ShipmentCode;
 
 /// The most final digits of a shipment's name that are its serial number in the key of a [`ReceiptRow`].
 const MAX_SERIAL_DIGITS: usize = 6;
-/// Precedes an [`EarlyAcceptance`], which replaces the waybill. No UTF-8 text has this byte.
+/// Precedes the [early acceptances](EarlyAcceptance), and those the waybill. No UTF-8 text has this byte.
 const EARLY_ACCEPTANCE_PREFIX: u8 = 0xff;
 /// Precedes the waybill after an amendment of the dispatch. No UTF-8 text has this byte either.
 const AMENDED_DISPATCH_PREFIX: u8 = 0xfe;
@@ -47,6 +47,11 @@ impl<'a> TransitLine<'a> {
         [self.from, self.to, self.item, self.lot]
     }
 
+    /// Hashes those names.
+    pub fn hash_names(&self) -> u64 {
+        super::hash_instance(&self.names())
+    }
+
     /// The stock rows of the source and the destination.
     pub fn stock_keys(&self) -> [StockKey<'a>; 2] {
         [self.from, self.to].map(|site| StockKey {
@@ -64,6 +69,8 @@ pub struct EarlyAcceptance {
     pub id: EntryId,
     /// Its index in [`Target::operations`](crate::operation::Target::operations).
     pub target_index: usize,
+    /// The [hash](TransitLine::hash_names) of its line.
+    pub line_hash: u64,
 }
 
 /// The transit accounts with one name.
@@ -75,8 +82,8 @@ pub struct TransitRow<'a> {
     pub lines: Vec<TransitLine<'a>>,
     /// The label of the last dispatch that had one.
     pub waybill: Option<&'a [u8]>,
-    /// From rules version 6 on, the acceptance that has posted the only line.
-    pub early_acceptance: Option<EarlyAcceptance>,
+    /// From rules version 6 on, the acceptance of each line that has no other posting.
+    pub early_acceptances: Vec<EarlyAcceptance>,
     /// From rules version 6 on, whether the last dispatch is amended. Its receipts may expect more than it has.
     pub has_amended_dispatch: bool,
 }
@@ -106,16 +113,18 @@ impl<'a> TransitRow<'a> {
             lines.push(line);
         }
         let has_amended_dispatch = value.first() == Some(&AMENDED_DISPATCH_PREFIX);
-        let (waybill, early_acceptance) = match &value[has_amended_dispatch.into()..] {
-            [] => (None, None),
-            [EARLY_ACCEPTANCE_PREFIX, record @ ..] => (None, Some(super::decode_record(record)?)),
-            label => (Some(label), None),
+        let (early_acceptances, label) = match &value[has_amended_dispatch.into()..] {
+            [EARLY_ACCEPTANCE_PREFIX, record @ ..] => {
+                codec::decode_prefix("early acceptances", record)?
+            }
+            label => (Vec::new(), label),
         };
+        let waybill = Some(label).filter(|label| !label.is_empty());
         Ok(Self {
             stamp,
             lines,
             waybill,
-            early_acceptance,
+            early_acceptances,
             has_amended_dispatch,
         })
     }
@@ -139,13 +148,15 @@ impl<'a> TransitRow<'a> {
             }
             previous = *line;
         }
-        if self.waybill.is_some() || self.has_amended_dispatch {
+        let has_acceptances = !self.early_acceptances.is_empty();
+        if self.waybill.is_some() || self.has_amended_dispatch || has_acceptances {
             value.push(0);
             value.extend(self.has_amended_dispatch.then_some(AMENDED_DISPATCH_PREFIX));
+            if has_acceptances {
+                value.push(EARLY_ACCEPTANCE_PREFIX);
+                value.extend_from_slice(&codec::encode(&self.early_acceptances));
+            }
             value.extend_from_slice(self.waybill.unwrap_or_default());
-        } else if let Some(acceptance) = &self.early_acceptance {
-            value.extend_from_slice(&[0, EARLY_ACCEPTANCE_PREFIX]);
-            value.extend_from_slice(&codec::encode(acceptance));
         }
         value
     }

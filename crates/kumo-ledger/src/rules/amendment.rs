@@ -73,7 +73,7 @@ impl Executor<'_> {
         if repost.sign != 0 {
             self.post_transit_difference(id, &old, &new);
             if let Some(shipment) = old.shipment().filter(|_| amendment.expected.is_some()) {
-                self.forget_early_acceptance(shipment.name);
+                self.forget_early_acceptance(shipment.name, id);
             }
             if new_line.quantity > new_line.expected && old_line.quantity <= old_line.expected {
                 self.flag_route(&new, RecountCauses::EXCESS_GOODS);

@@ -380,18 +380,9 @@ impl Executor<'_> {
                 quantity: repost.sign * line.quantity,
                 ..line
             });
-            let early_acceptance = self.find_early_acceptance(slot, movement);
-            self.post_transit(slot, shipment.name, operation.find_waybill(), postings);
-            if let Some((acceptance, posting)) = early_acceptance.filter(|_| repost.sign > 0) {
-                self.end_accepted_line(
-                    slot,
-                    shipment.name,
-                    acceptance,
-                    posting,
-                    Some(repost.target_index),
-                );
-            } else if repost.sign > 0 {
-                self.settle_early_acceptance(slot, operation, Some(repost));
+            match repost.sign {
+                1 => self.post_shipment(slot, shipment.name, movement, operation, Some(repost)),
+                _ => self.post_transit(slot, shipment.name, operation.find_waybill(), postings),
             }
         }
         if repost.sign > 0

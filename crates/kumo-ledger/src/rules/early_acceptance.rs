@@ -1,7 +1,7 @@
 //! A `handoff.accept` ends its line. If its writer had not seen the offer, rules version 6 amends its `expected` once
 //! the offer is ordered, which books the rest as a loss.
 
-use kumo_log::codec;
+use kumo_log::{EntryId, codec};
 use kumo_view::Slot;
 
 use super::Executor;
@@ -15,7 +15,7 @@ use crate::tag;
 impl Executor<'_> {
     /// Runs after the transit posting of `operation`. `slot` has its transit row. A correction passes its `repost`.
     #[inline]
-    pub(super) fn settle_early_acceptance(
+    fn settle_early_acceptance(
         &mut self,
         slot: Slot,
         operation: &Operation<'_>,
@@ -43,11 +43,14 @@ impl Executor<'_> {
         let acceptance = EarlyAcceptance {
             id: repost.map_or(self.context.id, |repost| repost.target_id),
             target_index: repost.map_or(self.target_index, |repost| repost.target_index),
+            line_hash: posting.hash_names(),
         };
         let value = self.transaction.get(slot).unwrap_or_default().to_vec();
         let mut row = TransitRow::decode(&value).unwrap_or_default();
-        if row.lines == [posting] {
-            row.early_acceptance = Some(acceptance);
+        if row.get_quantity(&posting) == posting.quantity
+            && row.early_acceptances.len() < crate::MAX_LIST_LENGTH
+        {
+            row.early_acceptances.push(acceptance);
             return self.transaction.put(slot, &row.encode());
         }
         self.end_accepted_line(
@@ -59,43 +62,71 @@ impl Executor<'_> {
         );
     }
 
-    /// Leaves the rest of the line in transit, because an amendment has stated what the acceptance of `name` expected.
-    pub(super) fn forget_early_acceptance(&mut self, name: &[u8]) {
+    /// Leaves the rest of its line in transit, because an amendment has stated what the entry `id` expected of `name`.
+    pub(super) fn forget_early_acceptance(&mut self, name: &[u8], id: EntryId) {
         if let Some((slot, value)) = self.copy_transit(name)
             && let Ok(mut row) = TransitRow::decode(&value)
-            && row.early_acceptance.take().is_some()
+            && !row.early_acceptances.is_empty()
         {
+            row.early_acceptances
+                .retain(|acceptance| acceptance.id != id);
             self.transaction.put(slot, &row.encode());
         }
     }
 
-    /// Returns the early acceptance in the transit row in `slot` with its line, if `movement` is a dispatch.
+    /// Posts the transit of `operation`, which is `movement`, to the row in `slot`. Then ends the lines that an early
+    /// acceptance has. A correction passes its `repost`.
     #[inline]
-    pub(super) fn find_early_acceptance<'b>(
+    pub(super) fn post_shipment(
         &mut self,
         slot: Slot,
-        movement: &Movement<'b>,
-    ) -> Option<(EarlyAcceptance, TransitLine<'b>)> {
-        if !matches!(movement.kind, MovementKind::Dispatch(_)) {
-            return None;
+        name: &[u8],
+        movement: &Movement<'_>,
+        operation: &Operation<'_>,
+        repost: Option<Repost>,
+    ) {
+        let mut accepted_lines = Vec::new();
+        if matches!(movement.kind, MovementKind::Dispatch(_))
+            && let row = self.read_transit(slot)
+            && !row.early_acceptances.is_empty()
+        {
+            for posting in movement.transit_postings() {
+                let (line_hash, quantity) = (posting.hash_names(), row.get_quantity(&posting));
+                let acceptance = (row.early_acceptances.iter())
+                    .find(|acceptance| acceptance.line_hash == line_hash);
+                accepted_lines.extend(acceptance.map(|&acceptance| {
+                    (
+                        acceptance,
+                        TransitLine {
+                            quantity,
+                            ..posting
+                        },
+                    )
+                }));
+            }
         }
-        let row = TransitRow::decode(self.transaction.get(slot)?).ok()?;
-        let (acceptance, line) = row.early_acceptance.zip(row.lines.first())?;
-        let posting =
-            (movement.transit_postings()).find(|posting| posting.names() == line.names())?;
-        Some((
-            acceptance,
-            TransitLine {
-                quantity: line.quantity,
-                ..posting
-            },
-        ))
+        self.post_transit(
+            slot,
+            name,
+            operation.find_waybill(),
+            movement.transit_postings(),
+        );
+        for (acceptance, posting) in accepted_lines {
+            self.end_accepted_line(
+                slot,
+                name,
+                acceptance,
+                posting,
+                repost.map(|repost| repost.target_index),
+            );
+        }
+        self.settle_early_acceptance(slot, operation, repost);
     }
 
     /// Adds what remains in transit of the line of `posting` to the `expected` of `acceptance`, which has posted that.
     /// A correction passes the `target_index` of its current operation.
     #[cold]
-    pub(super) fn end_accepted_line(
+    fn end_accepted_line(
         &mut self,
         slot: Slot,
         name: &[u8],

@@ -101,19 +101,7 @@ impl Executor<'_> {
         if !self.is_rejected() {
             if let Some((slot, shipment)) = transit_slot.zip(movement.shipment()) {
                 self.check_transit(slot, shipment, movement, needs_transit);
-                let early_acceptance = self.find_early_acceptance(slot, movement);
-                self.post_transit(
-                    slot,
-                    shipment.name,
-                    operation.find_waybill(),
-                    movement.transit_postings(),
-                );
-                match early_acceptance {
-                    Some((acceptance, posting)) => {
-                        self.end_accepted_line(slot, shipment.name, acceptance, posting, None)
-                    }
-                    None => self.settle_early_acceptance(slot, operation, None),
-                }
+                self.post_shipment(slot, shipment.name, movement, operation, None);
                 self.mark_return(shipment, movement);
             }
             let line = movement.lines[0];
@@ -281,7 +269,9 @@ impl Executor<'_> {
         for posting in postings {
             let (old_quantity, new_quantity) = row.add_posting(posting);
             self.add_quantity(new_quantity, 0);
-            row.early_acceptance.take_if(|_| posting.quantity != 0);
+            (row.early_acceptances).retain(|acceptance| {
+                posting.quantity == 0 || acceptance.line_hash != posting.hash_names()
+            });
             row.has_amended_dispatch &=
                 posting.quantity <= 0 || old_quantity > 0 || new_quantity <= 0;
             let change = i64::from(new_quantity < 0) - i64::from(old_quantity < 0);
@@ -319,7 +309,7 @@ impl Executor<'_> {
 
     pub(super) fn mark_amended_dispatch(&mut self, slot: Slot) {
         let mut row = self.read_transit(slot);
-        (row.has_amended_dispatch, row.early_acceptance) = (true, None);
+        row.has_amended_dispatch = true;
         if !row.lines.is_empty() {
             let value = row.encode();
             self.transaction.put(slot, &value);

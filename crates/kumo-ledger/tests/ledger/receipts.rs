@@ -295,6 +295,24 @@ fn correction_of_a_short_early_acceptance_ends_its_handoff() {
 }
 
 #[test]
+fn dispatch_ends_each_line_that_has_a_short_early_acceptance() {
+    let mut view = create_depot(6);
+    view.write("bo", build_handoff("accept", "S", 27));
+    view.write(
+        "bo",
+        merge_objects(build_handoff("accept", "S", 7), json!({"item": "soap"})),
+    );
+    view.write(
+        "ana",
+        merge_objects(
+            build_dispatch(&[("rice", 30), ("soap", 8)]),
+            json!({"waybill": "7"}),
+        ),
+    );
+    assert_eq!((view.list_transit("S"), view.get_loss()), (vec![], Some(3)));
+}
+
+#[test]
 fn early_part_leaves_the_rest_in_transit() {
     let additional = merge_objects(
         build_handoff("accept", "S", 27),

@@ -74,7 +74,20 @@ impl World {
                 .filter(|other| other.name == truck.name)
                 .count()
                 > 1;
-            !other.has_false_receipt
+            // An acceptance ends the line of whichever trip with its name, route and item is open.
+            let has_same_line = |third: &Truck| {
+                (&third.name, third.from, third.to) == (&other.name, other.from, other.to)
+                    && (third.lines.iter())
+                        .any(|line| line.0 == other.lines[0].0 && line.1 != other.lines[0].1)
+            };
+            let is_ambiguous = receipt.is_some_and(|index| {
+                self.records[index]
+                    .operation
+                    .to_string()
+                    .contains("handoff.accept")
+            }) && self.fleet.max_rules_version > FIRST_PERIOD_RULES_VERSION
+                && self.trucks.iter().any(has_same_line);
+            !(other.has_false_receipt || is_ambiguous)
                 && other.receipt_name == other.name
                 && receipt
                     .into_iter()

@@ -28,7 +28,9 @@ impl World {
             self.fleet.confirmed_order(),
             self.fleet.data_directory.path(),
         );
-        let expected = self.read_report(empty_directory, RunLengths::default(), &[]);
+        let expected = self
+            .read_report(empty_directory, RunLengths::default(), &[])
+            .unwrap();
         for (site, item) in iter_row_keys() {
             let key = encode_key_range(&[site, item]).start;
             let sum: i64 = expected
@@ -55,11 +57,11 @@ impl World {
                     "the report of {item} at {site} has lost {lost}, and its loss row {loss}"
                 ));
             }
+            // A replay of one site says so if it needs the collected correction of a diverted receipt.
             if has_files
-                && self
-                    .read_report(empty_directory, RunLengths::default(), &[site, item])
-                    .get(&key)
-                    != expected.get(&key)
+                && let Some(report) =
+                    self.read_report(empty_directory, RunLengths::default(), &[site, item])
+                && report.get(&key) != expected.get(&key)
             {
                 return Err(format!(
                     "the postings of {item} at {site} differ if they are replayed alone"
@@ -69,7 +71,7 @@ impl World {
         if has_files {
             let directory = tempfile::tempdir().unwrap();
             while extend_index(&order, directory.path(), SHORT_RUNS, &|| false).unwrap() {}
-            let actual = self.read_report(directory.path(), SHORT_RUNS, &[]);
+            let actual = self.read_report(directory.path(), SHORT_RUNS, &[]).unwrap();
             if actual != expected {
                 return Err(format!(
                     "the stored index has {:?}; expected {:?}",
@@ -90,7 +92,12 @@ impl World {
                 .any(|&feature| self.has_feature(feature))
     }
 
-    fn read_report(&self, data_directory: &Path, lengths: RunLengths, names: &[&str]) -> Report {
+    fn read_report(
+        &self,
+        data_directory: &Path,
+        lengths: RunLengths,
+        names: &[&str],
+    ) -> Option<Report> {
         let (history, third_ms) = (
             self.fleet.confirmed_order(),
             (self.fleet.now_ms - START_MS) / 3,
@@ -114,6 +121,13 @@ impl World {
                 true
             })
         });
-        result.map(|()| report).unwrap()
+        match result {
+            Err(kumo_view::ViewError::Pruned(_))
+                if self.has_feature(super::Feature::DivertedDeliveries) =>
+            {
+                None
+            }
+            result => Some(result.map(|()| report).unwrap()),
+        }
     }
 }

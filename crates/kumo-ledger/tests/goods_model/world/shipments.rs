@@ -192,7 +192,8 @@ impl World {
             site,
             rules_version,
             self.fleet.random.random(),
-            self.is_enabled(Feature::ShortEarlyAcceptances),
+            // Under a mistyped name, no entry would have the offered quantity.
+            self.is_enabled(Feature::ShortEarlyAcceptances) && truck.receipt_name == truck.name,
         );
         // A refused receipt without its goods names no row, so no clerk saves one.
         let skips_prechecks = self.features.take(&Feature::SkippedPrechecks);
