@@ -37,7 +37,9 @@ impl Preparer<'_> {
             let row = self.executor.find_stock(key);
             counts.counts = row.count_since(row.counts, self.executor.period);
             counts.is_before_count = false;
-            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && row.was_counted();
+            // A reconcile compares a date with this clock, if a count merges later.
+            let is_compared = row.was_counted() || options.occurred_at.is_some();
+            observed.has_unconfirmed_clock |= self.view.has_unconfirmed_clock && is_compared;
             // See `Operation::is_prompt_claim`.
             if delta < 0
                 && delta == row.last_count.variance()

@@ -21,10 +21,23 @@ pub(super) struct Correction<'a> {
     overlay: RowOverlay<'a>,
 }
 
-/// Corrects `group` in its order.
+/// Corrects `group` in its order, after the amendments that this needs.
 pub(super) fn simulate_correction<'a>(
     reader: &'a ViewReader,
     group: &[ConflictRecord],
+) -> Result<Correction<'a>, ViewError> {
+    let correction = execute_corrections(reader, group, Vec::new())?;
+    match correction.amendments.is_empty() {
+        true => Ok(correction),
+        false => execute_corrections(reader, group, correction.amendments),
+    }
+}
+
+/// Executes `amendments` first. Without any, it drafts and executes those of each conflict before its correction.
+fn execute_corrections<'a>(
+    reader: &'a ViewReader,
+    group: &[ConflictRecord],
+    mut amendments: Vec<Value>,
 ) -> Result<Correction<'a>, ViewError> {
     let (chain, mut overlay) = (reader.chain(), RowOverlay::new(reader));
     let writer = Writer::from_chain(chain, Default::default(), chain.checkpoint_count());
@@ -40,10 +53,10 @@ pub(super) fn simulate_correction<'a>(
         writer_role_start: 0,
         read_operation: &|id| reader.read_operation(id),
     };
-    let mut amendments = Vec::new();
+    let (needs_drafts, mut start) = (amendments.is_empty(), 0);
     for record in group {
-        let (conflict, start) = (record.as_conflict(), amendments.len());
-        if conflict.outcome.decode(&Ledger).reason() == Some(NOT_FOUND) {
+        let conflict = record.as_conflict();
+        if needs_drafts && conflict.outcome.decode(&Ledger).reason() == Some(NOT_FOUND) {
             amendments.extend(draft_amendments(reader, &conflict, &mut |key| {
                 let slot = overlay.resolve_key(key);
                 overlay.get(slot).map(<[u8]>::to_vec)
@@ -62,6 +75,7 @@ pub(super) fn simulate_correction<'a>(
                 view,
             )?;
         }
+        start = amendments.len();
     }
     overlay.failure.take().map_or(Ok(()), Err)?;
     Ok(Correction {

@@ -358,6 +358,8 @@ fn build_origin(
             writer,
             clock: evidence.clock,
         }),
+        has_corrected_clock: posting.flags.contains(PostingFlags::UNCONFIRMED_CLOCK)
+            && evidence.is_some_and(|evidence| evidence.sample.is_some()),
         follows_every_count: false,
         is_ordered_by_date: posting.counted.is_some()
             && posting.flags.contains(PostingFlags::ORDERED_BY_DATE),

@@ -23,6 +23,8 @@ pub(super) struct Origin {
     pub checkpoint_count: u64,
     pub timestamp_ms: i64,
     pub clock: Option<WriterClock>,
+    /// Whether its writer may have taken the time from a hub, so that it confirms no clock.
+    pub has_corrected_clock: bool,
 
     /// For a posting, whether the row's counters show that its writer had seen every count.
     pub follows_every_count: bool,
@@ -318,11 +320,18 @@ impl<'a> Timeline<'a> {
                     .saturating_sub(to_hub.estimate_ms),
             ),
         ];
+        let is_corrected = [
+            count.has_corrected_clock,
+            movement.has_corrected_clock,
+            false,
+        ];
         let comparisons = [(0, 1), (0, 2), (1, 2)]
             .into_iter()
             .filter_map(|(first, second)| {
+                let are_independent = !(is_corrected[first] || is_corrected[second]);
                 let (first, second) = (count_times[first], count_times[second]);
-                (first.0 != second.0).then_some(first.1.abs_diff(second.1) <= error_ms)
+                (first.0 != second.0)
+                    .then_some(are_independent && first.1.abs_diff(second.1) <= error_ms)
             });
         // The clock of an only machine is all that there is to trust.
         let is_confirmed = comparisons

@@ -45,6 +45,17 @@ impl Executor<'_> {
             target_index: repost.map_or(self.target_index, |repost| repost.target_index),
             line_hash: posting.hash_names(),
         };
+        // An amendment of the conflict has stated what it expected.
+        let is_amended = repost.is_some() && {
+            let slot = self
+                .transaction
+                .resolve_key(&DecisionRow::encode_key(acceptance.id));
+            let row = self.read_decision_row(slot).unwrap_or_default();
+            (row.amended_lines.iter()).any(|line| line.indexes[0] == acceptance.target_index)
+        };
+        if is_amended {
+            return;
+        }
         let value = self.transaction.get(slot).unwrap_or_default().to_vec();
         let mut row = TransitRow::decode(&value).unwrap_or_default();
         if row.get_quantity(&posting) == posting.quantity

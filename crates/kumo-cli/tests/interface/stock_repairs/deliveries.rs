@@ -279,6 +279,7 @@ fn reversal_of_a_writer_needs_a_hub_on_a_device_that_lacks_its_entries() {
     laptop.disconnect();
     laptop.assert_command_fails(&command, b"", "a hub");
     laptop.reconnect(&hub);
+    laptop.write_confirmed(&[json!({"type": "kv.put", "key": "link", "value": 1})]);
     assert_eq!(laptop.run_json(&command)["reversed_count"], 1);
     assert_eq!(laptop.get_quantities(""), json!({"camp/rice/": 40}));
 }

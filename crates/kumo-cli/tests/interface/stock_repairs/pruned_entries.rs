@@ -50,6 +50,7 @@ fn a_device_amends_and_reverses_pruned_entries_while_it_reaches_a_hub() {
     device.disconnect();
     (device.post("/v1/operations", &reversal)).assert_error(409, "not_found", "on a hub");
     device.reconnect(&hub);
+    device.write_confirmed(&[build_receive("port", "salt", 1)]);
     device.write(reversal);
     assert_eq!(
         device.get_quantities("?site=depot"),

@@ -212,6 +212,11 @@ fn rows_transit_and_losses_are_right_after_diversions_and_short_early_acceptance
 }
 
 #[test]
+fn clocks_that_a_wrong_hub_has_corrected_confirm_no_date() {
+    crate::check_seeds([3_001_101_564, 3_001_150_401, 3_001_175_826].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
