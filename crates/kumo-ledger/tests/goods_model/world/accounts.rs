@@ -78,7 +78,8 @@ impl World {
             let has_same_line = |third: &Truck| {
                 (&third.name, third.from, third.to) == (&other.name, other.from, other.to)
                     && (third.lines.iter())
-                        .any(|line| line.0 == other.lines[0].0 && line.1 != other.lines[0].1)
+                        .any(|line| line.0 == other.lines[0].0 && line.1 != other.lines[0].2)
+                    && third.dispatch != other.dispatch
             };
             let is_ambiguous = receipt.is_some_and(|index| {
                 self.records[index]
