@@ -33,7 +33,8 @@ already know, and adds 65 idle members. A former member's issue is excused only 
 | A node that lacks the raise rejects a batch without a flag, as rules 5 do (seed 104719). | Counts, holds and faults wait until every writer has the raise. |
 | The demotion of an admin rejected its protection. | Excluded: the item is then unprotected. |
 
-The seeds refer to the model of that moment. Neither version found [storage3](bugs/0.3.0/storage3.md), which a tester did.
+Seeds 1,000,000 to 1,031,999 and 2,000,000 to 2,071,999 then passed at their first run.
+The seeds in the table refer to the model of that moment. Neither version found [storage3](bugs/0.3.0/storage3.md), which a tester did.
 
 It omits the reconciler, the end of protection, wipes without a backup, clones, chain merges and `precheck=false`. No device is moved or
 restored while a protection is unacknowledged.

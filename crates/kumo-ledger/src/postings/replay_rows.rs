@@ -214,6 +214,12 @@ impl<'a> ReplayRows<'a> {
                 Item,
                 Lot,
                 MemberSites,
+                BackdatedLot,
+                Protection,
+                Acknowledgement,
+                FirstGrant,
+                ShareRequest,
+                OwnerLoss,
                 Site,
             ]),
         }
