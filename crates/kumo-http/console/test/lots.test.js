@@ -67,6 +67,15 @@ test("a movement asks whether the last count includes it, if the variance can co
   );
 });
 
+test("a movement that equals the variance of an old count asks whether that includes it", async () => {
+  const occurredAt = `${new Date(Date.now() - 3_600_000).toISOString().slice(0, 19)}Z`;
+  await openConsole([{ type: "stock.count", site: device.site, item: "oil", counted: 25, occurred_at: occurredAt }]);
+  await submitDialog(findRow("oil").first(), "Receive", { quantity: "25" });
+  await findButton(page, "Before the count").tap();
+  await waitForWrite("Receive 25 × oil");
+  assert.deepEqual(device.listStock(), [`${device.site}/oil: 25`]);
+});
+
 test("a recall and a conflict show the issue that a hold has rejected, with the item's name", async () => {
   const goods = { item: "Q1", lot: "A" };
   await openConsole([

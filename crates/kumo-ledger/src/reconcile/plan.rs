@@ -334,13 +334,14 @@ fn is_in_effect(
         _ if records.void_ids.contains(&origin.id) => false,
         Outcome::Applied => true,
         Outcome::Rejected(_) if records.corrected_ids.contains(&origin.id) => true,
-        // The correction of an open conflict posts nothing if the conflict has missed a count.
+        // The correction of an open conflict posts nothing if the conflict has missed a count. It then sets no flag for
+        // a receipt that it omits either.
         Outcome::Rejected(_) => {
             row.is_repost_skipped(
                 posting.observed_counts,
                 describe_period(history, posting),
                 history.writer.rules_version,
-            ) && is_open_conflict(history, origin.id)?
+            ) && (records.omitted_ids.contains(&origin.id) || is_open_conflict(history, origin.id)?)
         }
     })
 }

@@ -55,6 +55,8 @@ pub(super) struct RowRecords {
     /// Whether `postings` lacks an inflow that precedes one of the counts.
     pub has_undated_inflow: bool,
     pub corrected_ids: BTreeSet<EntryId>,
+    /// The conflicts whose correction has posted nothing.
+    pub omitted_ids: BTreeSet<EntryId>,
     pub void_ids: BTreeSet<EntryId>,
     /// What amendments have added to a posting that is not read yet, by its entry and its `occurred_at`.
     amended_deltas: BTreeMap<(EntryId, Option<i64>), i64>,
@@ -189,6 +191,8 @@ impl RowRecords {
                 self.void_ids.insert(decision.target_id);
             } else if !posting.flags.contains(PostingFlags::NO_EFFECT) {
                 self.corrected_ids.insert(decision.target_id);
+            } else {
+                self.omitted_ids.insert(decision.target_id);
             }
             return;
         }

@@ -218,6 +218,11 @@ fn clocks_that_a_wrong_hub_has_corrected_confirm_no_date() {
 }
 
 #[test]
+fn a_reconcile_keeps_an_omitted_receipt_that_has_missed_a_count() {
+    crate::check_seeds([3_002_003_106].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {

@@ -83,11 +83,12 @@ impl World {
         Ok(())
     }
 
-    /// Earlier rules book excess goods as a negative loss, and a forgotten decision can withdraw a loss twice.
+    /// Earlier rules book excess goods as a negative loss, and a forgotten decision can withdraw a loss twice. An
+    /// amendment of a destroyed receipt withdraws one that was never booked.
     fn has_only_current_rules(&self) -> bool {
         use super::Feature::*;
         self.fleet.max_rules_version > crate::fleet::FIRST_PERIOD_RULES_VERSION
-            && ![EarlierRules, Rules5, ShortPeriods]
+            && ![EarlierRules, Rules5, ShortPeriods, LostEntries]
                 .iter()
                 .any(|&feature| self.has_feature(feature))
     }
