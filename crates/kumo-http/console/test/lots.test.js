@@ -69,10 +69,13 @@ test("a movement asks whether the last count includes it, if the variance can co
 
 test("a movement that equals the variance of an old count asks whether that includes it", async () => {
   const occurredAt = `${new Date(Date.now() - 3_600_000).toISOString().slice(0, 19)}Z`;
-  await openConsole([{ type: "stock.count", site: device.site, item: "oil", counted: 25, occurred_at: occurredAt }]);
-  await submitDialog(findRow("oil").first(), "Receive", { quantity: "25" });
+  await openConsole([
+    buildReceive(device.site, "oil", 30),
+    { type: "stock.count", site: device.site, item: "oil", counted: 25, occurred_at: occurredAt },
+  ]);
+  await submitDialog(findRow("oil").first(), "Issue", { quantity: "5" });
   await findButton(page, "Before the count").tap();
-  await waitForWrite("Receive 25 × oil");
+  await waitForWrite("Issue 5 × oil");
   assert.deepEqual(device.listStock(), [`${device.site}/oil: 25`]);
 });
 
