@@ -12,7 +12,10 @@ use std::time::{Duration, Instant};
 use kumo_chain::{ChainState, Genesis, LogState};
 use kumo_log::{DecodeError, Hash, Head, LogId, Payload, PublicKey, Slice, batch::Batch, pack};
 use kumo_order::recovery::{ChainPosition, LostChainError, SharedPrefixFinder};
-use kumo_replica::{Reply, Request, copy_idempotency_records, is_legacy_page, record_chain_choice};
+use kumo_replica::{
+    Reply, Request, copy_idempotency_records, is_legacy_page, is_snapshot_manifest,
+    record_chain_choice,
+};
 use kumo_sync::replication::{
     CheckpointItem, Message,
     log_lookup::{LogRequest, MAX_REQUESTED_LOGS},
@@ -661,7 +664,9 @@ pub fn decode_slices(
             packs.collect::<Result<Vec<_>, _>>()?.concat()
         }
         Message::Batch(bytes)
-            if ChainPosition::decode_batch(&bytes).is_none() && !is_legacy_page(&bytes) =>
+            if ChainPosition::decode_batch(&bytes).is_none()
+                && !is_legacy_page(&bytes)
+                && !is_snapshot_manifest(&bytes) =>
         {
             let (_, runs) = Batch::decode(bytes)?.into_parts();
             writers.extend(runs.iter().map(|run| (run.slice.log, run.header.writer)));

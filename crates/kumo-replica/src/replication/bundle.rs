@@ -38,6 +38,11 @@ const PAGE_BYTES: usize = 1 << 20;
 /// Starts a batch without runs that has a certified snapshot's manifest, in version 1. Releases up to 0.3.0 ignore the rest.
 const SNAPSHOT_PREFIX: &[u8] = b"\x01\x00snapshot\x01";
 
+/// Whether the batch record `bytes` of a bundle has a snapshot's manifest instead of entries.
+pub fn is_snapshot_manifest(bytes: &[u8]) -> bool {
+    bytes.starts_with(SNAPSHOT_PREFIX)
+}
+
 /// The progress of an export.
 #[derive(Clone, Debug)]
 pub struct ExportCursor {
@@ -84,7 +89,7 @@ impl BundleRecord {
             Message::Batch(bytes) if kumo_view::legacy_pages::is_legacy_page(&bytes) => {
                 Ok(Self::LegacyPage(bytes))
             }
-            Message::Batch(bytes) if bytes.starts_with(SNAPSHOT_PREFIX) => {
+            Message::Batch(bytes) if is_snapshot_manifest(&bytes) => {
                 codec::decode_within("snapshot", &bytes[SNAPSHOT_PREFIX.len()..], limit)
                     .map(Self::Snapshot)
                     .map_err(to_invalid_record)
