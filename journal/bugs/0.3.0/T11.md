@@ -7,5 +7,4 @@ A model found it by reading the checker. A removed or demoted device, and any no
   For a node without a view, and for reads, they start at the end of the node's last outage, since it needs a peer.
 - **Planted faults:** `crates/kumo-cluster/src/check/promises/tests/catch_up.rs`, on both sides of each limit.
 - **Limit:** peers and progress are taken from the node's status. The schedule's faults last under 40 s, so mostly declared faults reach these limits.
-- **Open:** on a machine with four runnable threads per core, seed 9207 exceeded the 15 s after a reboot by 3 s. The hub's view, whose thread has a niceness of 10,
-  showed nothing until it had 34,000 entries. The limit is unchanged.
+- **Found in the same runs:** [restart1](restart1.md).

@@ -43,7 +43,7 @@ static OWN_COLUMNS: LazyLock<BTreeMap<&str, Vec<String>>> = LazyLock::new(|| {
         let database = Connection::open_in_memory()?;
         database.execute_batch(SCHEMA)?;
         let selection = database.prepare(&format!("SELECT * FROM {table}"))?;
-        let columns = selection.column_names().into_iter().map(str::to_owned);
+        let columns = selection.column_names().map(str::to_owned);
         Ok((table, columns.collect()))
     };
     (["movements", "stock", "items"]

@@ -309,7 +309,7 @@ fn start_threads(
     )?);
 
     let view_shared = Arc::clone(shared);
-    threads.push(spawn_thread(shared, "kumo-view", Priority::View, move || {
+    threads.push(spawn_thread(shared, "kumo-view", Priority::Normal, move || {
         let mut worker = run_view(&view_shared, view_worker);
         // The view is saved only up to the durable history.
         let _ = core_thread.join();
@@ -338,7 +338,13 @@ fn serve_jobs<J: Send>(
 
 fn run_view(shared: &Shared, mut worker: ViewWorker) -> ViewWorker {
     let mut trim_schedule = TrimSchedule::new(shared.clock.read_monotonic());
+    // Every local request waits for the first view, so its replay runs at their priority.
+    let mut has_view = false;
     while !shared.is_stopped() {
+        if !has_view && (shared.view.read_published(kumo_view::ViewKind::Latest)).is_some() {
+            has_view = true;
+            Priority::View.apply_to_current_thread();
+        }
         let start = shared.clock.read_monotonic();
         let step = worker.step(start);
         let now = shared.clock.read_monotonic();
