@@ -205,7 +205,10 @@ impl Preparer<'_> {
     ) {
         let (earlier, period) = (self.find_receipts(shipment), self.executor.period);
         let overlap_count = (self.executor.has_rules_6()).then(|| {
-            earlier.count_overlapping_receipts(receipt.lines.iter().map(|line| line.item), period)
+            earlier.count_overlapping_receipts(
+                receipt.lines.iter().map(|line| [line.item, line.lot]),
+                period,
+            )
         });
         observed.set_receipt_counts(earlier.count_since(period), overlap_count);
         if receipt.options.is_additional {

@@ -1,18 +1,19 @@
 //! The items of a name's last receipts, which show that a missed receipt was that of other goods.
 
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A receipt with more lines stores no items.
 const MAX_LINE_COUNT: usize = 16;
 /// A row forgets the items of older receipts.
 const MAX_RECEIPT_COUNT: u64 = 64;
 
-/// For each receipt, oldest first, the byte 0 and a non-zero hash of each item. A receipt without any may have every item.
+/// For each receipt, oldest first, the byte 0 and a non-zero hash of each item and lot. A receipt without any may have every item.
 #[derive(Clone, Default)]
 pub(crate) struct ReceiptItems(pub(super) SmallVec<[u8; 16]>);
 
-fn hash_item(item: &[u8]) -> u8 {
-    1 + (xxhash_rust::xxh3::xxh3_64(item) % u64::from(u8::MAX)) as u8
+fn hash_item([item, lot]: [&[u8]; 2]) -> u8 {
+    1 + (xxh3_64_with_seed(item, xxh3_64_with_seed(lot, 0)) % u64::from(u8::MAX)) as u8
 }
 
 impl ReceiptItems {
@@ -20,7 +21,7 @@ impl ReceiptItems {
     #[inline]
     pub fn push_receipt<'a>(
         &mut self,
-        items: impl ExactSizeIterator<Item = &'a [u8]>,
+        items: impl ExactSizeIterator<Item = [&'a [u8]; 2]>,
         receipt_count: u64,
     ) {
         self.0.push(0);
@@ -44,7 +45,7 @@ impl ReceiptItems {
     /// Returns how many of the last `receipt_count` receipts are known to have none of `items`.
     pub fn count_disjoint_receipts<'a>(
         &self,
-        items: impl Iterator<Item = &'a [u8]>,
+        items: impl Iterator<Item = [&'a [u8]; 2]>,
         receipt_count: u64,
     ) -> u64 {
         let own_hashes = std::collections::BTreeSet::from_iter(items.map(hash_item));

@@ -305,7 +305,7 @@ impl ReceiptRow {
     /// Returns how many of the receipts since the start of `first_period` may have one of `items`.
     pub(crate) fn count_overlapping_receipts<'a>(
         &self,
-        items: impl Iterator<Item = &'a [u8]>,
+        items: impl Iterator<Item = [&'a [u8]; 2]>,
         first_period: i64,
     ) -> u64 {
         let receipt_count = self.count_since(first_period);

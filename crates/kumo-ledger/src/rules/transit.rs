@@ -74,14 +74,13 @@ impl Executor<'_> {
                     true => operation.observed.get_receipt_count(),
                     false => operation.observed.counter.unwrap_or(0),
                 };
-            let items = movement.lines.iter().map(|line| line.item);
+            let items = movement.lines.iter().map(|line| [line.item, line.lot]);
             if has_missed_receipt
                 && self.has_rules_6()
                 && !self.writer_period.is_outdated
                 && let Some(slot) = transit_slot
-                && (operation.observed.get_overlap_count()
+                && operation.observed.get_overlap_count()
                     == Some(row.count_overlapping_receipts(items, first_period))
-                    || (!row.is_rejected && self.has_only_other_goods(slot, movement)))
             {
                 // The dispatch shows whether it has the goods of all receipts.
                 if !self.is_in_transit(slot, movement) {
@@ -175,8 +174,10 @@ impl Executor<'_> {
         row.receipts.current += 1;
         if self.has_rules_6() {
             let receipt_count = row.count_since(self.period - 1);
-            row.items
-                .push_receipt(lines.iter().map(|line| line.item), receipt_count);
+            row.items.push_receipt(
+                lines.iter().map(|line| [line.item, line.lot]),
+                receipt_count,
+            );
         }
         self.transaction.put(slot, &row.encode());
     }
@@ -237,20 +238,6 @@ impl Executor<'_> {
     /// Whether the transit row in `slot` has everything that `receipt` expects.
     pub(crate) fn is_in_transit(&mut self, slot: Slot, receipt: &Movement<'_>) -> bool {
         self.read_transit(slot).covers(receipt.transit_postings())
-    }
-
-    /// Whether the transit row in `slot` has only early receipts of the route of `receipt`, and none of its goods.
-    fn has_only_other_goods(&mut self, slot: Slot, receipt: &Movement<'_>) -> bool {
-        let row = self.read_transit(slot);
-        let is_early_receipt = |line: &TransitLine<'_>| {
-            line.quantity < 0
-                && (receipt.shipment())
-                    .is_some_and(|shipment| [shipment.from, shipment.to] == [line.from, line.to])
-        };
-        !row.lines.is_empty()
-            && row.lines.iter().all(is_early_receipt)
-            && (receipt.transit_postings())
-                .all(|posting| posting.quantity == 0 || row.get_quantity(&posting) == 0)
     }
 
     pub(super) fn post_transit<'b>(

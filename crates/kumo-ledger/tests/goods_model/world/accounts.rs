@@ -223,6 +223,11 @@ fn a_reconcile_keeps_an_omitted_receipt_that_has_missed_a_count() {
 }
 
 #[test]
+fn an_early_receipt_of_other_goods_hides_no_repeated_receipt() {
+    crate::check_seeds([3_003_122_416, 3_003_182_456].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
