@@ -47,7 +47,7 @@ impl ClockSample {
     }
 
     /// The hub's clock minus the local one.
-    pub fn compute_offset_ms(&self) -> i64 {
+    pub(crate) fn compute_offset_ms(&self) -> i64 {
         self.hub.time_ms.saturating_sub(self.local_ms)
     }
 
@@ -123,6 +123,11 @@ impl ClockState {
     /// What the hub's wall clock of `sample` shows more than this one, or 0 if this one is confirmed.
     pub fn get_hub_offset_ms(&self) -> i64 {
         (self.sample.filter(|_| !self.is_confirmed)).map_or(0, |sample| sample.compute_offset_ms())
+    }
+
+    /// Whether this clock or the hub's is wrong, and no correction has resolved that.
+    pub fn has_unresolved_difference(&self) -> bool {
+        self.get_hub_offset_ms().unsigned_abs() > crate::MAX_UNCORRECTED_MS
     }
 
     fn to_evidence(self) -> ClockEvidence {

@@ -298,13 +298,18 @@ fn a_sample_of_a_stepped_hub_clock_verifies_the_entries_since_the_last_sample() 
 
 #[test]
 fn a_corrected_clock_has_the_time_of_the_hub_and_keeps_its_entries_verified() {
-    let (mut hub, mut device) = (Machine::new(1, 0), Machine::new(2, -1000 * HOUR_MS));
+    let (mut hub, mut device) = (Machine::new(1, 0), Machine::new(2, 0));
+    device.contact_hub(&mut hub, 0);
+    device
+        .tracker
+        .start_process(Some("second boot".into()), ClockId([9; 8]));
+    device.wall_error_ms = -1000 * HOUR_MS;
     let mut map = ClockMap::new(&HubSamples::default());
     let early = device.write_entry(&mut map, 1);
     device.contact_hub(&mut hub, 2);
-    // The entries of the wrong clock need its sample first.
+    // The entries of the clock that started at the lower bound need its sample first.
     let state = device.read_clock(2);
-    assert!(device.tracker.needs_evidence_entry() && state.correction_ms == 0);
+    assert!(device.tracker.needs_evidence_entry() && state.reading.time_ms == HOUR_MS);
     device.write_entry(&mut map, 2);
     device.tracker.record_evidence_entry(state);
     let state = device.read_clock(5);
@@ -328,5 +333,40 @@ fn a_clock_that_was_ahead_while_offline_does_not_delay_its_correction_by_hand() 
             time_ms.abs_diff(expected_hour * HOUR_MS) < MAX_STEP_MS,
             "hour {hour}"
         );
+    }
+}
+
+#[test]
+fn a_device_takes_another_time_only_from_several_hubs_and_keeps_it_across_a_reboot() {
+    for (hub_hours, expected_hour) in [
+        (&[50][..], 1),
+        (&[50, 0], 1),
+        (&[50, 70], 1),
+        (&[0, 50, 50], 51),
+    ] {
+        let mut device = Machine::new(9, 0);
+        let mut hubs = Vec::from_iter(
+            (1..)
+                .zip(hub_hours)
+                .map(|(number, hours)| Machine::new(number, hours * HOUR_MS)),
+        );
+        let (clocks, samples): (Vec<_>, Vec<_>) = hubs
+            .iter_mut()
+            .map(|hub| device.take_sample(hub, 1))
+            .unzip();
+        (device.tracker).record_compared_sample(clocks[0], samples[0], &samples);
+        assert_eq!(
+            device.read_clock(1).reading.time_ms,
+            expected_hour * HOUR_MS
+        );
+        device
+            .tracker
+            .start_process(Some("second boot".into()), ClockId([8; 8]));
+        assert_eq!(
+            device.read_clock(1).reading.time_ms,
+            expected_hour * HOUR_MS
+        );
+        device.tracker.end_correction();
+        assert_eq!(device.read_clock(1).reading.time_ms, HOUR_MS);
     }
 }

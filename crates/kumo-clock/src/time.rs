@@ -14,6 +14,25 @@ pub struct Time {
 }
 
 impl Time {
+    /// If the wall clock is corrected and `is_needed`, returns the time of the uncorrected one, with a clock id of its own.
+    pub fn remove_correction_if(mut self, is_needed: impl FnOnce() -> bool) -> Self {
+        if let Some(state) = &mut self.clock
+            && state.correction_ms != 0
+            && is_needed()
+        {
+            let correction_ms = std::mem::take(&mut state.correction_ms);
+            let sample_ms = state.sample.as_mut().map(|sample| &mut sample.local_ms);
+            for time_ms in [&mut self.wall_clock_ms, &mut state.reading.time_ms]
+                .into_iter()
+                .chain(sample_ms)
+            {
+                *time_ms = time_ms.saturating_sub(correction_ms);
+            }
+            state.reading.clock.0 = state.reading.clock.0.map(|byte| !byte);
+        }
+        self
+    }
+
     /// The timestamp of an entry that is written now.
     pub fn compute_timestamp_ms(&self) -> i64 {
         self.wall_clock_ms - self.wall_clock_ms % kumo_log::TIMESTAMP_UNIT_MS

@@ -41,9 +41,6 @@ struct CurrentClock {
     /// The correction of the clock that replaces this one, once its entries have evidence.
     #[serde(default)]
     next_correction_ms: Option<i64>,
-    /// Whether its wall clock has ever agreed with a hub's.
-    #[serde(default)]
-    has_agreed: bool,
 }
 
 /// Detects steps of the wall clock, and keeps the samples. A node stores it, so that a restart ends no clock.
@@ -74,6 +71,13 @@ impl ClockTracker {
     /// Makes the rest of this process stamp entries with the uncorrected wall clock.
     pub fn suspend_correction(&mut self) {
         self.is_correction_suspended = true;
+        self.end_correction();
+    }
+
+    /// Returns to the wall clock, and forgets the lower bound. A hub calls it, since devices take its clock for an
+    /// independent one.
+    pub fn end_correction(&mut self) {
+        self.min_time = None;
         (self.current)
             .take_if(|current| current.correction_ms != 0 || current.next_correction_ms.is_some());
     }
@@ -87,8 +91,7 @@ impl ClockTracker {
             min_time.record_reading(system.boot_clock_ms);
         }
         let current = self.current.get_or_insert_with(|| {
-            let min_time = (self.min_time.as_ref()).filter(|_| !self.is_correction_suspended);
-            let correction_ms = min_time
+            let correction_ms = (self.min_time.as_ref())
                 .map(|time| time.compute_time_ms().saturating_sub(system.wall_clock_ms))
                 .filter(|&correction_ms| correction_ms > MAX_UNCORRECTED_MS as i64);
             CurrentClock {
@@ -135,6 +138,31 @@ impl ClockTracker {
 
     /// Records a device's `sample`, which it took with `clock`.
     pub fn record_sample(&mut self, clock: ClockId, sample: ClockSample) {
+        self.record_compared_sample(clock, sample, &[]);
+    }
+
+    /// Like [`Self::record_sample`], after a `sample` that [shows a wrong clock](Self::shows_wrong_clock). `samples`
+    /// are of different hubs. It records one that agrees with the wall clock or with most others, if there is one.
+    pub fn record_compared_sample(
+        &mut self,
+        clock: ClockId,
+        sample: ClockSample,
+        samples: &[ClockSample],
+    ) {
+        let has_majority = |sample: &ClockSample| {
+            let count = (samples.iter())
+                .filter(|other| {
+                    other
+                        .compute_offset_ms()
+                        .abs_diff(sample.compute_offset_ms())
+                        <= MAX_UNCORRECTED_MS
+                })
+                .count();
+            count > 1 && 2 * count > samples.len()
+        };
+        let sample = *(samples.iter().find(|other| has_majority(other)))
+            .or_else(|| samples.iter().find(|other| !self.shows_wrong_clock(other)))
+            .unwrap_or(&sample);
         let Some(current) = self.current.as_mut() else {
             return;
         };
@@ -156,7 +184,7 @@ impl ClockTracker {
                 current.sample = Some(sample);
             }
         }
-        self.choose_correction(sample);
+        self.choose_correction(sample, has_majority(&sample));
         self.apply_correction();
     }
 
@@ -167,33 +195,35 @@ impl ClockTracker {
         error_ms.unsigned_abs() > MAX_UNCORRECTED_MS + u64::from(sample.error_ms)
     }
 
-    /// Takes the hub's time from `sample` if the wall clock is the one that is wrong.
-    fn choose_correction(&mut self, sample: ClockSample) {
+    /// Takes the hub's time from `sample` only if a third source shows that the wall clock is the wrong one: other hubs,
+    /// if `has_majority`, or the lower bound.
+    fn choose_correction(&mut self, sample: ClockSample, has_majority: bool) {
         let shows_wrong_clock = self.shows_wrong_clock(&sample);
         let Some(current) = (self.current.as_mut())
             .filter(|current| !current.is_contradicted && !self.is_correction_suspended)
         else {
             return;
         };
-        let error_ms = (sample.compute_offset_ms()).saturating_add(current.correction_ms);
-        if error_ms.unsigned_abs() <= MAX_STEP_MS {
-            let wall_clock_ms = sample.local_ms.saturating_sub(current.correction_ms);
-            let boot_clock_ms = wall_clock_ms.saturating_sub(current.origin_ms);
-            (self.min_time, current.has_agreed) =
-                (Some(MinTime::new(wall_clock_ms, boot_clock_ms)), true);
-        }
-        let is_hub_behind = self.min_time.as_ref().is_some_and(|time| {
-            time.compute_time_ms().saturating_sub(sample.hub.time_ms) > MAX_UNCORRECTED_MS as i64
-        });
-        let needs_change = match shows_wrong_clock {
-            false => current.correction_ms != 0,
-            true if current.has_agreed || is_hub_behind => false,
-            true => {
-                sample.compute_offset_ms().unsigned_abs() > MAX_STEP_MS + u64::from(sample.error_ms)
-            }
+        let wall_clock_ms = sample.local_ms.saturating_sub(current.correction_ms);
+        let error_ms = sample.hub.time_ms.saturating_sub(wall_clock_ms);
+        let is_behind = |time_ms: i64| {
+            (self.min_time.as_ref()).is_some_and(|time| {
+                time.compute_time_ms().saturating_sub(time_ms) > MAX_UNCORRECTED_MS as i64
+            })
         };
-        current.next_correction_ms =
-            needs_change.then_some(if shows_wrong_clock { error_ms } else { 0 });
+        let takes_hub_time = shows_wrong_clock
+            && (has_majority || (is_behind(wall_clock_ms) && !is_behind(sample.hub.time_ms)));
+        if takes_hub_time || error_ms.unsigned_abs() <= MAX_STEP_MS {
+            let time_ms = sample.hub.time_ms.saturating_sub(sample.error_ms.into());
+            let boot_clock_ms = wall_clock_ms.saturating_sub(current.origin_ms);
+            self.min_time = Some(MinTime::new(time_ms, boot_clock_ms));
+        }
+        let is_inexact =
+            sample.compute_offset_ms().unsigned_abs() > MAX_STEP_MS + u64::from(sample.error_ms);
+        current.next_correction_ms = match shows_wrong_clock {
+            true => (takes_hub_time && is_inexact).then_some(error_ms),
+            false => (current.correction_ms != 0).then_some(0),
+        };
     }
 
     /// Starts the clock with the next correction, unless entries of the present one lack evidence.
@@ -211,7 +241,6 @@ impl ClockTracker {
                     ..sample
                 }),
                 correction_ms,
-                has_agreed: current.has_agreed,
                 ..CurrentClock::default()
             };
         }
@@ -220,7 +249,6 @@ impl ClockTracker {
     /// Records a hub's `sample` of another hub, which it took with `clock`. After a contradiction, either
     /// clock may be the faulty one, so this hub starts a new clock and discards its samples.
     pub fn record_hub_sample(&mut self, clock: ClockId, sample: ClockSample) {
-        self.min_time = None;
         if self.hub_samples.is_contradicted_by(clock, &sample) {
             (self.current, self.hub_samples) = (None, HubSamples::default());
         } else {

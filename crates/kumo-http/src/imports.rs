@@ -43,8 +43,8 @@ pub async fn draft_import(
         route: options,
         ..
     } = parameters?;
-    let permit = state.acquire_file_permit().await;
     let reader = read.open_view(&state).await?;
+    let permit = state.acquire_file_permit().await;
     let kind = match &*kind {
         "items" => CatalogueKind::Items,
         "sites" => CatalogueKind::Sites,

@@ -99,7 +99,6 @@ pub async fn draft_stocktake(
     body: Body,
 ) -> ApiResult {
     let bytes = state.bodies.read_body(body, MAX_FILE_BYTES).await?;
-    let permit = state.acquire_file_permit().await;
     let (
         Parameters {
             read,
@@ -108,7 +107,9 @@ pub async fn draft_stocktake(
         },
         now,
     ) = (parameters?, state.read_time());
-    respond_from_view(read.open_view(&state).await?, Cost::Heavy, move |rows| {
+    let reader = read.open_view(&state).await?;
+    let permit = state.acquire_file_permit().await;
+    respond_from_view(reader, Cost::Heavy, move |rows| {
         let _permit = permit;
         stocktake::draft_stocktake(rows, &bytes, &options, now).map_err(convert_document_error)
     })

@@ -78,8 +78,9 @@ pub async fn draft_dispatch(
         route: options,
         ..
     } = parameters?;
+    let reader = read.open_view(&state).await?;
     let permit = state.acquire_file_permit().await;
-    respond_from_view(read.open_view(&state).await?, Cost::Heavy, move |reader| {
+    respond_from_view(reader, Cost::Heavy, move |reader| {
         let _permit = permit;
         waybill::draft_dispatch(reader, &bytes, &options, generate_code(&state, reader))
             .map_err(convert_document_error)

@@ -397,6 +397,10 @@ impl Application for Ledger {
         FrozenLedger.may_exceed_row_limit(bytes, outcome, writer, rows)
     }
 
+    fn has_absolute_time(&self, bytes: &[u8]) -> bool {
+        crate::names::iter_fields(bytes).any(|(tag, _)| tag == crate::tag::OCCURRED_AT)
+    }
+
     fn may_use_escrow(&self, bytes: &[u8]) -> bool {
         FrozenLedger.may_use_escrow(bytes)
     }

@@ -289,6 +289,12 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Whether the client's `operation` has an absolute time. Its user may have read that from a wrong wall clock, so
+    /// the entry gets the time of that clock instead of the corrected one.
+    fn has_absolute_time(&self, _operation: &[u8]) -> bool {
+        false
+    }
+
     /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
     /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
     fn may_use_escrow(&self, _operation: &[u8]) -> bool {

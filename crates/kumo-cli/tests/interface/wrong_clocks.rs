@@ -39,6 +39,8 @@ fn start_hub_and_tablet() -> (TestNode, TestNode) {
 fn a_report_has_the_issues_of_a_device_with_a_wrong_clock() {
     for day_count in [-365, 365] {
         let (hub, mut tablet) = start_hub_and_tablet();
+        // Only a second hub shows which of two clocks is ahead.
+        let _other_hubs = (day_count > 0).then(|| crate::lost_disks::add_two_hubs(&hub));
         restart_with_clock_error(&mut tablet, day_count, &["--peer", &hub.listen_address]);
         wait_until("the tablet has corrected its clock", || {
             read_notices(&tablet).contains("which its entries get instead")
@@ -91,7 +93,10 @@ fn a_new_device_behind_a_wrong_hub_takes_the_time_of_the_other_hubs() {
     for day_count in [1000, 0] {
         let peer = ["--peer", &hubs[0].listen_address];
         restart_with_clock_error(&mut tablet, day_count, &peer);
-        wait_for_clock_sample(&tablet);
+        wait_until("the tablet has the time of most hubs", || {
+            let notices = read_notices(&tablet);
+            notices.contains("get instead") == (day_count != 0) && !notices.contains("its hub's")
+        });
         tablet.write_confirmed(&[build_issue("camp", "rice", 1)]);
         assert_eq!(get_last_line_day(&tablet), 0);
     }

@@ -84,11 +84,26 @@ pub fn resolve_aliases(
                 .iter()
                 .position(|name| name.replace(['_', '.'], "") == alias)
         }));
-        indexes.extend((0..names.len()).filter(|&index| is_compound_alias(column, &names[index])));
         // Beside a column of counts, this one has the ledger's quantity.
-        indexes.sort_by_key(|&index| {
-            column == "counted" && ["quantity", "qty"].contains(&&*names[index])
-        });
+        let is_ledger =
+            |&index: &usize| column == "counted" && ["quantity", "qty"].contains(&&*names[index]);
+        let mut compound_indexes = Vec::from_iter(
+            (0..names.len()).filter(|&index| is_compound_alias(column, &names[index])),
+        );
+        if indexes.iter().all(is_ledger) && !compound_indexes.is_empty() {
+            // Some programs call their own quantity the actual one.
+            if compound_indexes
+                .iter()
+                .any(|&index| names[index].contains("actual"))
+            {
+                compound_indexes.append(&mut indexes);
+            }
+            // These have no order of preference, so the caller refuses several.
+            compound_indexes
+                .into_iter()
+                .for_each(|index| names[index] = column.to_owned());
+            continue;
+        }
         // An empty column of counts means that nothing is counted, not that the next alias has the counts.
         let index = indexes
             .iter()

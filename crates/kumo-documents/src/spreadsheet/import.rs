@@ -597,7 +597,7 @@ fn read_body(
     for (index, column) in columns.iter().enumerate() {
         ensure!(
             column.is_none() || !columns[..index].contains(column),
-            "the header has the column {:?} twice",
+            "the header has the column {:?} twice, perhaps under other names; rename or delete one",
             header[index]
         );
     }

@@ -256,7 +256,7 @@ test("the report adds up to the stock, and names the device that is cut off", as
   await page.getByText(new RegExp(`may be missing: .*${depot.name}`)).waitFor();
   await page.locator("main img").evaluate((/** @type {HTMLImageElement} */ chart) => chart.decode());
   await saveScreenshot("report");
-  assert.match(await downloadText("Download CSV"), /"M34",.*"box",0,12,40,5,0,9,0,38,38,228\n/);
+  assert.match(await downloadText("Download CSV"), /"M34",.*"box",0,12,40,5,0,9,0,38,38,7\n/);
   await page.getByLabel("Last day").fill("2020-01-31");
   await page.getByText("no stock in the period").waitFor();
 });

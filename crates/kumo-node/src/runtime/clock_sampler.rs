@@ -34,6 +34,9 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
         (Instant::now(), MIN_RETRY_INTERVAL, None);
     loop {
         let route = *routes.borrow_and_update();
+        if route.confirmer_epoch.is_some() {
+            clock.with_tracker(kumo_clock::ClockTracker::end_correction);
+        }
         let inputs = Some((
             clock.read_state().reading.clock,
             route.is_in_hub_contact,
@@ -50,6 +53,11 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
                 due_at = Instant::now() + HUB_INTERVAL;
             } else if route.is_in_hub_contact {
                 has_succeeded = sample_nearest_hub(client).await;
+                // More hubs may be reachable soon, or the wrong clock may be set.
+                if clock.read_state().has_unresolved_difference() {
+                    due_at = Instant::now() + retry_interval;
+                    retry_interval = DEVICE_INTERVAL.min(2 * retry_interval);
+                }
             }
         }
         if !(save_evidence_entry(client).await && has_succeeded) {
@@ -66,26 +74,18 @@ pub(super) async fn run_sampler(client: &Arc<BackgroundClient>) {
 }
 
 async fn sample_nearest_hub(client: &Arc<BackgroundClient>) -> bool {
-    let Some((clock, mut sample)) =
+    let Some((clock, sample)) =
         take_sample(client, Destination::NearestConfirmer, DEVICE_TIMEOUT).await
     else {
         return false;
     };
-    let shows_wrong_clock = |sample: &ClockSample| {
-        (client.shared.clock).with_tracker(|tracker| tracker.shows_wrong_clock(sample))
-    };
-    if shows_wrong_clock(&sample) {
+    let shared_clock = &client.shared.clock;
+    let samples = match shared_clock.with_tracker(|tracker| tracker.shows_wrong_clock(&sample)) {
         // The nearest hub's clock may be the wrong one.
-        let mut samples = sample_several_hubs(client, clock).await;
-        samples.sort_by_key(ClockSample::compute_offset_ms);
-        let median = samples.get(samples.len() / 2).filter(|_| samples.len() > 2);
-        let agreeing = samples.iter().find(|sample| !shows_wrong_clock(sample));
-        sample = agreeing.or(median).copied().unwrap_or(sample);
-    }
-    client
-        .shared
-        .clock
-        .with_tracker(|tracker| tracker.record_sample(clock, sample));
+        true => sample_several_hubs(client, clock).await,
+        false => Vec::new(),
+    };
+    shared_clock.with_tracker(|tracker| tracker.record_compared_sample(clock, sample, &samples));
     true
 }
 

@@ -436,7 +436,7 @@ fn further_names_of_lots_and_counts_are_not_ignored() {
     for name in [
         "Counted Qty",
         "Qty (counted)",
-        "Actual quantity",
+        "Count qty",
         "Physical stock",
     ] {
         let file = format!("item,Quantity,Counted by,{name}\nrice,5,Amina,4\n");
@@ -468,4 +468,21 @@ fn a_year_of_the_buddhist_era_is_no_expiry_date() {
         .rows;
     let error = crate::spreadsheet::parse_dates(&rows, "lot", None).unwrap_err();
     assert!(error.to_string().contains("Gregorian"), "{error}");
+}
+
+#[test]
+fn two_columns_that_may_be_the_count_are_refused() {
+    let schema = Schema {
+        required: &["item"],
+        optional: &["counted"],
+    };
+    for names in [
+        "Actual qty,Counted qty",
+        "Stock count,Physical stock",
+        "Quantity,Actual quantity",
+    ] {
+        let file = format!("item,{names}\nrice,100,70\n");
+        let error = read_rows(file.as_bytes(), &schema, &OPTIONS).err().unwrap();
+        assert!(error.to_string().contains("twice"), "{names}: {error}");
+    }
 }
