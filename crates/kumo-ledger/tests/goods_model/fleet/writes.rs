@@ -95,7 +95,14 @@ impl Fleet {
     pub(super) fn write_bytes(&mut self, index: usize, write: Write<'_>) -> Option<EntryId> {
         let mut view = self.take_view(index);
         let node = &mut self.nodes[index];
-        let (wall_clock_ms, clock) = node.clock.read_at(self.now_ms + write.delay_ms);
+        let (wall_clock_ms, node_clock) = node.clock.read_at(self.now_ms + write.delay_ms);
+        let time = kumo_clock::Time {
+            wall_clock_ms,
+            clock: Some(node_clock),
+            ..Default::default()
+        };
+        let time = time.remove_correction_if(|| Ledger.has_absolute_time(write.operation));
+        let (wall_clock_ms, clock) = (time.wall_clock_ms, time.clock.unwrap());
         let (log, checkpoint_count) = (node.log, node.disk.checkpoint_count);
         let id = EntryId {
             log: get_log_id(log),
@@ -158,7 +165,7 @@ impl Fleet {
             dependencies: node.disk.held.clone(),
         }));
         node.disk.held.extend_log(log, id.index as usize + 1);
-        node.clock.tracker.record_write(clock);
+        node.clock.tracker.record_write(node_clock);
         node.view = Some(view);
         let entry = Rc::clone(&self.logs[log].entries[id.index as usize]);
         self.trace_event(|| {
