@@ -12,4 +12,25 @@ reverted amendments, batched decisions, and the raise from rules 5. They compare
 
 - **Excused.** A trip with a false or mistyped report, a retry, a contested or possibly outdated decision, or a corrected receipt under a shared name.
   An acknowledgment widens a loss row's range. Sound histories have no short periods, and no late record together with a removal.
-- **Not generated.** Lots, dated counts, sheets, diverted deliveries and merged chains. Variances and previews are not compared.
+
+## Diversions, variances, previews and weekly numbers
+
+The seeds from 3,000,000,000 on add diverted deliveries and short early acceptances. No acknowledgment may cover a later loss, and a report's losses must equal the loss row.
+`variances.rs` has lots, sheets, dated counts and thefts, and compares each count's variance and each column by time. `stock_repairs/previews.rs` in the interface tests compares
+each group's preview with its correction. [week4](week4.md) has the flag rates.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A loss and a find that never happened, in 229 of 1,500 histories | A reconcile divided its delta only among the counts that its balance needed. | A further pass reads the earlier counts. A row whose count has cleared its flag is replayed too. That reads each such row back to its previous count. | `variances_and_columns_equal_the_physical_events` |
+| A late record was misplaced, unflagged | Devices that had taken a wrong hub's time confirmed that hub's clock. | Such a clock confirms nothing. A dated movement records an unconfirmed clock, in 2 bytes. | `clocks_that_a_wrong_hub_has_corrected_confirm_no_date` |
+| A repeated receipt counted twice, unflagged | The fix of week1 took any early receipt of other goods in transit for the only missed one. | Only the receipts' item hashes decide. | `an_early_receipt_of_other_goods_hides_no_repeated_receipt` |
+| A reconcile posted a receipt that a correction had omitted | Any correction counted as posted. | It counts only if it had missed a count. Omitting those too left a row wrong and unflagged. | `a_reconcile_does_not_post_a_repeated_receipt_that_its_correction_has_omitted`, `a_reconcile_keeps_an_omitted_receipt_that_has_missed_a_count` |
+| A false return stood, unflagged | The omitted correction of the outdated delivery flagged only its destination. | It flags the source too. | `an_omitted_outdated_receipt_flags_its_source` |
+| A preview differed from its correction | It interleaved the amendments, which are saved first. | It uses the saved order. | `each_correction_changes_stock_transit_and_losses_as_its_preview_shows` |
+
+- **The goal of 200,000 histories is missed.** The last run had 60,000, before the last fix. It found that bug, and the seed below.
+- **One new excuse.** Transit and losses are not compared for a `handoff.accept` if another trip has its name, route and item with another quantity. See [week5](week5.md).
+- **Open.** Seed 3,005,008,649 leaves 1 in transit: an acceptance saw the previous trip of its name, and the excuse misses that.
+  In 9 of 10,000 histories of `variances.rs`, such as seed 24,265, counts keep wrong variances with a right sum. The one examined had two recounts before the leader saw the flag.
+  An amendment of a destroyed receipt gives a report a negative loss.
+- **Not generated.** Merged chains.

@@ -417,6 +417,12 @@ impl Executor<'_> {
 
     /// Flags the rows of `receipt` that have neither the flag of a repetition nor a later count.
     fn flag_omitted_receipt(&mut self, receipt: &Movement<'_>, repost: Repost) {
+        // No other receipt may exist, and then nothing contradicts a return of the same goods to the source.
+        if self.has_rules_6() && repost.writer_period.is_outdated {
+            for posting in receipt.transit_postings() {
+                self.flag_stock(posting.stock_keys()[0], RecountCauses::DECISION);
+            }
+        }
         for posting in receipt.postings() {
             self.update_stock(posting.key, &mut |this, row| {
                 if this.has_rules_6()

@@ -228,6 +228,11 @@ fn an_early_receipt_of_other_goods_hides_no_repeated_receipt() {
 }
 
 #[test]
+fn an_omitted_outdated_receipt_flags_its_source() {
+    crate::check_seeds([3_005_017_557].into_iter());
+}
+
+#[test]
 fn each_check_fails_under_rules_5() {
     let mut missing_prefixes = vec!["transit:", "losses:", "sound history:", "Merged:"];
     for seed in FIRST_DELIVERY_SEED..FIRST_DELIVERY_SEED + 5_000 {
