@@ -266,11 +266,14 @@ impl Storage {
     ) -> Result<Insertion, StoreError> {
         let sequence = self.sequence + 1;
         let own_runs = self.run_write(|storage| storage.reserve_own_runs(&batch, &changes))?;
-        let insertion = self.change_tail(|tail, wal, _| {
-            let id = wal.get_next_batch_id();
-            let insertion = tail.append_batch(wal, batch, changes)?;
-            (tail.unsynced_local_ids).extend(is_local.then_some((sequence, id)));
-            Ok(insertion)
+        let byte_count = own_runs.as_ref().map_or(0, |runs| runs.reserved_bytes);
+        let insertion = self.hold_reserved_space(byte_count, |storage| {
+            storage.change_tail(|tail, wal, _| {
+                let id = wal.get_next_batch_id();
+                let insertion = tail.append_batch(wal, batch, changes)?;
+                (tail.unsynced_local_ids).extend(is_local.then_some((sequence, id)));
+                Ok(insertion)
+            })
         });
         match own_runs {
             Some(runs) if insertion.is_ok() => self.queue_own_runs(runs),

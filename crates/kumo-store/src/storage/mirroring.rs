@@ -75,7 +75,7 @@ pub(super) struct MirrorState {
 pub(super) struct OwnRuns {
     batch: Batch,
     changes: Vec<RecordChange>,
-    reserved_bytes: u64,
+    pub reserved_bytes: u64,
 }
 
 impl MirrorState {
@@ -207,7 +207,10 @@ impl Storage {
         for changes in changes.chunks(MAX_FRAME_RECORDS) {
             let byte_count = mirror::compute_max_frame_length(changes, &[]);
             self.run_write(|storage| storage.reserve_mirror_space(byte_count))?;
-            (self.change_records(changes.to_vec())).inspect_err(|_| self.release_spare_space())?;
+            self.hold_reserved_space(byte_count, |storage| {
+                storage.change_records(changes.to_vec())
+            })
+            .inspect_err(|_| self.release_spare_space())?;
             self.queue_mirror_write(changes.to_vec(), Bytes::new(), byte_count);
         }
         Ok(())
@@ -304,6 +307,18 @@ impl Storage {
         let runs = self.select_own_runs(batch, changes);
         self.reserve_mirror_space(runs.as_ref().map_or(0, |runs| runs.reserved_bytes))?;
         Ok(runs)
+    }
+
+    /// Runs `write`, whose own mirror writes may not use the `byte_count` bytes that the caller has reserved.
+    pub(super) fn hold_reserved_space<T>(
+        &mut self,
+        byte_count: u64,
+        write: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        self.mirror.spare_bytes -= byte_count;
+        let result = write(self);
+        self.mirror.spare_bytes += byte_count;
+        result
     }
 
     fn reserve_mirror_space(&mut self, byte_count: u64) -> Result<(), StoreError> {
