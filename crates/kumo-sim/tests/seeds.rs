@@ -447,3 +447,12 @@ fn a_retry_that_applies_again_after_a_wipe_is_caught() {
         );
     }
 }
+
+#[test]
+fn seeds_with_late_retries_that_once_failed_keep_every_promise() {
+    let options = RunOptions {
+        has_late_retries: true,
+        ..Default::default()
+    };
+    check_seeds_with_options([2_000_560_001_215, 2_000_560_001_432], options, &[]);
+}

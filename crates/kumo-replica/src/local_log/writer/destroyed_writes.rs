@@ -36,8 +36,9 @@ pub(super) fn is_write_destroyed(
     if indexes.clone().all(is_stored) {
         return Ok(indexes.any(|index| storage.chain().is_waived(EntryId { log, index })));
     }
-    let lacks_own_logs =
-        RecordKind::MissingOwnLogs.is_present(storage) && storage.chain().logs_known_from() > 0;
+    let lacks_own_logs = (RecordKind::MissingOwnLogs.is_present(storage)
+        || storage.has_unscanned_logs)
+        && storage.chain().logs_known_from() > 0;
     match storage.lacks_lost_checkpoints() || lacks_own_logs {
         true => Err(RequestError::EarlierAttemptPossible(Box::new(
             RequestError::CatchingUp,
