@@ -18,7 +18,16 @@ import itertools
 
 import record_labels as labels
 from record_escrow_check import EscrowChecker
-from record_model import Ledger, get_client_note, is_modelled_site, list_dependencies, order_segment, order_tail
+from record_model import (
+    ACKNOWLEDGEMENT_NOTE,
+    SHARE_REQUEST_NOTE,
+    Ledger,
+    get_client_note,
+    is_modelled_site,
+    list_dependencies,
+    order_segment,
+    order_tail,
+)
 from record_stock_check import StockChecker
 
 encode_canonical = json.JSONEncoder(sort_keys=True, separators=(",", ":")).encode
@@ -360,7 +369,7 @@ class Checker:
             self.check(
                 "G24", "an entry of a replaced key is rejected", entry["reason"] in ("writer_revoked", "waived"), entry
             )
-        if writer in ledger.tables["sites"] and operation.get("type") in (
+        if ledger.find_site_limit(writer) is not None and operation.get("type") in (
             "stock.receive",
             "stock.issue",
             "stock.move",
@@ -446,7 +455,12 @@ class Checker:
             self.check(
                 "L12",
                 "the final site limits equal the model's",
-                site_rights == {name: sorted(sites) for name, sites in ledger.tables["sites"].items()},
+                site_rights
+                == {
+                    name: sorted(sites)
+                    for name in ledger.tables["sites"]
+                    if (sites := ledger.find_site_limit(name)) is not None
+                },
                 site_rights,
             )
             conflicts = {
@@ -553,21 +567,55 @@ class Checker:
             return labels.REPEATED_RETRY
         return not first_attempt["is_issued"] and labels.FORGOTTEN_KEY
 
-    def explain_refused_retry(self, records, retry, entries):
-        """Explains the 4xx that a node which has lost the key gives to the `retry` of the saved `entries`."""
-        if retry["status"] == 422:
-            return (
-                any(record["role"] == "mismatch" and record["status"] in (0, 200) for record in records)
-                and labels.LOST_KEY
+    def explain_refused_retry(self, records, retry):
+        """Explains the 422 that `retry` gets from a node which has lost the key, and has then saved another body under it."""
+        return (
+            retry["status"] == 422
+            and any(record["role"] == "mismatch" and record["status"] in (0, 200) for record in records)
+            and labels.LOST_KEY
+        )
+
+    def is_reversed_retry(self, entry, by_note):
+        """Whether `entry` reverses a later copy of a line that its writer saved under a client's key before a loss of data."""
+        target = self.by_id.get(shorten_id(entry["operation"]["id"]), {})
+        note = get_client_note(target.get("operation") or {})
+        if not note or target["writer"] != entry["writer"]:
+            return False
+        key = note.rpartition("/")[0]
+        first = next((record for record in self.by_kind["write"] if record["key"] == key), None)
+        return (
+            first
+            and not first["is_issued"]
+            and self.has_lost_data(entry["writer"], first["start"])
+            and any(
+                other["operation"]["note"] == note and other["position"] < target["position"] for other in by_note[key]
             )
-        lengths = [
-            record["lengths"][0]
-            for record in self.by_node[retry["node"]]
-            if "lengths" in record and record["end"] < retry["start"]
-        ]
-        if entries[0]["position"] >= lengths[-1]:
-            return labels.UNSEEN_ATTEMPT
-        return entries[0]["operation"]["type"].startswith(("entry.", "conflict.")) and labels.REFUSED_DECISION_RETRY
+        )
+
+    def is_automatic(self, entry, by_note):
+        """Whether the manual lets a node write `entry` by itself. `by_note` has the clients' earlier entries of each key."""
+        operation = entry["operation"]
+        match operation["type"]:
+            case (
+                "stock.reserve"
+                | "stock.release"
+                | "stock.reconcile"
+                | "conflict.correct"
+                | "escrow.transfer"
+                | "clock.verify"
+            ):
+                return True
+            case "stock.adjust":
+                return operation["delta"] == 0 and operation.get("requests_recount")
+            case "item.set":
+                return operation.get("note") == ACKNOWLEDGEMENT_NOTE
+            case "member.set_sites":
+                return operation.get("note") == SHARE_REQUEST_NOTE and operation["member"] == entry["writer"]
+            case "entry.reverse":
+                return self.is_reversed_retry(entry, by_note)
+            case "batch":
+                return all(inner["type"] == "conflict.correct" for inner in operation["operations"])
+        return False
 
     def check_writes(self):
         by_note, by_key = collections.defaultdict(list), collections.defaultdict(list)
@@ -582,27 +630,8 @@ class Checker:
             elif entry["kind"] == "operation" and get_client_note(entry["operation"]):
                 by_note[entry["operation"]["note"].rpartition("/")[0]].append(entry)
             elif entry["kind"] == "operation" and entry.get("request") != {"type": "placeholder"}:
-                kind = entry["operation"]["type"]
-                self.notes[f"automatic {kind}"] += 1
-                self.check(
-                    "BR1",
-                    "an entry without a request is automatic",
-                    kind
-                    in (
-                        "stock.reserve",
-                        "stock.release",
-                        "stock.reconcile",
-                        "conflict.correct",
-                        "escrow.transfer",
-                        "clock.verify",
-                    )
-                    or kind == "stock.adjust"
-                    and entry["operation"]["delta"] == 0
-                    and entry["operation"]["requests_recount"]
-                    or kind == "batch"
-                    and all(inner["type"] == "conflict.correct" for inner in entry["operation"]["operations"]),
-                    entry,
-                )
+                self.notes[f"automatic {entry['operation']['type']}"] += 1
+                self.check("BR1", "an entry without a request is automatic", self.is_automatic(entry, by_note), entry)
         self.entries_by_key, self.destroyed_keys = dict(by_note), set()
         for record in self.by_kind["write"]:
             by_key[record["key"]].append(record)
@@ -687,7 +716,7 @@ class Checker:
                     or attempts[-1]["error"]["code"] == "retry_undecidable"
                     or attempts[-1]["error"].get("possibly_saved"),
                     attempts,
-                    lambda: explain_key_loss() and self.explain_refused_retry(records, attempts[-1], entries),
+                    lambda: explain_key_loss() and self.explain_refused_retry(records, attempts[-1]),
                 )
             for record in attempts:
                 if record.get("error", {}).get("code") == "retry_undecidable":
@@ -744,15 +773,6 @@ class Checker:
                             for report in self.by_kind["loss_report"]
                         ),
                         record,
-                        lambda: (
-                            sum(
-                                fault["loss_time"] > record["end"] and " wal/" in str(fault["detail"])
-                                for fault in self.node_faults[node]
-                                if fault["fault"] == "damage"
-                            )
-                            > 1
-                            and labels.ERASED_LOSS_REPORT
-                        ),
                     )
                 for receipt in receipts:
                     self.check_receipt(receipt, record)
@@ -799,7 +819,8 @@ class Checker:
                             "G14",
                             "another body under a used key is a 422",
                             record["status"] in (403, 422)
-                            or record.get("error", {}).get("code") == "retry_undecidable",
+                            or record.get("error", {}).get("code") == "retry_undecidable"
+                            and self.has_lost_data(node, start, record["end"], "wal|integrity|history"),
                             (accepted[0], record),
                             lambda: not first["is_issued"] and explain_key_loss(),
                         )
@@ -1288,8 +1309,40 @@ class Checker:
                     record,
                 )
 
+    def is_hub_catching_up(self, node, time):
+        """Whether the hub `node` has lost data, and has not reported `ready` with a quorum between that loss and `time`."""
+        loss_times = [
+            fault["loss_time"]
+            for fault in self.node_faults[node]
+            if "loss_time" in fault
+            and fault["start"] < time
+            and self.has_lost_data(node, fault["start"], fault["start"], "wal|history")
+        ]
+        return (
+            node in self.hubs
+            and loss_times
+            and not any(
+                record["kind"] == "status"
+                and "lengths" in record
+                and record["result"].get("quorum")
+                and max(loss_times) < record["start"]
+                and record["end"] < time
+                for record in self.by_node[node]
+            )
+        )
+
+    def has_fast_forwarded(self, node, time):
+        """Whether `node` reports a fast-forward in a status up to its first one after `time`, or a restart may hide one."""
+        for record in self.by_node[node]:
+            if record["kind"] == "status" and record["status"] == 200:
+                if record["result"]["jumps"]:
+                    return True
+                if record["start"] > time:
+                    break
+        return "fast-forwarded" in self.logs[node] and self.has_fault(node, 0, time)
+
     def explain_catching_up(self, record):
-        """A loss excuses the wait only until the process accepts a write."""
+        """A loss excuses the wait only until the process accepts a write, or for a hub's reads until it has a quorum."""
         node, start = record["node"], record["start"]
         if "still restoring" in record["error"]["message"] and "rotate" in self.final["options"]["faults"]:
             return labels.HISTORY_FETCH
@@ -1300,9 +1353,19 @@ class Checker:
         ):
             return (self.has_fault(node, 0, start, LOSS_FAULTS) or node in self.temporary_hubs) and labels.HISTORY_FETCH
         if "may be in an old log" in record["error"]["message"]:
-            return labels.OLD_LOG
-        if self.has_lost_data(node, start - 60, start, "wal|history"):
-            return labels.CATCH_UP  # It may accept writes meanwhile, and waits again when it first reaches a hub.
+            return (
+                start < self.final["convergence_time"]
+                and (self.has_lost_data(node, 0, start, "wal|history") or self.has_fast_forwarded(node, record["end"]))
+                and labels.OLD_LOG
+            )
+        # P5: the retry of a saved write reads its receipt.
+        is_read = (
+            record["kind"] != "write"
+            or record["role"] in ("retry", "repeat", "mismatch")
+            and record["key"] in self.entries_by_key
+        )
+        if is_read and self.is_hub_catching_up(node, start):
+            return labels.HUB_CATCH_UP
         last_start = max(
             (
                 fault["start"]

@@ -235,12 +235,24 @@ class Stores:
                 )
             await sleep_while_running(self.recorder, random.uniform(0.5, 3))
 
+    async def read_site_limits(self, connection):
+        """Updates the store of each device. A limit binds one key, so a replaced device may have lost its own."""
+        record, page = await connection.send_request("GET", "/v1/site-rights")
+        if not page:
+            raise RuntimeError(f"GET /v1/site-rights failed: {record}")
+        limits = {item["member"]: item["sites"] for item in page["items"]}
+        for node_index, node in enumerate(self.cluster.nodes):
+            self.recorder.shared["store_indexes"][node_index] = next(
+                (index for index, store in enumerate(STORES) if store in limits.get(node.name, ())), -1
+            )
+
     async def probe_shares(self):
         """After the faults, each device that is limited to a store must be able to take a unit of a new lot.
 
         An owner that has just recovered from a loss flags that lot, so it may need a count first.
         """
         connection, lots = Connection(self.cluster.hubs[0]), {site: self.recorder.generate_key() for site in STORES}
+        await self.read_site_limits(connection)
         for site, lot in lots.items():
             await self.write_operation(
                 connection, {"type": "site.set", "site": site, "escrow_owner": self.choose_owner(site)}

@@ -12,11 +12,14 @@ class EscrowChecker:
         for step in sorted(checker.by_kind["shelf"], key=lambda step: step["number"]):
             entries = checker.list_effective_entries(checker.entries_by_key.get(step["key"], ()))
             self.steps[step["site"], step["item"], step["lot"]].append(step | {"entries": entries})
-        operations = [entry["operation"] for entry in checker.history if entry["kind"] == "operation"]
-        self.owners = {
-            (operation.get("site"), operation["owner"])
-            for operation in operations
-            if operation["type"] == "escrow.transfer"
+        # The position of the first transfer of each site to each owner. A transfer with a `note` transfers nothing.
+        self.transfer_positions = {
+            (operation.get("site"), operation["owner"]): entry["position"]
+            for entry in reversed(checker.history)
+            if entry["kind"] == "operation"
+            and (operation := entry["operation"])["type"] == "escrow.transfer"
+            and entry["reason"] is None
+            and "note" not in operation
         }
         self.revoked_grants = {
             entry["operation"].get("lot")
@@ -31,7 +34,22 @@ class EscrowChecker:
             if step["action"] != "refusal"
         ][::-1]
 
-    def explain_rejection(self, step):
+    def explain_shortage(self, step, later_steps):
+        """Explains `insufficient_stock` for a claim that no reservation covers."""
+        entry = step["entries"][0]
+        if "reservation" in entry["operation"] or entry["operation"].get("observed_guaranteed"):
+            return None
+        if self.transfer_positions.get((step["site"], step["writer"]), float("inf")) < entry["position"]:
+            return labels.OWNER_CLAIM
+        return (
+            any(
+                other["action"] == "count" and other["entries"] and other["entries"][0]["position"] < entry["position"]
+                for other in later_steps
+            )
+            and labels.COUNTED_CLAIM
+        )
+
+    def explain_rejection(self, step, later_steps):
         reason = step["entries"][0]["reason"]
         # An admin's node takes the escrow of a removed owner, which may be readmitted before its issues arrive.
         if (
@@ -40,8 +58,8 @@ class EscrowChecker:
             and self.checker.has_lost_role(step["writer"], step["end"])
         ):
             return labels.REVOKED_ISSUE
-        if reason == "insufficient_stock" and (step["site"], step["writer"]) in self.owners:
-            return labels.OWNER_CLAIM
+        if reason == "insufficient_stock" and (label := self.explain_shortage(step, later_steps)):
+            return label
         if reason == "site_not_allowed":
             return labels.LOST_SITE
         if reason in ("waived", "retry_undecidable"):
@@ -86,19 +104,12 @@ class EscrowChecker:
                 ),
             )
             for entry in step["entries"][:1]:
-                # An owner's issue is a claim, which fails after a concurrent count that has already deducted it.
-                is_counted = entry["reason"] == "insufficient_stock" and any(
-                    other["action"] == "count"
-                    and other["entries"]
-                    and other["entries"][0]["position"] < entry["position"]
-                    for other in steps[index:]
-                )
                 self.check(
                     "G19",
                     "no merge rejects an issue of protected stock",
-                    entry["reason"] in (None, "lot_held") or is_counted,
+                    entry["reason"] in (None, "lot_held"),
                     step,
-                    lambda: self.explain_rejection(step) or self.explain_by_rules(steps),
+                    lambda: self.explain_rejection(step, steps[index:]) or self.explain_by_rules(steps),
                 )
 
     def explain_by_rules(self, steps):

@@ -11,6 +11,8 @@ import struct
 XXH3_SECRET = struct.unpack("<4Q", bytes.fromhex("7240a4a4b7b3671fcb79e64eccc0e578825ad07dccff7221b8084674f743248e"))
 MASK = 2**64 - 1
 MODELLED_TYPES = ("stock.receive", "stock.issue", "stock.move", "stock.adjust", "stock.reserve", "stock.release")
+ACKNOWLEDGEMENT_NOTE = "automatic acknowledgement of the protection; it changes no item"
+SHARE_REQUEST_NOTE = "automatic request for the shares of these sites; it sets no limit"
 
 
 class Rejection(Exception):
@@ -31,6 +33,10 @@ def hash_log_id(log):
 
 def compute_stamp(entry):
     return 1 + (hash_log_id(entry["log"]) + entry["index"] & MASK) % (2**21 - 1)
+
+
+def compute_key_id(public_key):
+    return 1 + (int.from_bytes(bytes.fromhex(public_key)[:8], "little") >> 12)
 
 
 def require_condition(condition, reason):
@@ -64,8 +70,15 @@ class Ledger:
         self.tables, self.undo_log, self.members, self.card = collections.defaultdict(dict), [], members, []
         self.keys, self.rules_version = {}, 6
 
+    def find_site_limit(self, member):
+        """Returns the sites of the last limit that binds the present key of `member`, or None if it is unlimited."""
+        key_id = member in self.keys and compute_key_id(self.keys[member])
+        limits = reversed(self.tables["sites"].get(member, ()))
+        return next((sites for limited_key_id, sites in limits if limited_key_id in (None, key_id)), None)
+
     def is_site_allowed(self, writer, site):
-        return site in self.tables["sites"].get(writer, (site,))
+        sites = self.find_site_limit(writer)
+        return sites is None or site in sites
 
     def is_covered_issue(self, operation, entry):
         """Whether a guaranteed issue draws only on its writer's reservation. It then needs no right to its site."""
@@ -146,9 +159,12 @@ class Ledger:
             sites = [operation[field] for field in ("site", "from", "to") if field in operation]
             require_condition(all(self.is_site_allowed(writer, site) for site in sites), "site_not_allowed")
         match operation["type"]:
+            case "member.set_sites" if operation.get("note") == SHARE_REQUEST_NOTE:
+                pass
             case "member.set_sites":
                 require_condition("admin" in self.members[writer], "not_owner")
-                self.put_row("sites", operation["member"], operation.get("sites"))
+                limit = operation.get("observed_instance") if self.rules_version >= 6 else None, operation.get("sites")
+                self.put_row("sites", operation["member"], (*values["sites"].get(operation["member"], ()), limit))
             case "stock.receive":
                 self.change_stock(operation["site"], goods, operation["quantity"])
             case "kv.put":
@@ -200,7 +216,11 @@ class Ledger:
                 self.put_row("task", operation["task"], row | {"owner": writer})
             case "task.release" | "task.handoff" | "task.complete" as kind:
                 require_condition(row := self.find_instance("task", operation), "not_found")
-                require_condition(row["owner"] == writer or "admin" in self.members[writer], "not_owner")
+                # `observed_counter` marks an admin that saw itself as the owner, or saw no such task.
+                is_admin = "admin" in self.members[writer] and not (
+                    self.rules_version >= 6 and "observed_counter" in operation
+                )
+                require_condition(row["owner"] == writer or is_admin, "not_owner")
                 self.put_row(
                     "task", operation["task"], None if kind == "task.complete" else row | {"owner": operation.get("to")}
                 )
@@ -223,8 +243,11 @@ class Ledger:
             case kind:
                 raise ValueError(f"the model has no operation of type {kind}")
 
-    def post_correction(self, target):
-        """Posts the movements of a conflict as completed. A group of a removed writer includes the modelled sites."""
+    def post_correction(self, target, sign=1):
+        """Posts the movements of `target` as completed, or with a `sign` of -1 reverses them.
+
+        A group of a removed writer includes the modelled sites.
+        """
         for operation in filter(is_modelled, target.get("operations", [target])):
             goods, quantity = (operation.get("item"), operation.get("lot", "")), operation.get("quantity", 0)
             for field, change in {
@@ -233,7 +256,7 @@ class Ledger:
                 "stock.adjust": [("site", operation.get("delta"))],
                 "stock.move": [("from", -quantity), ("to", quantity)],
             }.get(operation["type"], ()):
-                self.change_stock(operation[field], goods, change)
+                self.change_stock(operation[field], goods, sign * change)
 
     def apply_entry(self, entry, position, reported_reason):
         """Applies `entry` and returns its expected reason. An operation outside the model takes `reported_reason`.
@@ -281,6 +304,11 @@ class Ledger:
             self.put_row("conflict", entry["id"], reported_reason)
             self.put_row("conflict_operation", entry["id"], operation)
         elif reason is None:
+            if is_repeated:
+                self.put_row("applied_retry", entry["id"], operation)
+            if operation["type"] == "entry.reverse" and operation["id"] in self.tables["applied_retry"]:
+                self.post_correction(self.tables["applied_retry"][operation["id"]], -1)
+                self.put_row("applied_retry", operation["id"], None)
             for decision in operation.get("operations", [operation]):
                 if (
                     decision["type"] in ("conflict.correct", "conflict.resolve", "entry.reverse")

@@ -87,7 +87,16 @@ def corrupt_administration(data, baseline):
         for entry in reversed(history)
         if entry["kind"] == "operation" and entry["operation"]["type"] == "kv.transact" and not entry["reason"]
     )["request"] = {"type": "late_copy"}
+    next(
+        entry
+        for entry in history
+        if (entry.get("operation") or {}).get("type") == "stock.reserve" and "note" not in entry["operation"]
+    )["operation"] = {
+        "type": "item.set",
+        "item": "protected",
+    }
     return [
+        "an entry without a request is automatic",
         "a limited member changes only",
         "the final site limits equal",
         "an entry of a replaced key",
