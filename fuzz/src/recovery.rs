@@ -82,7 +82,10 @@ fn count_lost_entries(mut input: &[u8]) -> Result<u64, LostChainError> {
                     )?;
                 }
             }
-            Message::Batch(bytes) if !kumo_replica::is_legacy_page(&bytes) => {
+            Message::Batch(bytes)
+                if !kumo_replica::is_legacy_page(&bytes)
+                    && !kumo_replica::is_snapshot_manifest(&bytes) =>
+            {
                 match ChainPosition::decode_batch(&bytes) {
                     Some(position) => reader.add_position(position)?,
                     None => (Batch::decode(bytes)?.runs().iter())

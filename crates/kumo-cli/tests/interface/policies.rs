@@ -178,17 +178,19 @@ fn protect_insulin(node: &TestNode, quantity: u64) {
     ]);
 }
 
-#[test]
-fn reinstated_default_owner_and_an_admin_with_an_unsent_takeover_spend_one_unit_once() {
+/// Returns the hub, its reinstated default owner, and an admin whose takeover is unsent.
+fn reinstate_default_owner(is_owner_limited: bool) -> [TestNode; 3] {
     let hub = start_hub();
     let mut courier = hub.start_member("courier", &["reader"]);
     let mut owner = hub.start_member("owner", &["writer", "admin"]);
     let mut admin = hub.start_member("admin", &["writer", "admin"]);
-    // The owner is then the site's only device, so its planner grants the unit to nobody.
-    hub.write_confirmed(&[
-        json!({"type": "member.set_sites", "member": "owner", "sites": ["depot"]}),
-    ]);
-    owner.wait_for_same_view(&hub);
+    if is_owner_limited {
+        // The owner is then the site's only device, so its planner grants the unit to nobody.
+        hub.write_confirmed(&[
+            json!({"type": "member.set_sites", "member": "owner", "sites": ["depot"]}),
+        ]);
+        owner.wait_for_same_view(&hub);
+    }
     protect_insulin(&owner, 1);
     set_roles(&admin, "hub", &hub, &["confirmer"], &[&owner]);
     // The admin learns of the demotion from a device without an uplink, so that its takeover stays unsent.
@@ -199,6 +201,26 @@ fn reinstated_default_owner_and_an_admin_with_an_unsent_takeover_spend_one_unit_
     admin.start(&["--peer", &courier.listen_address]);
     wait_until("the takeover is saved", || count_transfers(&admin) == 1);
     set_roles(&owner, "owner", &owner, &["writer", "admin"], &[&hub]);
+    [hub, owner, admin]
+}
+
+#[test]
+fn reinstated_unlimited_owner_and_an_admin_with_an_unsent_takeover_spend_at_most_one_unit() {
+    let [hub, mut owner, mut admin] = reinstate_default_owner(false);
+    // Its planner may have granted the unit to another member before the demotion.
+    wait_until("the owner has renewed its escrow", || {
+        count_transfers(&owner) > 0
+    });
+    hub.wait_for_same_view(&owner);
+    owner.disconnect();
+    admin.reconnect(&hub);
+    let quantities = [&owner, &admin].map(issue_until_refused);
+    assert!(quantities[0] + quantities[1] <= 1, "{quantities:?}");
+}
+
+#[test]
+fn reinstated_default_owner_and_an_admin_with_an_unsent_takeover_spend_one_unit_once() {
+    let [hub, mut owner, mut admin] = reinstate_default_owner(true);
     wait_until("the owner can spend again", || {
         let status = owner
             .post(

@@ -273,7 +273,10 @@ export async function sendAttempt(attempt, ownAttempts = []) {
     await storeAndPostAttempt(attempt, ownAttempts);
   } catch (error) {
     const isFinal = error instanceof SupersededError || (isRefusal(error) && isFinalRefusal(error));
-    if (!firstAttempt || !isFinal) throw error;
+    // A node that has lost a key never rules out its first attempt, so no further retry would end the doubt.
+    const isInconclusive =
+      error instanceof ApiError && error.isPossiblySaved && isFinalRefusal(error) && attempt.path === "/v1/operations";
+    if (!firstAttempt || !(isFinal || (isInconclusive && (await mayBeInHistory(firstAttempt))))) throw error;
     const doubt = await describeDoubt(firstAttempt);
     if (doubt) addResult(doubt);
     discardAttempt(attempt);

@@ -415,3 +415,16 @@ fn known_issue_a_dispatch_that_is_amended_concurrently_with_its_receipt_leaves_a
         "the loss of the mistyped goods remains"
     );
 }
+
+#[test]
+#[should_panic(expected = "the acceptance ends the other trip")]
+fn known_issue_an_early_acceptance_ends_the_first_of_two_open_trips() {
+    let mut view = View::new().with_stock(100);
+    let offers = [("ana", 30), ("cy", 20)].map(|(writer, quantity)| {
+        view.write_offline(writer, build_handoff("offer", "S", quantity))
+    });
+    view.write("bo", build_handoff("accept", "S", 20));
+    assert_eq!(view.merge(&offers[0]), APPLIED);
+    view.merge(&offers[1]);
+    assert_eq!(view.get_loss(), None, "the acceptance ends the other trip");
+}

@@ -2,7 +2,7 @@
 //! idempotency keys, batches and reservations.
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use kumo_log::EntryId;
 use serde::Deserialize;
@@ -13,6 +13,9 @@ use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Entry, EntryKind, Event, Receipt, Request};
 use crate::verify::model::AutomaticOperation;
 use crate::verify::operation::{fingerprint_written, parse_recorded};
+
+/// The number of a member's newest client keys that every view recognizes.
+const REMEMBERED_KEY_COUNT: usize = 256;
 
 /// The fields of an operation that link it to its request and its reservation.
 #[derive(Default, Deserialize)]
@@ -152,7 +155,7 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
 }
 
 /// Returns the entry that `reversal` reverses, if that is its writer's copy of an earlier one of `applied_lines`, under
-/// a client's key.
+/// a client's key that the view has forgotten.
 fn find_reversed_retry(
     index: &Index<'_>,
     reversal: &Entry,
@@ -166,7 +169,13 @@ fn find_reversed_retry(
         && target.writer == reversal.writer
         && !index.record.issued_keys.contains_key(&key)
         && applied_lines.get(&(key, line))?.position < target.position;
-    is_retry.then_some(target.id)
+    let positions = applied_lines.get(&(key, line))?.position..target.position;
+    let other_keys: HashSet<u64> = (index.record.history.iter())
+        .filter(|entry| positions.contains(&entry.position) && entry.writer == target.writer)
+        .filter_map(|entry| Some(parse_note(entry)?.0))
+        .filter(|other| *other != key && !index.record.issued_keys.contains_key(other))
+        .collect();
+    (is_retry && other_keys.len() >= REMEMBERED_KEY_COUNT).then_some(target.id)
 }
 
 /// `counts` has the number of entries of each line.

@@ -62,6 +62,22 @@ impl World {
             && (record.right_quantity.is_none() || record.amendments.iter().any(is_applied))
     }
 
+    /// Whether the positions from the first to the last entry of each of two trips overlap.
+    fn are_open_at_once(&self, first: &Truck, second: &Truck) -> bool {
+        let [first, second] = [first, second].map(|truck| {
+            let receipt = truck.delivery.map(|(_, index)| index);
+            let records =
+                (receipt.into_iter().chain([truck.dispatch])).map(|index| &self.records[index]);
+            let positions = records
+                .flat_map(|record| [&record.attempts, &record.corrections, &record.amendments])
+                .flatten()
+                .filter_map(|&id| self.fleet.find_confirmed_position(id));
+            let end = receipt.and(positions.clone().max());
+            positions.min().unwrap_or(0)..end.unwrap_or(usize::MAX)
+        });
+        first.start < second.end && second.start < first.end
+    }
+
     /// Whether each trip with the name of `truck` is recorded once at each end.
     fn is_recorded_once(&self, truck: &Truck) -> bool {
         let mut trucks = self.trucks.iter().filter(|other| other.name == truck.name);
@@ -80,6 +96,7 @@ impl World {
                     && (third.lines.iter())
                         .any(|line| line.0 == other.lines[0].0 && line.1 != other.lines[0].2)
                     && third.dispatch != other.dispatch
+                    && self.are_open_at_once(other, third)
             };
             let is_ambiguous = receipt.is_some_and(|index| {
                 self.records[index]

@@ -178,28 +178,45 @@ fn lost_key_applies_one_write_also_if_the_entries_have_no_request() {
 }
 
 #[test]
-fn node_may_reverse_only_the_second_copy_of_an_applied_line() {
-    for (target_index, first_reason, expected) in [
-        (2, None, &[][..]),
-        (0, None, &[Promise::P1, Promise::Idempotency]),
-        (2, Some("not_found"), &[Promise::P1]),
+fn node_may_reverse_only_the_second_copy_of_an_applied_line_whose_key_is_forgotten() {
+    for (other_count, target_index, first_reason, expected) in [
+        (256, 258, None, &[][..]),
+        (255, 257, None, &[Promise::P1, Promise::Idempotency]),
+        (256, 0, None, &[Promise::P1, Promise::Idempotency]),
+        (256, 258, Some("not_found"), &[Promise::P1]),
     ] {
         let mut violated = list_violated(|record| {
             record.add_fault(FaultKind::Wipe, 150.0, 151.0);
+            let lengths = [0, 5 + other_count];
+            for key in 100..100 + other_count {
+                (record.writes).insert(key, vec![create_operation(key, 0).to_string()]);
+                let item = append_entry(record, create_operation(key, 0));
+                record.add_success(
+                    HUB,
+                    Request::Write { key },
+                    lengths,
+                    create_entries(&[item]),
+                );
+            }
             let items = [0, 1].map(|line| append_entry(record, create_operation(1, line)));
             record.add_success(
                 HUB,
                 Request::Write { key: 1 },
-                [0, 5],
+                lengths,
                 create_entries(&items),
             );
             let id = create_id(HUB, target_index).to_string();
             append_entry(record, json!({"type": "entry.reverse", "id": id}));
             record.history[1].reason = first_reason.map(Into::into);
-            (record.history[3].reason, record.history[5].reason) = (None, None);
+            for position in [3, 5] {
+                record.history[position + other_count as usize].reason = None;
+            }
         });
         // The replay rejects every operation of this record.
         violated.retain(|promise| *promise != Promise::P4);
-        assert_eq!(violated, expected, "{target_index} {first_reason:?}");
+        assert_eq!(
+            violated, expected,
+            "{other_count} {target_index} {first_reason:?}"
+        );
     }
 }
