@@ -212,7 +212,7 @@ fn hubs_that_have_copied_part_of_a_backup_wait_for_its_whole_import() {
     fs::write(path, &content[..content.len() - 1]).unwrap();
     founder.assert_command_fails(&["bundle", "import", path], b"", "truncated");
     for hub in &hubs {
-        wait_for_explanation(hub, r#"hub "hub" has imported only part"#);
+        wait_for_explanation(hub, r#""hub" has imported only part"#);
         hub.assert_command_fails(&ACCEPT_LOSS, b"", "import_unfinished");
     }
 
