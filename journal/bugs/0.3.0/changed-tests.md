@@ -32,3 +32,40 @@ New tests are not listed, unless they were changed after they landed. Seven chan
 | Verifier, fixtures and fuzz targets: recorded operations | Only a node writes `stock.reconcile` and `clock.verify` (rights10). | AS STRICT |
 | Unit tests of locks, lockouts, dates and workbooks | Added inputs and assertions. | AS STRICT |
 | Other helpers and checkers | Changed signatures, fields and visibility. | AS STRICT |
+
+## Since 55247d0b
+
+A model that wrote none of these changes reviewed them, up to commit 1af50e1f. It read the diffs, and ran no test.
+Eight changes were weaker at first, and six are restored. The `T` rows say whether a replacement meets the requirement of the earlier audit.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Promise check: three "open case" labels | They excuse a final 4xx for a saved write, and an erased loss report. | AS STRICT after the review (656b2313): the cases were already fixed, so the labels hid regressions. They are deleted. |
+| Promise check: another body under a used key | `retry_undecidable` passes. | AS STRICT after the review (656b2313): it passed on an intact node, and now needs a loss of data. |
+| Promise check: `explain_catching_up` | It excuses every request within 60 s of a loss, and every message about an old log. | AS STRICT after the review (656b2313): the first is limited to a hub's reads until it has a quorum. The second needs a loss or a fast-forward, ends at convergence, and is documented. |
+| Promise check: rejected protected issues | `OWNER_CLAIM` and `is_counted` excuse `insufficient_stock`. | AS STRICT after the review (656b2313): both also excused a draw on a share. They are now labels for an unreserved claim, after the transfer or a concurrent count. |
+| Goods model: `is_ambiguous` | An acceptance can end the wrong trip (week5). | WEAKER: under rules 6, transit and the row's loss are not compared if two such trips were open at once. The review added that condition and an expected failure (44c145b6). Only a fix of this known issue can remove the excuse. |
+| `kumo check`: `find_reversed_retry` | A node reverses a retry (K13). | AS STRICT after the review (44c145b6): it excused any key, and now needs 256 other client keys between the copies, as the guarantees do. |
+| Simulator: postponed waiver | It was changed after seed 2000530000239 failed. | WEAKER in time only: a hub may withdraw its offer of a waiver for up to 8 rounds. Before the review it could do so permanently (5688b4fd). No run has reached the repair; a scripted scenario would. |
+| `policies.rs`: `reinstated_default_owner_*` | The owner got a site limit after one timeout, which was not reproduced. | AS STRICT after the review (44c145b6): the unlimited owner was no longer tested, and is a second test now. It requires at most one unit in total. |
+| Promise check: other labels and conditions | Excuses for fixed bugs are gone. New ones cover `possibly_saved`, waivers, site limits, bundle gaps, automatic entries and removed devices. | STRICTER: the manual supports each, and there are new checks. `--short` skips the timing checks, which a default run keeps. |
+| Promise check: final reads and roles | Final reads are repeated if an entry interrupts them. | AS STRICT: the record keeps every audit, and the deadline of each convergence is unchanged. |
+| `kumo check`: T1, T3, T11, T12, T25 | The excuses have more conditions, and planted faults. | STRICTER: all are met. The second message for a skipped outcome has the conditions of the first. |
+| Simulator: T2, T3, T8, T9, T10, T19 | The simulator derives its excuses itself. | STRICTER: met, except that a forked process keeps T2's excuse, and a cloned one T8's, for the whole run. Neighbours may hold placeholders only while a hub has staged the originals. |
+| T13, T14 | The expected failures are back. | STRICTER: both are met. |
+| T17, T18, T22 | They are scripted or component tests. | STRICTER: all are met, and the seeds still run. T17's stale removal is a test of the chain. |
+| T4, T5, T7, T24 | Loops repeat only on named codes, and the helper requires 503. | STRICTER: all are met. |
+| T6: `unread_rows.rs` | No change. | AS STRICT: T6 is **not met**; see [K58](K58.md). |
+| T15: `derived_reads.rs`, `corrections.rs` | They run under rules 4 to 6, and compare whole operations. | STRICTER: met. |
+| T16: frozen cards | They read the production index. | STRICTER: met, but the two random models resume at 2 prefixes instead of 16. |
+| T20, T23 | They have fixed limits, required faults and released programs. | STRICTER: both are met, T23 in the extended cases. |
+| T21: `check_upgrade.py` | The carried backlog is back. | STRICTER: **partly met**, since `.ci/run` does not run the script. |
+| Fault scripts and `cases.toml` | Open cases became fixed, others are new, and one setup waits for its hub. | STRICTER: no case is gone, and no trigger or check has changed. |
+| Goods model: other checks | It checks later losses, reported losses, late records and the posting limit. | STRICTER: only new histories accept `pruned`. The new check of reported losses skips histories with destroyed entries, an [open bug](goods-model.md). |
+| Escrow model | It has replacements, late raises and late protections. | AS STRICT: the seeds are other histories, and up to two fifths omit some actions until the raise or protection has spread. |
+| Ledger tests: counts, amendments, shipments, periods, receipts, protected rows, reservations | They asserted bugs that are now fixed. | AS STRICT: each assertion is still an equality. |
+| Frozen ledger: two expected failures | They are deleted, since they ran no node. | AS STRICT: the interface tests in [D12](D12.md) cover both. |
+| `issued_keys.rs`, `deliveries.rs`, `wrong_clocks.rs`, console `known.test.js` | Tests of bugs now require the right behaviour. | STRICTER |
+| `restored_state.rs`, `lost_disks.rs` | A hub that lost data serves no read without a quorum. | AS STRICT: a precheck tests the same view, and the read waits for `ready`. |
+| Days of cover, data format version, reworded messages, bundle length record | The expected values follow the product. | AS STRICT |
+| Other helpers, fixtures, fuzz targets and unit tests | They have new signatures, fields and inputs. | AS STRICT |
