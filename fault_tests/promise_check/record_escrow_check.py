@@ -34,6 +34,14 @@ class EscrowChecker:
             if step["action"] != "refusal"
         ][::-1]
 
+    def has_missed_revocation(self, entry):
+        """Whether the writer of `entry` lacked its role after the checkpoints that it had seen, and before `entry`'s position."""
+        seen_length = self.checker.checkpoint_ends[entry["checkpoint_count"]]
+        return any(
+            seen_length < length <= entry["position"] and "writer" not in members.get(entry["writer"], ())
+            for length, members in self.checker.membership_history
+        )
+
     def explain_shortage(self, step, later_steps):
         """Explains `insufficient_stock` for a claim that no reservation covers."""
         entry = step["entries"][0]
@@ -55,7 +63,10 @@ class EscrowChecker:
         if (
             reason == "writer_revoked"
             or reason == "not_owner"
-            and self.checker.has_lost_role(step["writer"], step["end"])
+            and (
+                self.checker.has_lost_role(step["writer"], step["end"])
+                or self.has_missed_revocation(step["entries"][0])
+            )
         ):
             return labels.REVOKED_ISSUE
         if reason == "insufficient_stock" and (label := self.explain_shortage(step, later_steps)):
