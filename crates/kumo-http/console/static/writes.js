@@ -514,7 +514,7 @@ class WriteDialog {
       const result = doubt?.message ?? "This one is not saved. If you need both, press Save again.";
       return `Another write was saved${saved ? `: ${describeAttempt(saved)}` : ""}. ${result}`;
     }
-    if (doubt && isRefusal(error)) {
+    if (doubt && error instanceof ApiError) {
       this.#attempts.unshift(doubt.firstAttempt);
       return `The retry is refused: ${describeReason(error.code, attempt?.body, error.message)}. ${doubt.message}`;
     }
